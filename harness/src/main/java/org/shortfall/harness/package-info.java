@@ -1,0 +1,5 @@
+/** Load generator, WAN proxy and history checker. */
+@NullMarked
+package org.shortfall.harness;
+
+import org.jspecify.annotations.NullMarked;

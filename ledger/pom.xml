@@ -1,0 +1,27 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.shortfall</groupId>
+    <artifactId>shortfall</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>shortfall-ledger</artifactId>
+  <description>A shard's replicated state</description>
+  <dependencies>
+    <dependency>
+      <groupId>org.shortfall</groupId>
+      <artifactId>shortfall-margin</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.shortfall</groupId>
+      <artifactId>shortfall-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.roaringbitmap</groupId>
+      <artifactId>RoaringBitmap</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,22 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.shortfall</groupId>
+    <artifactId>shortfall</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>shortfall-margin</artifactId>
+  <description>Margin rules, the incremental engine and the reference calculation</description>
+  <dependencies>
+    <dependency>
+      <groupId>org.shortfall</groupId>
+      <artifactId>shortfall-model</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.agrona</groupId>
+      <artifactId>agrona</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,5 @@
+/** Margin rules, the incremental engine and the reference calculation. */
+@NullMarked
+package org.shortfall.margin;
+
+import org.jspecify.annotations.NullMarked;

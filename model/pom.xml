@@ -1,0 +1,11 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.shortfall</groupId>
+    <artifactId>shortfall</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>shortfall-model</artifactId>
+  <description>The vocabulary: inputs, answers, tokens and limits</description>
+</project>

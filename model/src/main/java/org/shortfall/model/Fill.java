@@ -1,0 +1,30 @@
+package org.shortfall.model;
+
+/**
+ * A trade that has happened. Its identity is its source and sequence.
+ *
+ * @param book empty for the account's main book
+ * @param quantity negative for a sale
+ * @param price see {@link Decimals}
+ * @param timeNs see {@link Times}; no part of the content that a repeat must match
+ */
+public record Fill(
+        String source,
+        long sequence,
+        String account,
+        String book,
+        String instrument,
+        long quantity,
+        long price,
+        long timeNs)
+        implements Input.ForAccount {
+    public Fill {
+        Limits.name("source", source);
+        Limits.sequence(sequence);
+        Limits.name("account", account);
+        Limits.optionalName("book", book);
+        Limits.name("instrument", instrument);
+        Limits.quantity("quantity", quantity);
+        Limits.price("price", price);
+    }
+}

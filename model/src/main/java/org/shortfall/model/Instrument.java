@@ -1,0 +1,81 @@
+package org.shortfall.model;
+
+import java.time.LocalDate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Defines an instrument, or changes its terms. Prices are {@link Decimals}.
+ *
+ * @param price the mark until the first tick
+ * @param liquidQuantity units held beyond this pay the add-on; {@link #ALWAYS_LIQUID} for no limit
+ */
+public record Instrument(
+        String instrument,
+        Kind kind,
+        long price,
+        long multiplier,
+        @Nullable String underlying,
+        long strike,
+        @Nullable LocalDate expiry,
+        long contractMargin,
+        Rates rates,
+        long liquidQuantity,
+        String currency,
+        String feed)
+        implements Input.ForEveryShard {
+    public static final long ALWAYS_LIQUID = Long.MAX_VALUE;
+    public static final String BASE_CURRENCY = "USD";
+    public static final String MAIN_FEED = "main";
+
+    public Instrument {
+        Limits.name("instrument", instrument);
+        Limits.decimal("price", price, kind == Kind.FUTURE ? -Limits.MAX_PRICE : 0, Limits.MAX_PRICE);
+        Limits.whole("multiplier", multiplier, 1, Limits.MAX_MULTIPLIER);
+        Limits.decimal("strike", strike, 0, Limits.MAX_PRICE);
+        Limits.decimal("contract_margin", contractMargin, 0, Limits.MAX_PRICE);
+        Limits.whole("liquid_quantity", liquidQuantity, 0, ALWAYS_LIQUID);
+        Limits.name("currency", currency);
+        Limits.name("feed", feed);
+        if (underlying != null) {
+            Limits.name("underlying", underlying);
+        }
+        if (kind.isOption() && (underlying == null || strike == 0)) {
+            throw new InvalidInputException("option " + instrument + " needs an underlying and a strike");
+        }
+    }
+
+    public static Instrument stock(String name, long price) {
+        return withDefaults(name, Kind.STOCK, price, 1, null, 0, 0);
+    }
+
+    public static Instrument option(String name, Kind kind, long price, String underlying, long strike) {
+        return withDefaults(name, kind, price, 100, underlying, strike, 0);
+    }
+
+    public static Instrument future(String name, long price, long multiplier, long contractMargin) {
+        return withDefaults(name, Kind.FUTURE, price, multiplier, null, 0, contractMargin);
+    }
+
+    private static Instrument withDefaults(
+            String name,
+            Kind kind,
+            long price,
+            long multiplier,
+            @Nullable String underlying,
+            long strike,
+            long margin) {
+        return new Instrument(
+                name,
+                kind,
+                price,
+                multiplier,
+                underlying,
+                strike,
+                null,
+                margin,
+                Rates.DEFAULT,
+                ALWAYS_LIQUID,
+                BASE_CURRENCY,
+                MAIN_FEED);
+    }
+}

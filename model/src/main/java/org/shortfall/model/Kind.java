@@ -1,0 +1,19 @@
+package org.shortfall.model;
+
+/** What an instrument is. */
+public enum Kind {
+    STOCK,
+    BOND,
+    FUTURE,
+    CALL,
+    PUT,
+    FX;
+
+    public boolean isOption() {
+        return this == CALL || this == PUT;
+    }
+
+    public boolean admitsPrice(long price) {
+        return price >= 0 || this == FUTURE;
+    }
+}

@@ -1,0 +1,75 @@
+package org.shortfall.model;
+
+import java.math.BigDecimal;
+
+/** The stated limits. Each check returns its value, or refuses it by name. */
+public final class Limits {
+    public static final int MAX_NAME_LENGTH = 128;
+    public static final long MAX_QUANTITY = 1_000_000_000_000L;
+    public static final long MAX_PRICE = 100_000_000L * Decimals.ONE;
+    public static final long MAX_MULTIPLIER = 100_000_000L;
+    public static final long MAX_RATE = 10 * Decimals.ONE;
+    public static final BigDecimal MAX_AMOUNT = BigDecimal.TEN.pow(20);
+    public static final int MAX_FEEDS = 64;
+
+    /** An answer whose prices may be older than this is stale. */
+    public static final int FRESH_MS = 250;
+
+    private Limits() {}
+
+    public static String name(String what, String name) {
+        if (name.isEmpty()) {
+            throw new InvalidInputException(what + " is empty");
+        }
+        return optionalName(what, name);
+    }
+
+    public static String optionalName(String what, String name) {
+        if (name.length() > MAX_NAME_LENGTH) {
+            throw new InvalidInputException(what + " is longer than " + MAX_NAME_LENGTH + " characters");
+        }
+        return name;
+    }
+
+    public static long quantity(String what, long quantity) {
+        return whole(what, quantity, -MAX_QUANTITY, MAX_QUANTITY);
+    }
+
+    public static long sequence(long sequence) {
+        return whole("sequence", sequence, 0, Long.MAX_VALUE - 1);
+    }
+
+    public static long price(String what, long price) {
+        return decimal(what, price, -MAX_PRICE, MAX_PRICE);
+    }
+
+    public static long rate(String what, long rate) {
+        return decimal(what, rate, 0, MAX_RATE);
+    }
+
+    /** A sum of money, with at most 8 decimals. */
+    public static BigDecimal amount(String what, BigDecimal amount) {
+        if (amount.abs().compareTo(MAX_AMOUNT) > 0) {
+            throw new InvalidInputException(what + " " + amount + " is too large");
+        }
+        if (amount.stripTrailingZeros().scale() > Decimals.PLACES) {
+            throw new InvalidInputException(what + " " + amount + " has more than 8 decimals");
+        }
+        return amount.setScale(Decimals.PLACES);
+    }
+
+    public static long whole(String what, long value, long least, long most) {
+        if (value < least || value > most) {
+            throw new InvalidInputException(what + " " + value + " is outside " + least + " to " + most);
+        }
+        return value;
+    }
+
+    public static long decimal(String what, long value, long least, long most) {
+        if (value < least || value > most) {
+            throw new InvalidInputException(what + " " + Decimals.format(value) + " is outside "
+                    + Decimals.format(least) + " to " + Decimals.format(most));
+        }
+        return value;
+    }
+}

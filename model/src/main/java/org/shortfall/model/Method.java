@@ -1,0 +1,7 @@
+package org.shortfall.model;
+
+/** How an account's requirement is computed. */
+public enum Method {
+    RULES,
+    PORTFOLIO
+}

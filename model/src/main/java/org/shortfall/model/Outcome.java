@@ -1,0 +1,12 @@
+package org.shortfall.model;
+
+/** What a committed input did. Only {@link #SAVED} changed anything. */
+public enum Outcome {
+    SAVED,
+    /** Its identity was saved before. */
+    DUPLICATE,
+    /** Its identity was saved before, with other content. */
+    CONFLICT,
+    /** It can never be applied, for a reason that comes with it. */
+    REFUSED
+}

@@ -1,0 +1,14 @@
+package org.shortfall.model;
+
+/** A price at its source's time. As an input it sets a mark, and says nothing about a feed being live. */
+public record Tick(String instrument, long price, long timeNs) implements Input.ForEveryShard {
+    public Tick {
+        Limits.name("instrument", instrument);
+        Limits.price("price", price);
+    }
+
+    /** The latest time wins, and at equal times the higher price, so that order of arrival never matters. */
+    public static boolean supersedes(long timeNs, long price, long oldTimeNs, long oldPrice) {
+        return timeNs > oldTimeNs || (timeNs == oldTimeNs && price > oldPrice);
+    }
+}

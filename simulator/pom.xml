@@ -1,0 +1,23 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.shortfall</groupId>
+    <artifactId>shortfall</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>shortfall-simulator</artifactId>
+  <description>Seeded simulation of whole replicas</description>
+  <dependencies>
+    <dependency>
+      <groupId>org.shortfall</groupId>
+      <artifactId>shortfall-replica</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.shortfall</groupId>
+      <artifactId>shortfall-audit</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>
