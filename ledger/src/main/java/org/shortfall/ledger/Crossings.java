@@ -1,0 +1,10 @@
+package org.shortfall.ledger;
+
+import java.util.List;
+import org.shortfall.model.Tag;
+
+/**
+ * The accounts that entered or left shortfall between the previous epoch and this one, in the order in which the shard
+ * first heard of them. Each one's margin says which way it went. The stream's cursor is the tag's epoch.
+ */
+public record Crossings(Tag tag, List<Valuation> accounts) {}

@@ -1,0 +1,13 @@
+package org.shortfall.ledger;
+
+/** Hears what the ledger applies, on the front's executor and in journal order. */
+public interface LedgerListener {
+    /** An instrument was defined or restored, its terms changed, or a tick record moved its mark. */
+    default void listed(Listing listing) {}
+
+    /** An epoch's sweep has ended. Called for every epoch that was valued, also when nothing crossed. */
+    default void swept(Crossings crossings) {}
+
+    /** Epochs went by without valuation, so every subscriber must take the list again. */
+    default void streamBroken() {}
+}

@@ -1,0 +1,18 @@
+package org.shortfall.ledger;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Outcome;
+import org.shortfall.model.Tag;
+
+/**
+ * What one body did.
+ *
+ * @param tag covers every input of the body, and the original of every repeat
+ * @param outcomes one for each input; none if the body could not be read
+ * @param reasons why each refused input was refused, by its index
+ * @param answers empty unless asked for; then one for each input, null where it names no known account
+ */
+public record Receipt(
+        Tag tag, List<Outcome> outcomes, Map<Integer, String> reasons, List<@Nullable Valuation> answers) {}

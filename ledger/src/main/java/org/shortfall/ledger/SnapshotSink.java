@@ -1,0 +1,12 @@
+package org.shortfall.ledger;
+
+import org.shortfall.model.Tag;
+
+/** Takes a snapshot's chunks, which must be restored whole and in this order. Called on the front's executor. */
+public interface SnapshotSink {
+    /** The ledger slows the snapshot, never the shard, while a few chunks still owe {@code written} (any thread). */
+    void write(byte[] chunk, Runnable written);
+
+    /** Follows the last chunk. Replicas in the same state have the same hash, however they came to it. */
+    void finish(Tag tag, long stateHash);
+}
