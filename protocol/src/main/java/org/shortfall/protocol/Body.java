@@ -1,0 +1,45 @@
+package org.shortfall.protocol;
+
+import org.shortfall.model.InvalidInputException;
+
+/** What a parcel carries. The first byte names the kind and its version: a changed layout takes a new code. */
+public sealed interface Body permits Postings, Records {
+    int FILLS = 1;
+    int OPENING_POSITIONS = 2;
+    int RECORDS = 3;
+    int EPOCH = 4;
+
+    /** How many journal positions it takes. */
+    int inputCount();
+
+    /** Writes the body, starting with its code. */
+    void writeTo(ByteWriter out);
+
+    default byte[] encode() {
+        ByteWriter out = new ByteWriter();
+        writeTo(out);
+        return out.toArray();
+    }
+
+    static Body decode(byte[] bytes) {
+        return decode(bytes, 0, bytes.length);
+    }
+
+    static Body decode(byte[] bytes, int offset, int length) {
+        ByteReader in = new ByteReader(bytes, offset, length);
+        Body body = read(in);
+        in.expectEnd();
+        return body;
+    }
+
+    /** Reads one body and checks its values against the stated limits. */
+    static Body read(ByteReader in) {
+        int code = in.u8();
+        return switch (code) {
+            case FILLS -> PostingsCodec.read(Postings.Type.FILLS, in);
+            case OPENING_POSITIONS -> PostingsCodec.read(Postings.Type.OPENING_POSITIONS, in);
+            case RECORDS -> Records.read(in);
+            default -> throw new InvalidInputException("a body has the unknown code " + code);
+        };
+    }
+}

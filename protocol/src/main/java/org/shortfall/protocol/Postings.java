@@ -1,0 +1,152 @@
+package org.shortfall.protocol;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.shortfall.model.Limits;
+
+/**
+ * Fills or opening positions, in columns.
+ *
+ * <p>A name is a reference. From zero up it is an id in a table that writer and reader share: a connection's dictionary
+ * or a shard's names. Below zero it is one of the batch's own {@linkplain #literal literals}. The reader checks ids
+ * against its table. An opening position has no source, sequence, price or time, and they read as zero.
+ */
+public final class Postings implements Body {
+    public static final int MAX_ROWS = 8192;
+
+    public enum Type {
+        FILLS(NameSpace.ALL),
+        OPENING_POSITIONS(List.of(NameSpace.ACCOUNT, NameSpace.INSTRUMENT, NameSpace.BOOK));
+
+        @SuppressWarnings("ImmutableEnumChecker")
+        private final List<NameSpace> spaces;
+
+        Type(List<NameSpace> spaces) {
+            this.spaces = spaces;
+        }
+
+        /** The names that a row of this type has. */
+        public List<NameSpace> spaces() {
+            return spaces;
+        }
+    }
+
+    private static final int SPACES = NameSpace.ALL.size();
+
+    private final Type type;
+    private final List<String> literals = new ArrayList<>();
+    final long[][] refs = new long[SPACES][];
+    long[] sequences;
+    long[] quantities;
+    long[] prices;
+    long[] timesNs;
+    int size;
+
+    /** An empty batch, which grows past {@code capacity} if it must. */
+    public Postings(Type type, int capacity) {
+        this.type = type;
+        Arrays.setAll(refs, _ -> new long[capacity]);
+        sequences = new long[capacity];
+        quantities = new long[capacity];
+        prices = new long[capacity];
+        timesNs = new long[capacity];
+    }
+
+    public Type type() {
+        return type;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    @Override
+    public int inputCount() {
+        return size;
+    }
+
+    public int ref(NameSpace space, int row) {
+        return (int) refs[space.index()][row];
+    }
+
+    public void setRef(NameSpace space, int row, int ref) {
+        refs[space.index()][row] = ref;
+    }
+
+    public long sequence(int row) {
+        return sequences[row];
+    }
+
+    public long quantity(int row) {
+        return quantities[row];
+    }
+
+    public long price(int row) {
+        return prices[row];
+    }
+
+    public long timeNs(int row) {
+        return timesNs[row];
+    }
+
+    /** The name behind a negative reference. All spaces share one list of literals. */
+    public String literal(int ref) {
+        return literals.get(~ref);
+    }
+
+    public int literalCount() {
+        return literals.size();
+    }
+
+    /** Returns the name's reference: -1 for the first literal, then -2, and so on. It does not look for repeats. */
+    public int addLiteral(String name) {
+        literals.add(name);
+        return -literals.size();
+    }
+
+    public void addFill(
+            int source, long sequence, int account, int book, int instrument, long quantity, long price, long timeNs) {
+        int row = addRow(account, book, instrument, quantity);
+        setRef(NameSpace.SOURCE, row, source);
+        sequences[row] = sequence;
+        prices[row] = price;
+        timesNs[row] = timeNs;
+    }
+
+    public void addOpeningPosition(int account, int book, int instrument, long quantity) {
+        addRow(account, book, instrument, quantity);
+    }
+
+    public void clear() {
+        size = 0;
+        literals.clear();
+    }
+
+    @Override
+    public void writeTo(ByteWriter out) {
+        PostingsCodec.write(this, out);
+    }
+
+    private int addRow(int account, int book, int instrument, long quantity) {
+        if (size == quantities.length) {
+            grow();
+        }
+        int row = size++;
+        setRef(NameSpace.ACCOUNT, row, account);
+        setRef(NameSpace.BOOK, row, book);
+        setRef(NameSpace.INSTRUMENT, row, instrument);
+        quantities[row] = quantity;
+        return row;
+    }
+
+    private void grow() {
+        Limits.whole("the number of rows in a batch", size + 1L, 0, MAX_ROWS);
+        int capacity = Math.clamp(2L * size, 8, MAX_ROWS);
+        Arrays.setAll(refs, space -> Arrays.copyOf(refs[space], capacity));
+        sequences = Arrays.copyOf(sequences, capacity);
+        quantities = Arrays.copyOf(quantities, capacity);
+        prices = Arrays.copyOf(prices, capacity);
+        timesNs = Arrays.copyOf(timesNs, capacity);
+    }
+}

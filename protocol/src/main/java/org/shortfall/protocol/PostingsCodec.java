@@ -1,0 +1,110 @@
+package org.shortfall.protocol;
+
+import org.shortfall.model.Limits;
+
+/** The layout of {@link Postings}: code, row count, literals, then one packed column for each field. */
+final class PostingsCodec {
+    /** How many sources' latest numbers are remembered while a batch's sequences are coded. */
+    private static final int SOURCE_SLOTS = 64;
+
+    private PostingsCodec() {}
+
+    static void write(Postings postings, ByteWriter out) {
+        boolean fills = postings.type() == Postings.Type.FILLS;
+        int rows = postings.size;
+        out.u8(fills ? Body.FILLS : Body.OPENING_POSITIONS).varint(rows).varint(postings.literalCount());
+        for (int i = 0; i < postings.literalCount(); i++) {
+            out.string(postings.literal(~i));
+        }
+        for (NameSpace space : postings.type().spaces()) {
+            out.column(postings.refs[space.index()], rows);
+        }
+        out.column(postings.quantities, rows);
+        if (fills) {
+            out.column(postings.prices, rows).column(postings.timesNs, rows);
+            writeSequences(postings, out);
+        }
+    }
+
+    static Postings read(Postings.Type type, ByteReader in) {
+        int rows = in.count("the number of rows in a batch", Postings.MAX_ROWS);
+        Postings postings = new Postings(type, rows);
+        postings.size = rows;
+        for (int i = in.count("the number of names in a batch", in.remaining()); i > 0; i--) {
+            postings.addLiteral(Limits.optionalName("a name", in.string()));
+        }
+        for (NameSpace space : type.spaces()) {
+            in.column(postings.refs[space.index()], rows);
+            checkRefs(postings, space);
+        }
+        in.column(postings.quantities, rows);
+        if (type == Postings.Type.FILLS) {
+            in.column(postings.prices, rows);
+            in.column(postings.timesNs, rows);
+            readSequences(postings, in);
+        }
+        for (int row = 0; row < rows; row++) {
+            Limits.quantity("quantity", postings.quantities[row]);
+            Limits.price("price", postings.prices[row]);
+            Limits.sequence(postings.sequences[row]);
+        }
+        return postings;
+    }
+
+    private static void checkRefs(Postings postings, NameSpace space) {
+        long[] refs = postings.refs[space.index()];
+        for (int row = 0; row < postings.size; row++) {
+            if (Limits.whole("a name's reference", refs[row], -postings.literalCount(), Integer.MAX_VALUE) < 0) {
+                space.check(postings.literal((int) refs[row]));
+            }
+        }
+    }
+
+    /** A source's first number goes in full and its later ones as steps, which are mostly equal and so take no bits. */
+    private static void writeSequences(Postings postings, ByteWriter out) {
+        int[] earlier = earlierRowsOfSource(postings);
+        long[] steps = new long[postings.size];
+        int stepCount = 0;
+        for (int row = 0; row < postings.size; row++) {
+            if (earlier[row] < 0) {
+                out.varint(postings.sequences[row]);
+            } else {
+                steps[stepCount++] = postings.sequences[row] - postings.sequences[earlier[row]];
+            }
+        }
+        out.column(steps, stepCount);
+    }
+
+    private static void readSequences(Postings postings, ByteReader in) {
+        int[] earlier = earlierRowsOfSource(postings);
+        int stepCount = 0;
+        for (int row = 0; row < postings.size; row++) {
+            if (earlier[row] < 0) {
+                postings.sequences[row] = in.varint();
+            } else {
+                stepCount++;
+            }
+        }
+        long[] steps = new long[stepCount];
+        in.column(steps, stepCount);
+        for (int row = 0, step = 0; row < postings.size; row++) {
+            if (earlier[row] >= 0) {
+                postings.sequences[row] = postings.sequences[earlier[row]] + steps[step++];
+            }
+        }
+    }
+
+    /** For each row, the last one before it with the same source, or -1 if that is not remembered. */
+    private static int[] earlierRowsOfSource(Postings postings) {
+        long[] sources = postings.refs[NameSpace.SOURCE.index()];
+        int[] rowAfterLatest = new int[SOURCE_SLOTS];
+        int[] earlier = new int[postings.size];
+        for (int row = 0; row < postings.size; row++) {
+            int slot = (int) sources[row] & (SOURCE_SLOTS - 1);
+            int latest = rowAfterLatest[slot] - 1;
+            earlier[row] = latest >= 0 && sources[latest] == sources[row] ? latest : -1;
+            rowAfterLatest[slot] = row + 1;
+        }
+        return earlier;
+    }
+}

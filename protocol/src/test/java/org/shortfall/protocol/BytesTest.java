@@ -1,0 +1,51 @@
+package org.shortfall.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.shortfall.model.InvalidInputException;
+
+class BytesTest {
+    @Test
+    void columnsOfEveryWidthRoundTrip() {
+        SplittableRandom random = new SplittableRandom(1);
+        for (int bits = 1; bits <= Long.SIZE; bits++) {
+            for (int count = 0; count < 70; count++) {
+                int shift = Long.SIZE - bits;
+                long scale = random.nextBoolean() ? 1 : 1000;
+                long[] values =
+                        random.longs(count).map(v -> (v >> shift) * scale).toArray();
+                ByteReader in =
+                        new ByteReader(new ByteWriter(0).column(values, count).toArray());
+                long[] read = new long[count];
+                in.column(read, count);
+                in.expectEnd();
+                assertThat(read).isEqualTo(values);
+            }
+        }
+    }
+
+    @Test
+    void scalarsRoundTripAndEveryTruncationIsRefused() {
+        byte[] bytes = new ByteWriter(0)
+                .varint(-1)
+                .signed(Long.MIN_VALUE)
+                .i32(-2)
+                .i64(-3)
+                .string("Zürich")
+                .toArray();
+        assertThat(scalars(bytes)).containsExactly(-1L, Long.MIN_VALUE, -2, -3L, "Zürich");
+        for (int length = 0; length < bytes.length; length++) {
+            byte[] cut = Arrays.copyOf(bytes, length);
+            assertThatThrownBy(() -> scalars(cut)).isInstanceOf(InvalidInputException.class);
+        }
+    }
+
+    private static Object[] scalars(byte[] bytes) {
+        ByteReader in = new ByteReader(bytes);
+        return new Object[] {in.varint(), in.signed(), in.i32(), in.i64(), in.string()};
+    }
+}
