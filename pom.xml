@@ -14,6 +14,7 @@
     <module>storage</module>
     <module>protocol</module>
     <module>cluster</module>
+    <module>provision</module>
     <module>transport</module>
     <module>prices</module>
     <module>ledger</module>

@@ -1,0 +1,110 @@
+package org.shortfall.cluster;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.model.InvalidInputException;
+
+/**
+ * What every node and client of a cluster agrees on. It holds no secret. Shards are counted from 1.
+ *
+ * @param tls whether every port speaks TLS; only a loopback cluster may go without
+ */
+public record ClusterConfig(
+        UUID id,
+        boolean tls,
+        List<Site> sites,
+        List<NodeConfig> nodes,
+        List<Route> routes,
+        @Nullable Archive archive,
+        SlotTable slots) {
+
+    public static final int REPLICAS = 3;
+
+    public ClusterConfig {
+        Checks.require(id != null, "the cluster has no id");
+        Checks.require(slots != null, "the cluster has no slot table");
+        sites = sites == null ? List.of() : List.copyOf(sites);
+        nodes = nodes == null ? List.of() : List.copyOf(nodes);
+        routes = routes == null ? List.of() : List.copyOf(routes);
+        new TopologyRules(sites, nodes).check(tls, routes, slots);
+    }
+
+    public int shardCount() {
+        return nodes.size() / REPLICAS;
+    }
+
+    public int shardOf(String account) {
+        return slots.shardOf(account);
+    }
+
+    public Site site(String name) {
+        return sites.stream()
+                .filter(site -> site.name().equals(name))
+                .findFirst()
+                .orElseThrow(() ->
+                        unknown("site", name, sites.stream().map(Site::name).toList()));
+    }
+
+    public NodeConfig node(String name) {
+        return nodes.stream()
+                .filter(node -> node.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> unknown(
+                        "node", name, nodes.stream().map(NodeConfig::name).toList()));
+    }
+
+    /** A shard's three nodes in the order of {@link #sites}. A node's index here is its member number. */
+    public List<NodeConfig> members(int shard) {
+        Checks.require(shard >= 1 && shard <= shardCount(), "there is no shard " + shard);
+        return nodes.stream()
+                .filter(node -> node.shard() == shard)
+                .sorted(Comparator.comparingInt(node -> sites.indexOf(site(node.site()))))
+                .toList();
+    }
+
+    /** The node's index, 0 to 2, among its shard's {@link #members}. */
+    public int memberNumber(NodeConfig node) {
+        return members(node.shard()).indexOf(node);
+    }
+
+    public boolean isPreferredLeader(NodeConfig node) {
+        return site(node.site()).preferred();
+    }
+
+    /** The address by which a node at the given site reaches the peer port of {@code node}. */
+    public Address peerAddress(String fromSite, NodeConfig node) {
+        return route(fromSite, node).map(Route::peer).orElseGet(node::peerAddress);
+    }
+
+    /** The address by which a client at the given site reaches the client port of {@code node}. */
+    public Address clientAddress(String fromSite, NodeConfig node) {
+        return route(fromSite, node).map(Route::client).orElseGet(node::clientAddress);
+    }
+
+    /** The base URL of the node's HTTP gateway, with no trailing slash. */
+    public String url(NodeConfig node) {
+        return (tls ? "https://" : "http://") + node.httpAddress();
+    }
+
+    public ClusterConfig withRoutes(List<Route> newRoutes) {
+        return new ClusterConfig(id, tls, sites, nodes, newRoutes, archive, slots);
+    }
+
+    public ClusterConfig withArchive(Archive newArchive) {
+        return new ClusterConfig(id, tls, sites, nodes, routes, newArchive, slots);
+    }
+
+    private Optional<Route> route(String fromSite, NodeConfig node) {
+        return routes.stream()
+                .filter(route -> route.from().equals(fromSite) && route.to().equals(node.name()))
+                .findFirst();
+    }
+
+    private static InvalidInputException unknown(String kind, String name, List<String> known) {
+        return new InvalidInputException(
+                "there is no " + kind + " '" + name + "'; the cluster has " + String.join(", ", known));
+    }
+}

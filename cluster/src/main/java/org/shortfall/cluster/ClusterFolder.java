@@ -1,0 +1,81 @@
+package org.shortfall.cluster;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Optional;
+
+/** A cluster's folder and its configuration. A client needs only {@code cluster.toml}, {@code tls/ca.crt} and a token. */
+public record ClusterFolder(Path path, ClusterConfig config) {
+    public static final String CONFIG_FILE = "cluster.toml";
+    private static final int FORMAT_VERSION = 1;
+
+    public static ClusterFolder open(Path path) {
+        Path file = path.resolve(CONFIG_FILE);
+        Checks.require(
+                Files.exists(file),
+                path + " is not a cluster folder: it has no " + CONFIG_FILE + " (see `shortfall init`)");
+        return new ClusterFolder(path, TomlFiles.read(file, FORMAT_VERSION, ClusterConfig.class));
+    }
+
+    /** Replaces the configuration file in one step. Running nodes and clients keep what they read at their start. */
+    public static ClusterFolder save(Path path, ClusterConfig config) {
+        Path draft = path.resolve(CONFIG_FILE + ".new");
+        try {
+            Files.writeString(draft, TomlFiles.format(FORMAT_VERSION, config));
+            Files.move(draft, path.resolve(CONFIG_FILE), StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw new UncheckedIOException("can't write " + draft, e);
+        }
+        return new ClusterFolder(path, config);
+    }
+
+    public Path adminTokenFile() {
+        return path.resolve("admin.token");
+    }
+
+    public String adminToken() {
+        Checks.require(Files.exists(adminTokenFile()), adminTokenFile() + " does not exist");
+        try {
+            return Files.readString(adminTokenFile()).strip();
+        } catch (IOException e) {
+            throw new UncheckedIOException("can't read " + adminTokenFile(), e);
+        }
+    }
+
+    public Path dataFolder(NodeConfig node) {
+        return node.data() == null ? path.resolve("data").resolve(node.name()) : path.resolve(node.data());
+    }
+
+    public Optional<Path> archiveFolder(NodeConfig node) {
+        return Optional.ofNullable(config.archive())
+                .map(archive -> path.resolve(archive.folder()).resolve(node.name()));
+    }
+
+    public Path tlsFolder() {
+        return path.resolve("tls");
+    }
+
+    public Path caCertificate() {
+        return tlsFolder().resolve("ca.crt");
+    }
+
+    public Path caKey() {
+        return tlsFolder().resolve("ca.key");
+    }
+
+    public Path certificate(NodeConfig node) {
+        return tlsFolder().resolve("nodes").resolve(node.name() + ".crt");
+    }
+
+    public Path privateKey(NodeConfig node) {
+        return tlsFolder().resolve("nodes").resolve(node.name() + ".key");
+    }
+
+    /** The name in a node's certificate that peers and clients check, whatever address they reached it by. */
+    public static String certifiedName(NodeConfig node) {
+        return node.name() + ".shortfall.internal";
+    }
+}

@@ -1,0 +1,115 @@
+package org.shortfall.provision;
+
+import java.io.IOException;
+import java.io.StringWriter;
+import java.math.BigInteger;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.SecureRandom;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import java.util.UUID;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.IPAddress;
+import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.cluster.NodeConfig;
+
+/** One cluster's private authority. Keys are P-256, which browsers and curl accept too. */
+final class CertificateAuthority {
+    private static final Duration LIFETIME = Duration.ofDays(3650);
+    private static final Duration CLOCK_ALLOWANCE = Duration.ofDays(2);
+
+    record Credentials(String certificatePem, String keyPem) {}
+
+    private final SecureRandom random = new SecureRandom();
+    private final X500Name name;
+    private final KeyPair keys;
+
+    CertificateAuthority(UUID clusterId) throws GeneralSecurityException {
+        name = new X500Name("CN=Shortfall cluster " + clusterId);
+        keys = newKeys();
+    }
+
+    Credentials own() throws GeneralSecurityException, IOException {
+        return sign(
+                keys,
+                draft(name, keys)
+                        .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                        .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign)));
+    }
+
+    Credentials issue(NodeConfig node) throws GeneralSecurityException, IOException {
+        KeyPair nodeKeys = newKeys();
+        GeneralName[] names = {
+            new GeneralName(GeneralName.dNSName, ClusterFolder.certifiedName(node)),
+            new GeneralName(IPAddress.isValid(node.host()) ? GeneralName.iPAddress : GeneralName.dNSName, node.host())
+        };
+        KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
+        return sign(
+                nodeKeys,
+                draft(new X500Name("CN=" + node.name()), nodeKeys)
+                        .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+                        .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+                        .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
+                        .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names)));
+    }
+
+    private X509v3CertificateBuilder draft(X500Name subject, KeyPair subjectKeys)
+            throws GeneralSecurityException, IOException {
+        Instant now = Instant.now();
+        JcaX509ExtensionUtils ids = new JcaX509ExtensionUtils();
+        return new JcaX509v3CertificateBuilder(
+                        name,
+                        new BigInteger(127, random),
+                        Date.from(now.minus(CLOCK_ALLOWANCE)),
+                        Date.from(now.plus(LIFETIME)),
+                        subject,
+                        subjectKeys.getPublic())
+                .addExtension(
+                        Extension.subjectKeyIdentifier, false, ids.createSubjectKeyIdentifier(subjectKeys.getPublic()))
+                .addExtension(
+                        Extension.authorityKeyIdentifier, false, ids.createAuthorityKeyIdentifier(keys.getPublic()));
+    }
+
+    private Credentials sign(KeyPair subjectKeys, X509v3CertificateBuilder draft)
+            throws GeneralSecurityException, IOException {
+        try {
+            return new Credentials(
+                    pem(draft.build(new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate()))),
+                    pem(new JcaPKCS8Generator(subjectKeys.getPrivate(), null)));
+        } catch (OperatorCreationException e) {
+            throw new GeneralSecurityException(e);
+        }
+    }
+
+    private static KeyPair newKeys() throws GeneralSecurityException {
+        KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+        generator.initialize(new ECGenParameterSpec("secp256r1"));
+        return generator.generateKeyPair();
+    }
+
+    private static String pem(Object value) throws IOException {
+        StringWriter text = new StringWriter();
+        try (JcaPEMWriter writer = new JcaPEMWriter(text)) {
+            writer.writeObject(value);
+        }
+        return text.toString();
+    }
+}

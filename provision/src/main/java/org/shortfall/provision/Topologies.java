@@ -1,0 +1,78 @@
+package org.shortfall.provision;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import org.shortfall.cluster.ClusterConfig;
+import org.shortfall.cluster.NodeConfig;
+import org.shortfall.cluster.Site;
+import org.shortfall.cluster.SlotTable;
+import org.shortfall.model.InvalidInputException;
+
+/** Configurations for new clusters, each with a new id. */
+public final class Topologies {
+    public static final int DEFAULT_BASE_PORT = 7400;
+    static final int PORTS_PER_NODE = 4;
+    private static final int LOCAL_PORTS = 100;
+    private static final int MAX_LOCAL_SHARDS = LOCAL_PORTS / (PORTS_PER_NODE * ClusterConfig.REPLICAS);
+
+    private Topologies() {}
+
+    /** Sites a, b and c on loopback, of which a and b are preferred, within 100 ports from {@code basePort}. */
+    public static ClusterConfig local(int shards, int basePort, boolean tls) {
+        if (shards < 1 || shards > MAX_LOCAL_SHARDS) {
+            throw new InvalidInputException("a local cluster has 1 to " + MAX_LOCAL_SHARDS + " shards, not " + shards);
+        }
+        List<Site> sites = List.of(new Site("a", true), new Site("b", true), new Site("c", false));
+        List<NodeConfig> nodes = new ArrayList<>();
+        for (int shard = 1; shard <= shards; shard++) {
+            for (Site site : sites) {
+                int port = basePort + PORTS_PER_NODE * nodes.size();
+                nodes.add(new NodeConfig(
+                        site.name() + shard,
+                        site.name(),
+                        shard,
+                        "127.0.0.1",
+                        port,
+                        port + 1,
+                        port + 2,
+                        port + 3,
+                        null));
+            }
+        }
+        return new ClusterConfig(UUID.randomUUID(), tls, sites, nodes, List.of(), null, SlotTable.even(shards));
+    }
+
+    /** The cluster that a topology file describes. It always uses TLS. */
+    public static ClusterConfig read(Path topologyFile) {
+        return TopologyFile.read(topologyFile);
+    }
+
+    /** The start of 100 loopback ports that are free now, below those that systems give to outgoing connections. */
+    public static int freeBasePort() {
+        return ThreadLocalRandom.current()
+                .ints(1000, 100, 320)
+                .map(block -> block * LOCAL_PORTS)
+                .filter(base -> IntStream.range(base, base + LOCAL_PORTS).allMatch(Topologies::isFree))
+                .findFirst()
+                .orElseThrow(() -> new IllegalStateException("found no " + LOCAL_PORTS + " free ports in a row"));
+    }
+
+    private static boolean isFree(int port) {
+        try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            return true;
+        } catch (BindException e) {
+            return false;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package org.shortfall.provision;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.cluster.Archive;
+import org.shortfall.cluster.ClusterConfig;
+import org.shortfall.cluster.NodeConfig;
+import org.shortfall.cluster.Route;
+import org.shortfall.cluster.Site;
+import org.shortfall.cluster.SlotTable;
+import org.shortfall.cluster.TomlFiles;
+import org.shortfall.model.InvalidInputException;
+
+/** What an operator writes to describe a cluster: the configuration, less all that has a default. */
+record TopologyFile(
+        @Nullable List<Site> sites,
+        @Nullable List<Node> nodes,
+        @Nullable List<Route> routes,
+        @Nullable Archive archive) {
+
+    private static final int FORMAT_VERSION = 1;
+
+    record Node(
+            @Nullable String name,
+            @Nullable String site,
+            @Nullable Integer shard,
+            @Nullable String host,
+            @Nullable Integer peerPort,
+            @Nullable Integer clientPort,
+            @Nullable Integer httpPort,
+            @Nullable Integer fixPort,
+            @Nullable String data) {
+
+        /** By default a site's nth node holds shard n, and a host's nodes take four ports each. */
+        NodeConfig withDefaults(List<NodeConfig> earlier) {
+            if (site == null || host == null) {
+                throw new InvalidInputException("node number " + (earlier.size() + 1) + " needs a site and a host");
+            }
+            int atSite = (int)
+                    earlier.stream().filter(node -> node.site().equals(site)).count();
+            int atHost = (int)
+                    earlier.stream().filter(node -> node.host().equals(host)).count();
+            int shardNumber = requireNonNullElse(shard, atSite + 1);
+            int port = requireNonNullElse(peerPort, Topologies.DEFAULT_BASE_PORT + Topologies.PORTS_PER_NODE * atHost);
+            return new NodeConfig(
+                    requireNonNullElse(name, site + shardNumber),
+                    site,
+                    shardNumber,
+                    host,
+                    port,
+                    requireNonNullElse(clientPort, port + 1),
+                    requireNonNullElse(httpPort, port + 2),
+                    requireNonNullElse(fixPort, port + 3),
+                    data);
+        }
+    }
+
+    static ClusterConfig read(Path file) {
+        TopologyFile topology = TomlFiles.read(file, FORMAT_VERSION, TopologyFile.class);
+        try {
+            return topology.toConfig();
+        } catch (InvalidInputException e) {
+            throw new InvalidInputException(file + ": " + e.getMessage());
+        }
+    }
+
+    private ClusterConfig toConfig() {
+        List<NodeConfig> configs = new ArrayList<>();
+        for (Node node : requireNonNullElse(nodes, List.<Node>of())) {
+            configs.add(node.withDefaults(configs));
+        }
+        int shards = configs.stream().mapToInt(NodeConfig::shard).max().orElse(1);
+        return new ClusterConfig(
+                UUID.randomUUID(),
+                true,
+                sites != null ? sites : impliedSites(configs),
+                configs,
+                requireNonNullElse(routes, List.of()),
+                archive,
+                SlotTable.even(shards));
+    }
+
+    /** The sites in order of first mention; the first two are preferred. */
+    private static List<Site> impliedSites(List<NodeConfig> nodes) {
+        List<String> names = nodes.stream().map(NodeConfig::site).distinct().toList();
+        return names.stream()
+                .map(name -> new Site(name, names.indexOf(name) < 2))
+                .toList();
+    }
+}
