@@ -1,0 +1,46 @@
+package org.shortfall.consensus;
+
+/**
+ * Everything the sequencer does to the world. Calls come on the sequencer's thread, must not block, and must not call
+ * back into the sequencer: queue the answer instead.
+ */
+public interface Host {
+    /**
+     * Sends a message, which may be lost, delayed, duplicated or reordered.
+     *
+     * @param urgent small and wanted soon, so it should overtake the bulk traffic
+     */
+    void send(int to, byte[] message, boolean urgent);
+
+    /**
+     * Appends a record to the one ordered log, to be answered by {@link Sequencer#onPersisted}.
+     *
+     * @param writeNumber counts up from 1 at each start
+     * @param entryIndex the index of the entry in the record, or 0 if it holds none
+     */
+    void write(long writeNumber, byte[] record, long entryIndex);
+
+    /** The leader or its term changed. {@code leader} is {@link Sequencer#NOBODY} when this node has none. */
+    void onLeaderChanged(int leader, long term);
+
+    /** Every read with a ticket up to this one may be answered once the entry at {@code index} has been applied. */
+    void onReadConfirmed(long ticket, long index);
+
+    /** Reads from a snapshot file. Always answer with {@link Sequencer#onChunkRead}. */
+    void readChunk(ChunkRead read);
+
+    /**
+     * Appends to the incoming snapshot file; answer with {@link Sequencer#onChunkWritten}. Chunks come in order, and
+     * one at offset 0 discards any unfinished file.
+     */
+    void writeChunk(Snapshot snapshot, long offset, byte[] bytes);
+
+    /**
+     * Checks the incoming file, makes it durable, and replaces the state machine with it, after any entries already
+     * handed out. Answer with {@link Sequencer#onSnapshotInstalled} or {@link Sequencer#onSnapshotRejected}.
+     */
+    void installSnapshot(Snapshot snapshot);
+
+    /** Something rare that belongs in the operator's log, in plain words. */
+    void onEvent(String description);
+}

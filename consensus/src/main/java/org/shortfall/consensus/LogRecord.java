@@ -1,0 +1,53 @@
+package org.shortfall.consensus;
+
+import java.nio.ByteBuffer;
+
+/** A record of the on-disk log. Its first byte holds the format's version and the record's kind. */
+sealed interface LogRecord {
+    int VERSION = 1;
+
+    /** An entry, which replaces any at or after its index, and the commit index known when it was written. */
+    record Appended(Entry entry, long commitIndex) implements LogRecord {}
+
+    /** There is no vote here, because a node never votes in a term that it reached before it started. */
+    record HardState(long term, boolean damaged) implements LogRecord {}
+
+    record CommitMark(long commitIndex) implements LogRecord {}
+
+    /** The log now ends at this committed index, which a snapshot or earlier records cover. */
+    record Reset(long index) implements LogRecord {}
+
+    default byte[] encode() {
+        WireWriter out = new WireWriter(VERSION);
+        return switch (this) {
+            case Appended(Entry entry, long commitIndex) ->
+                out.kind(0)
+                        .numbers(entry.index(), entry.term(), commitIndex)
+                        .bytes(entry.payload())
+                        .finish();
+            case HardState(long term, boolean damaged) ->
+                out.kind(1).numbers(term).flag(damaged).finish();
+            case CommitMark(long commitIndex) ->
+                out.kind(2).numbers(commitIndex).finish();
+            case Reset(long index) -> out.kind(3).numbers(index).finish();
+        };
+    }
+
+    static LogRecord decode(ByteBuffer bytes) {
+        WireReader in = new WireReader(bytes, "log record");
+        int kind = in.kind(VERSION);
+        return in.finish(
+                switch (kind) {
+                    case 0 -> {
+                        long index = in.number();
+                        long term = in.number();
+                        long commitIndex = in.number();
+                        yield new Appended(new Entry(index, term, in.bytes()), commitIndex);
+                    }
+                    case 1 -> new HardState(in.number(), in.flag());
+                    case 2 -> new CommitMark(in.number());
+                    case 3 -> new Reset(in.number());
+                    default -> throw in.malformed("unknown kind " + kind);
+                });
+    }
+}

@@ -1,0 +1,55 @@
+package org.shortfall.consensus;
+
+import java.util.List;
+
+/**
+ * Who a voter is, and its bounds on memory.
+ *
+ * @param self 0, 1 or 2
+ * @param priorities one for each voter; leadership moves to a higher one, and the first of equals wins a tie
+ * @param windowBytes the most that may be on its way to one follower, as entries or as snapshot chunks
+ * @param maxUncommittedBytes the uncommitted tail at which proposals are pushed back
+ * @param maxLogBytes the log since the latest snapshot at which the log stops growing until the next snapshot
+ * @param slackBytes how much of the log behind the latest snapshot is always kept
+ * @param maxRetainedBytes how much of the log behind the latest snapshot may be kept for a peer that is catching up
+ */
+public record Settings(
+        int self,
+        List<Integer> priorities,
+        long windowBytes,
+        long maxUncommittedBytes,
+        long maxLogBytes,
+        long slackBytes,
+        long maxRetainedBytes) {
+    public static final int VOTERS = 3;
+    private static final long MIB = 1 << 20;
+
+    public Settings {
+        priorities = List.copyOf(priorities);
+        if (priorities.size() != VOTERS || self < 0 || self >= VOTERS) {
+            throw new IllegalArgumentException("a shard has exactly three voters, numbered from 0");
+        }
+        if (windowBytes <= 0 || maxUncommittedBytes <= 0 || maxLogBytes <= maxUncommittedBytes) {
+            throw new IllegalArgumentException(
+                    "bounds must be positive, and the log must outsize its uncommitted tail");
+        }
+    }
+
+    /** Bounds that suit a snapshot every 100 MB and a far link of 35 ms. */
+    public static Settings of(int self, List<Integer> priorities) {
+        return new Settings(self, priorities, 8 * MIB, 16 * MIB, 512 * MIB, 32 * MIB, 512 * MIB);
+    }
+
+    int[] peers() {
+        return new int[] {self == 0 ? 1 : 0, self == 2 ? 1 : 2};
+    }
+
+    int priority(int voter) {
+        return priorities.get(voter);
+    }
+
+    /** The most that one message carries. Small enough that it does not hold up the ones behind it. */
+    int batchBytes() {
+        return Math.clamp(windowBytes / 8, 1, 128 << 10);
+    }
+}

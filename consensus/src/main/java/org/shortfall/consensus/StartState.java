@@ -1,0 +1,34 @@
+package org.shortfall.consensus;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What a disk holds at start-up. Give it every record of the log, oldest first, then hand it to a sequencer. */
+public final class StartState {
+    private final Snapshot snapshot;
+    private final List<Entry> committed = new ArrayList<>();
+    private final LogFold fold;
+
+    /** @param snapshot the one that the state machine starts from, or {@link Snapshot#NONE} */
+    public StartState(Snapshot snapshot) {
+        this.snapshot = snapshot;
+        this.fold = new LogFold(snapshot.index(), snapshot.term(), committed::add);
+    }
+
+    public void accept(ByteBuffer record) {
+        fold.accept(record);
+    }
+
+    Snapshot snapshot() {
+        return snapshot;
+    }
+
+    List<Entry> committed() {
+        return committed;
+    }
+
+    LogFold fold() {
+        return fold;
+    }
+}

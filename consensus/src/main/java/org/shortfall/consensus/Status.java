@@ -1,0 +1,38 @@
+package org.shortfall.consensus;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A voter's view, for operators.
+ *
+ * @param waitingFor in plain words, why this node cannot serve; null when it can
+ */
+public record Status(
+        Role role,
+        long term,
+        int leader,
+        boolean verified,
+        boolean damaged,
+        boolean caughtUp,
+        long lastIndex,
+        long durableIndex,
+        long commitIndex,
+        long snapshotIndex,
+        long suspicionTimeoutNs,
+        List<Peer> peers,
+        @Nullable String waitingFor) {
+
+    public enum Role {
+        LEADER,
+        FOLLOWER,
+        /** Has no leader, and is looking for one. */
+        CANDIDATE
+    }
+
+    /**
+     * @param silentNs time since it was last heard, or -1 if it has not been since this node started
+     * @param durableIndex known only to a leader; otherwise 0
+     */
+    public record Peer(int id, long silentNs, boolean verified, long durableIndex) {}
+}

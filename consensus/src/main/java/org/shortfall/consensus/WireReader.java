@@ -1,0 +1,78 @@
+package org.shortfall.consensus;
+
+import java.nio.ByteBuffer;
+
+/** Reads what {@link WireWriter} wrote, without moving the caller's buffer. */
+final class WireReader {
+    private final ByteBuffer buffer;
+    private final String what;
+
+    WireReader(ByteBuffer buffer, String what) {
+        this.buffer = buffer.duplicate();
+        this.what = what;
+    }
+
+    int kind(int version) {
+        int first = next();
+        if (first >> 4 != version) {
+            throw malformed("its version is " + (first >> 4) + ", and this build reads " + version);
+        }
+        return first & 0xF;
+    }
+
+    boolean flag() {
+        return next() != 0;
+    }
+
+    long number() {
+        long value = 0;
+        for (int shift = 0; shift < Long.SIZE - 1; shift += 7) {
+            int part = next();
+            value |= (part & 0x7FL) << shift;
+            if (part < 0x80) {
+                return value;
+            }
+        }
+        throw malformed("a number is too large");
+    }
+
+    long id() {
+        long value = 0;
+        for (int shift = 0; shift < Long.SIZE; shift += Byte.SIZE) {
+            value |= (long) next() << shift;
+        }
+        return value;
+    }
+
+    byte[] bytes() {
+        long length = number();
+        if (length > buffer.remaining()) {
+            throw malformed("it is cut short");
+        }
+        byte[] value = new byte[(int) length];
+        buffer.get(value);
+        return value;
+    }
+
+    boolean hasMore() {
+        return buffer.hasRemaining();
+    }
+
+    <T> T finish(T value) {
+        if (hasMore()) {
+            throw malformed("bytes are left over");
+        }
+        return value;
+    }
+
+    IllegalArgumentException malformed(String cause) {
+        return new IllegalArgumentException("unreadable " + what + ": " + cause);
+    }
+
+    private int next() {
+        if (!hasMore()) {
+            throw malformed("it is cut short");
+        }
+        return buffer.get() & 0xFF;
+    }
+}
