@@ -3,7 +3,7 @@ package org.shortfall.protocol;
 import org.shortfall.model.InvalidInputException;
 
 /** What a parcel carries. The first byte names the kind and its version: a changed layout takes a new code. */
-public sealed interface Body permits Postings, Records {
+public sealed interface Body permits Postings, Records, Epoch {
     int FILLS = 1;
     int OPENING_POSITIONS = 2;
     int RECORDS = 3;
@@ -39,6 +39,7 @@ public sealed interface Body permits Postings, Records {
             case FILLS -> PostingsCodec.read(Postings.Type.FILLS, in);
             case OPENING_POSITIONS -> PostingsCodec.read(Postings.Type.OPENING_POSITIONS, in);
             case RECORDS -> Records.read(in);
+            case EPOCH -> Epoch.read(in);
             default -> throw new InvalidInputException("a body has the unknown code " + code);
         };
     }

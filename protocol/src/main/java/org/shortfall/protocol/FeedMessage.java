@@ -1,0 +1,134 @@
+package org.shortfall.protocol;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Limits;
+
+/**
+ * A feed's message to one site, or one part of a long one. The parts share a header, and the watermark counts with the
+ * last.
+ *
+ * @param sequence counts the feed's messages to this site
+ * @param image the message holds the last tick of every instrument that has had one
+ * @param part counts from 0
+ * @param watermarkNs with this message the site has everything that the feed published up to this source time
+ */
+public record FeedMessage(
+        String feed, long sequence, boolean image, int part, boolean last, long watermarkNs, Ticks ticks) {
+    public FeedMessage {
+        Limits.name("feed", feed);
+        Limits.sequence(sequence);
+        Limits.whole("a feed message's time", watermarkNs, 0, Long.MAX_VALUE);
+    }
+
+    /** A message in one part. */
+    public static FeedMessage whole(String feed, long sequence, boolean image, long watermarkNs, Ticks ticks) {
+        return new FeedMessage(feed, sequence, image, 0, true, watermarkNs, ticks);
+    }
+
+    /** The same message with its instruments named by another table. The prices and times are shared. */
+    public FeedMessage withInstruments(int[] refs, List<String> literals) {
+        return new FeedMessage(
+                feed, sequence, image, part, last, watermarkNs, new Ticks(refs, literals, ticks.prices, ticks.timesNs));
+    }
+
+    public void writeTo(ByteWriter out) {
+        out.string(feed).varint(sequence).bool(image).varint(part).bool(last).i64(watermarkNs);
+        ticks.writeTo(out);
+    }
+
+    public static FeedMessage read(ByteReader in) {
+        return new FeedMessage(
+                in.string(),
+                in.varint(),
+                in.bool(),
+                in.count("a feed message's part", Integer.MAX_VALUE),
+                in.bool(),
+                in.i64(),
+                Ticks.read(in));
+    }
+
+    /** Ticks in columns, in any order. A ref of 0 or more is an id in a table of names; {@code ~ref} indexes the literals. */
+    public static final class Ticks {
+        public static final int MAX_SIZE = 16_384;
+        public static final Ticks NONE = new Ticks(new int[0], List.of(), new long[0], new long[0]);
+
+        private final int[] refs;
+        private final List<String> literals;
+        private final long[] prices;
+        private final long[] timesNs;
+
+        /** Takes over the arrays, which must be equally long and must not change afterwards. */
+        public Ticks(int[] refs, List<String> literals, long[] prices, long[] timesNs) {
+            Limits.whole("the number of ticks in a part", refs.length, 0, MAX_SIZE);
+            if (prices.length != refs.length || timesNs.length != refs.length) {
+                throw new IllegalArgumentException("the columns of ticks differ in length");
+            }
+            literals.forEach(name -> Limits.name("instrument", name));
+            for (int row = 0; row < refs.length; row++) {
+                Limits.price("price", prices[row]);
+                Limits.whole("a tick's time", timesNs[row], 0, Long.MAX_VALUE);
+                if (~refs[row] >= literals.size()) {
+                    throw new InvalidInputException("tick " + row + " names an instrument that the message lacks");
+                }
+            }
+            this.refs = refs;
+            this.literals = List.copyOf(literals);
+            this.prices = prices;
+            this.timesNs = timesNs;
+        }
+
+        public int size() {
+            return refs.length;
+        }
+
+        public int ref(int row) {
+            return refs[row];
+        }
+
+        public String literal(int ref) {
+            return literals.get(~ref);
+        }
+
+        public List<String> literals() {
+            return literals;
+        }
+
+        public long price(int row) {
+            return prices[row];
+        }
+
+        public long timeNs(int row) {
+            return timesNs[row];
+        }
+
+        private void writeTo(ByteWriter out) {
+            out.varint(size()).varint(literals.size());
+            literals.forEach(out::string);
+            long[] wideRefs = new long[size()];
+            for (int row = 0; row < size(); row++) {
+                wideRefs[row] = refs[row];
+            }
+            out.column(wideRefs, size()).column(prices, size()).column(timesNs, size());
+        }
+
+        private static Ticks read(ByteReader in) {
+            int size = in.count("the number of ticks in a part", MAX_SIZE);
+            List<String> literals = new ArrayList<>();
+            for (int left = in.count("the number of names in a part", MAX_SIZE); left > 0; left--) {
+                literals.add(in.string());
+            }
+            int[] refs = new int[size];
+            long[] prices = new long[size];
+            long[] timesNs = new long[size];
+            in.column(prices, size);
+            for (int row = 0; row < size; row++) {
+                refs[row] = (int) Limits.whole("an instrument's id", prices[row], -MAX_SIZE, Integer.MAX_VALUE);
+            }
+            in.column(prices, size);
+            in.column(timesNs, size);
+            return new Ticks(refs, literals, prices, timesNs);
+        }
+    }
+}
