@@ -1,0 +1,77 @@
+package org.shortfall.protocol.service;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+
+/** A rare call to one node, answered with an {@code R}. Adding one needs no work on the wire. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "query")
+public sealed interface Query<R> {
+    Class<R> resultType();
+
+    /** An operator's command, which needs the admin role. */
+    sealed interface Command<R> extends Query<R> {}
+
+    /** The node's own state. */
+    record Status() implements Query<NodeStatus> {
+        @Override
+        public Class<NodeStatus> resultType() {
+            return NodeStatus.class;
+        }
+    }
+
+    /** Every account of the shard, at one position. */
+    record Export() implements Query<Listing> {
+        @Override
+        public Class<Listing> resultType() {
+            return Listing.class;
+        }
+    }
+
+    /** The shard's worst {@code limit} accounts in shortfall, worst first and then by name, at one position. */
+    record Shortfalls(int limit) implements Query<Listing> {
+        @Override
+        public Class<Listing> resultType() {
+            return Listing.class;
+        }
+    }
+
+    /** One account's books, and its {@code limit} largest positions and charges. */
+    record Detail(String account, int limit) implements Query<AccountDetail> {
+        @Override
+        public Class<AccountDetail> resultType() {
+            return AccountDetail.class;
+        }
+    }
+
+    /** Answers as of earlier positions, in the order asked, recomputed in one pass over the node's files. */
+    record AsOf(List<AccountAt> wanted) implements Query<Listing> {
+        @Override
+        public Class<Listing> resultType() {
+            return Listing.class;
+        }
+    }
+
+    /** The instruments' current terms. */
+    record Instruments() implements Query<Catalogue> {
+        @Override
+        public Class<Catalogue> resultType() {
+            return Catalogue.class;
+        }
+    }
+
+    /** The operator vouches that this node's disk is current, so that it may vote before its peers have checked it. */
+    record Attest(String operator, String reason) implements Command<NodeStatus> {
+        @Override
+        public Class<NodeStatus> resultType() {
+            return NodeStatus.class;
+        }
+    }
+
+    /** Asks this node, if it leads, to pass leadership on. */
+    record HandOver() implements Command<NodeStatus> {
+        @Override
+        public Class<NodeStatus> resultType() {
+            return NodeStatus.class;
+        }
+    }
+}

@@ -1,0 +1,20 @@
+package org.shortfall.protocol.service;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Answer;
+import org.shortfall.model.Outcome;
+
+/**
+ * What became of a committed body's inputs, in their order.
+ *
+ * @param position covers every input, and the original of each repeat
+ * @param refusals the reason for each refused input, by its index
+ * @param answers if they were asked for, each input's account's answer; null where the input names no account
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record Receipt(
+        long position,
+        Outcome[] outcomes,
+        Map<Integer, String> refusals,
+        @Nullable Answer @Nullable [] answers) {}

@@ -1,0 +1,46 @@
+package org.shortfall.protocol.service;
+
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Answer;
+import org.shortfall.protocol.Body;
+import org.shortfall.protocol.FeedMessage;
+import org.shortfall.protocol.FeedOutcome;
+
+/** One replica, as its client sessions see it. Every method is safe on any thread, and none blocks. */
+public interface ShardService {
+    int shard();
+
+    NameIds names();
+
+    /** Whether this replica has caught up and expects to reach a leader. Clients prefer a node that is serving. */
+    boolean isServing();
+
+    /**
+     * Journals a body whose refs are this shard's ids. The caller must not touch it again. Bodies from one thread keep
+     * their order while the leader stays. The caller bounds its work in flight; past the node's own bound, or if the
+     * body is not committed within about two seconds, the reply is {@link Failure.Cause#UNAVAILABLE}.
+     */
+    void submit(Body body, boolean withAnswers, Reply<Receipt> reply);
+
+    /**
+     * Values accounts. The result has null for an account that the shard has never heard of.
+     *
+     * @param ids each account's id, or {@link NameIds#UNKNOWN} to have its name looked up once the gate opens
+     */
+    void read(String[] accounts, int[] ids, Gate gate, Reply<@Nullable Answer[]> reply);
+
+    /** Takes a feed's message to this site, whose refs are this shard's ids. */
+    void publish(FeedMessage message, Consumer<FeedOutcome> reply);
+
+    /**
+     * Follows the shortfall stream from the epoch after {@code afterEpoch}, or from a fresh list if that is empty.
+     *
+     * @return cancels the subscription
+     */
+    Runnable subscribe(OptionalLong afterEpoch, Gate gate, StreamSink sink);
+
+    /** Queries that read no replicated state ignore the gate. */
+    <R> void query(Query<R> query, Gate gate, Reply<R> reply);
+}

@@ -1,0 +1,26 @@
+package org.shortfall.protocol.service;
+
+import java.util.List;
+import org.shortfall.model.Answer;
+import org.shortfall.model.Tag;
+
+/** Receives one shard's shortfall stream, in order, on any thread. It must not block. */
+public interface StreamSink {
+    /** Every account in shortfall as of an epoch. Comes first, and only if no cursor was given. */
+    void onList(Tag tag, List<Answer> accounts);
+
+    /**
+     * The accounts that entered or left shortfall at an epoch, in the same order at every site. An account has entered
+     * if its margin is in shortfall. Epochs that changed nothing are left out.
+     */
+    void onChanges(Tag tag, List<Answer> changes);
+
+    /** At least every 50 ms: nothing else happened up to this tag. The age is that of the oldest feed in use. */
+    void onHeartbeat(Tag tag, int priceAgeMs, boolean stale);
+
+    /** The end: this replica can't give every change after the cursor, so the list must be taken again. */
+    void onGap(String reason);
+
+    /** The end: resume at another site. */
+    void onFailure(Failure failure);
+}
