@@ -1,0 +1,56 @@
+package org.shortfall.margin;
+
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Method;
+
+/** The replicated facts of one account. Nothing here depends on terms or marks. */
+final class AccountState {
+    final Lots lots = new Lots();
+    Method method;
+    boolean incomplete;
+
+    private final Balance usd = new Balance();
+    private final SortedMap<Integer, Balance> foreign = new TreeMap<>();
+
+    AccountState(Method method) {
+        this.method = method;
+    }
+
+    Balance cash(int currency) {
+        return currency == Terms.USD ? usd : foreign.computeIfAbsent(currency, _ -> new Balance());
+    }
+
+    /** The currencies whose balance is not zero, in order. */
+    List<Integer> currencies() {
+        List<Integer> currencies = new ArrayList<>();
+        if (!usd.isZero()) {
+            currencies.add(Terms.USD);
+        }
+        foreign.forEach((currency, balance) -> {
+            if (!balance.isZero()) {
+                currencies.add(currency);
+            }
+        });
+        return currencies;
+    }
+
+    Holdings holdings() {
+        Map<Integer, BigDecimal> cash = new TreeMap<>();
+        for (int currency : currencies()) {
+            cash.put(currency, new BigDecimal(cash(currency).amount(), Decimals.PLACES));
+        }
+        List<Lot> held = new ArrayList<>(lots.size());
+        lots.forEach((instrument, book, _, quantity) -> {
+            if (quantity != 0) {
+                held.add(new Lot(instrument, book, lots.exact(instrument, book, quantity)));
+            }
+        });
+        return new Holdings(method, incomplete, cash, held);
+    }
+}

@@ -1,0 +1,33 @@
+package org.shortfall.margin;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.shortfall.model.Method;
+
+/**
+ * An account in plain form.
+ *
+ * @param cash by currency: {@link Terms#USD} or an instrument's id
+ * @param lots several for the same book and instrument add up
+ */
+public record Holdings(Method method, boolean incomplete, Map<Integer, BigDecimal> cash, List<Lot> lots) {
+    /** The account after a deposit, or a withdrawal if {@code amount} is negative. */
+    public Holdings withCash(int currency, BigDecimal amount) {
+        Map<Integer, BigDecimal> newCash = new TreeMap<>(cash);
+        newCash.merge(currency, amount, BigDecimal::add);
+        return new Holdings(method, incomplete, newCash, lots);
+    }
+
+    /** The account after a trade in {@code instrument}, which has these {@code terms}. */
+    public Holdings withFill(int book, int instrument, Terms terms, long quantity, long price) {
+        Lot traded = new Lot(instrument, book, BigInteger.valueOf(quantity));
+        List<Lot> newLots = new ArrayList<>(lots);
+        newLots.add(traded);
+        BigDecimal cost = Rules.worth(Rules.units(terms, traded.quantity()), price);
+        return new Holdings(method, incomplete, cash, newLots).withCash(terms.currency(), cost.negate());
+    }
+}

@@ -1,0 +1,207 @@
+package org.shortfall.margin;
+
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An account's quantities, sorted by instrument and then book, so that a snapshot needs no sort. They lie in small
+ * pages, so that no change moves more than one page. A lot at zero is kept only if it has had its opening position.
+ */
+final class Lots {
+    /** Stands for a quantity that does not fit a long. */
+    static final long WIDE = Long.MIN_VALUE;
+
+    private static final int PAGE_LOTS = 64;
+    private static final long OPENED = 1;
+
+    /** Each holds its count of lots, then a key and a quantity for each. Only a sole page may be empty. */
+    private long[][] pages = {new long[1]};
+    /** The least key that belongs in each page. */
+    private long[] floors = {0};
+
+    private int pageCount = 1;
+    private int size;
+    private @Nullable Map<Long, BigInteger> wideQuantities;
+
+    @FunctionalInterface
+    interface Visitor {
+        /** If {@code quantity} is {@link #WIDE}, {@link #exact} has the real one. */
+        void lot(int instrument, int book, boolean opened, long quantity);
+    }
+
+    int size() {
+        return size;
+    }
+
+    void add(int instrument, int book, long quantity) {
+        long key = key(instrument, book);
+        int page = pageOf(key);
+        int at = find(pages[page], key);
+        long old = at < 0 ? 0 : pages[page][at + 1];
+        long sum = old + quantity;
+        if (old == WIDE || sum == WIDE || ((old ^ sum) & (quantity ^ sum)) < 0) {
+            set(instrument, book, false, exact(instrument, book, old).add(BigInteger.valueOf(quantity)));
+        } else {
+            store(page, at, key, sum);
+        }
+    }
+
+    /** Adds an opening position, unless the lot has had one. Returns whether it did. */
+    boolean open(int instrument, int book, long quantity) {
+        long key = key(instrument, book);
+        int page = pageOf(key);
+        int at = find(pages[page], key);
+        if (at < 0) {
+            store(page, at, key | OPENED, quantity);
+            return true;
+        }
+        if ((pages[page][at] & OPENED) != 0) {
+            return false;
+        }
+        pages[page][at] |= OPENED;
+        add(instrument, book, quantity);
+        return true;
+    }
+
+    /** Replaces a quantity. A lot that has been opened stays so. */
+    void set(int instrument, int book, boolean opened, BigInteger quantity) {
+        long key = key(instrument, book);
+        long narrow = quantity.bitLength() < Long.SIZE ? quantity.longValue() : WIDE;
+        if (narrow == WIDE) {
+            wideQuantities = Objects.requireNonNullElseGet(wideQuantities, HashMap::new);
+            wideQuantities.put(key, quantity);
+        } else if (wideQuantities != null) {
+            wideQuantities.remove(key);
+        }
+        int page = pageOf(key);
+        store(page, find(pages[page], key), opened ? key | OPENED : key, narrow);
+    }
+
+    /** Adds a lot that sorts after all the others. */
+    void append(int instrument, int book, boolean opened, long quantity) {
+        int page = pageCount - 1;
+        store(page, ~end(pages[page]), key(instrument, book) | (opened ? OPENED : 0), quantity);
+    }
+
+    BigInteger exact(int instrument, int book, long quantity) {
+        return quantity == WIDE
+                ? Objects.requireNonNull(Objects.requireNonNull(wideQuantities).get(key(instrument, book)))
+                : BigInteger.valueOf(quantity);
+    }
+
+    void forEach(Visitor visitor) {
+        visit(0, Long.MAX_VALUE, visitor);
+    }
+
+    void forEachOf(int instrument, Visitor visitor) {
+        visit(key(instrument, 0), key(instrument, Integer.MAX_VALUE) | OPENED, visitor);
+    }
+
+    private void visit(long firstKey, long lastKey, Visitor visitor) {
+        int page = pageOf(firstKey);
+        int found = find(pages[page], firstKey);
+        for (int at = found < 0 ? ~found : found; page < pageCount; page++, at = 1) {
+            long[] lots = pages[page];
+            for (int end = end(lots); at < end; at += 2) {
+                long key = lots[at];
+                if (key > lastKey) {
+                    return;
+                }
+                visitor.lot((int) (key >>> 32), (int) key >>> 1, (key & OPENED) != 0, lots[at + 1]);
+            }
+        }
+    }
+
+    private static long key(int instrument, int book) {
+        return (long) instrument << 32 | (long) book << 1;
+    }
+
+    private static int end(long[] page) {
+        return 1 + 2 * (int) page[0];
+    }
+
+    private int pageOf(long key) {
+        if (pageCount == 1) {
+            return 0;
+        }
+        int found = Arrays.binarySearch(floors, 1, pageCount, key);
+        return found >= 0 ? found : ~found - 1;
+    }
+
+    /** The key's index, or the complement of where it would go. A straight scan lets the memory be read ahead. */
+    private static int find(long[] page, long key) {
+        int end = end(page);
+        int at = 1;
+        while (at < end && page[at] < key) {
+            at += 2;
+        }
+        return at < end && (page[at] & ~OPENED) == key ? at : ~at;
+    }
+
+    private void store(int page, int at, long key, long quantity) {
+        if (at >= 0) {
+            long[] lots = pages[page];
+            lots[at] |= key;
+            lots[at + 1] = quantity;
+            if (quantity == 0 && (lots[at] & OPENED) == 0) {
+                remove(page, at);
+            }
+        } else if (quantity != 0 || (key & OPENED) != 0) {
+            insert(page, ~at, key, quantity);
+        }
+    }
+
+    private void insert(int page, int at, long key, long quantity) {
+        long[] lots = pages[page];
+        int end = end(lots);
+        if (lots[0] == PAGE_LOTS) {
+            // A run of ascending keys leaves full pages behind it.
+            int cut = at == end && page == pageCount - 1 ? end : 1 + PAGE_LOTS;
+            split(page, cut, cut == end ? key : lots[cut]);
+            int target = pageOf(key & ~OPENED);
+            insert(target, target == page ? at : at - cut + 1, key, quantity);
+            return;
+        }
+        if (end == lots.length) {
+            lots = pages[page] = Arrays.copyOf(lots, Math.min(end + 16, 1 + 2 * PAGE_LOTS));
+        }
+        System.arraycopy(lots, at, lots, at + 2, end - at);
+        lots[at] = key;
+        lots[at + 1] = quantity;
+        lots[0]++;
+        size++;
+    }
+
+    private void split(int page, int cut, long firstUpperKey) {
+        long[] lots = pages[page];
+        long[] upper = Arrays.copyOfRange(lots, cut - 1, end(lots));
+        upper[0] = upper.length / 2;
+        pages[page] = Arrays.copyOf(lots, cut);
+        pages[page][0] = cut / 2;
+        if (pageCount == pages.length) {
+            pages = Arrays.copyOf(pages, 2 * pageCount);
+            floors = Arrays.copyOf(floors, 2 * pageCount);
+        }
+        System.arraycopy(pages, page + 1, pages, page + 2, pageCount - page - 1);
+        System.arraycopy(floors, page + 1, floors, page + 2, pageCount - page - 1);
+        pages[page + 1] = upper;
+        floors[page + 1] = firstUpperKey & ~OPENED;
+        pageCount++;
+    }
+
+    private void remove(int page, int at) {
+        long[] lots = pages[page];
+        System.arraycopy(lots, at + 2, lots, at, end(lots) - at - 2);
+        lots[0]--;
+        size--;
+        if (lots[0] == 0 && pageCount > 1) {
+            pageCount--;
+            System.arraycopy(pages, page + 1, pages, page, pageCount - page);
+            System.arraycopy(floors, page + 1, floors, page, pageCount - page);
+        }
+    }
+}

@@ -1,0 +1,191 @@
+package org.shortfall.margin;
+
+import static java.math.BigDecimal.ZERO;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Kind;
+import org.shortfall.model.Method;
+import org.shortfall.model.Scenarios;
+
+/** The plain calculation: one account from scratch, in numbers of any size. {@link Book} must equal it exactly. */
+public final class Reference {
+    private final Holdings holdings;
+    private final Market market;
+    private final List<Breakdown.Position> positions = new ArrayList<>();
+    private final SortedMap<Integer, ClassTotals> classes = new TreeMap<>();
+    private final SortedMap<Integer, CurrencyTotals> currencies = new TreeMap<>();
+    private long feedMask;
+    private boolean overridden;
+
+    private static final class ClassTotals {
+        final List<BigDecimal> gains = new ArrayList<>(Collections.nCopies(Scenarios.POINTS, ZERO));
+        BigDecimal minimum = ZERO;
+
+        void gain(int point, BigDecimal amount) {
+            gains.set(point, gains.get(point).add(amount));
+        }
+    }
+
+    private static final class CurrencyTotals {
+        BigDecimal cash = ZERO;
+        BigDecimal positions = ZERO;
+        BigDecimal requirement = ZERO;
+    }
+
+    private Reference(Holdings holdings, Market market) {
+        this.holdings = holdings;
+        this.market = market;
+    }
+
+    public static Valuation value(Holdings holdings, Market market) {
+        return explain(holdings, market).valuation();
+    }
+
+    public static Breakdown explain(Holdings holdings, Market market) {
+        return new Reference(holdings, market).calculate();
+    }
+
+    private Breakdown calculate() {
+        holdings.cash().forEach((currency, amount) -> {
+            if (amount.signum() != 0) {
+                totalsIn(currency).cash = amount;
+            }
+        });
+        lotsByInstrument().forEach(this::addPosition);
+
+        List<Breakdown.RiskClass> chargedClasses = new ArrayList<>();
+        classes.forEach((underlying, totals) -> chargedClasses.add(chargeClass(underlying, totals)));
+        List<Breakdown.Currency> converted = new ArrayList<>();
+        currencies.forEach((currency, totals) -> converted.add(convert(currency, totals)));
+
+        Valuation valuation = new Valuation(Rules.margin(converted, holdings.incomplete(), overridden), feedMask);
+        return new Breakdown(valuation, positions, chargedClasses, converted);
+    }
+
+    private Map<Integer, List<Lot>> lotsByInstrument() {
+        Map<Integer, List<Lot>> byInstrument = new TreeMap<>();
+        for (Lot lot : holdings.lots()) {
+            byInstrument
+                    .computeIfAbsent(lot.instrument(), _ -> new ArrayList<>(1))
+                    .add(lot);
+        }
+        return byInstrument;
+    }
+
+    private void addPosition(int instrument, List<Lot> lots) {
+        BigInteger quantity = BigInteger.ZERO;
+        for (Lot lot : lots) {
+            quantity = quantity.add(lot.quantity());
+        }
+        if (quantity.signum() == 0) {
+            return;
+        }
+        Listing listing = use(instrument);
+        Terms terms = listing.terms();
+        BigInteger units = Rules.units(terms, quantity);
+        BigDecimal value = Rules.worth(units, listing.mark());
+        boolean inClass = holdings.method() == Method.PORTFOLIO && addToClass(instrument, listing, units);
+        BigDecimal charge = inClass ? ZERO : chargeByRules(listing, quantity);
+        BigDecimal concentration = concentration(listing, units);
+
+        CurrencyTotals totals = totalsIn(terms.currency());
+        totals.positions = totals.positions.add(value);
+        totals.requirement = totals.requirement.add(charge).add(concentration);
+        positions.add(new Breakdown.Position(
+                instrument, terms.currency(), quantity, lots, listing.mark(), value, inClass, charge, concentration));
+    }
+
+    private BigDecimal chargeByRules(Listing listing, BigInteger quantity) {
+        Terms terms = listing.terms();
+        boolean isLong = quantity.signum() > 0;
+        long each;
+        if (terms.kind().isOption()) {
+            Listing underlying = use(terms.underlying());
+            each = isLong
+                    ? Rules.longCharge(terms, listing.mark())
+                    : Rules.shortOptionCharge(terms, underlying.terms().rates(), underlying.mark());
+        } else {
+            each = isLong ? Rules.longCharge(terms, listing.mark()) : Rules.shortCharge(terms, listing.mark());
+        }
+        return Rules.worth(quantity.abs().multiply(BigInteger.valueOf(Rules.chargesPerContract(terms))), each);
+    }
+
+    private static BigDecimal concentration(Listing listing, BigInteger units) {
+        BigInteger beyond =
+                units.abs().subtract(BigInteger.valueOf(listing.terms().liquidQuantity()));
+        return beyond.signum() > 0
+                ? Rules.worth(beyond, Rules.concentrationCharge(listing.terms(), listing.mark()))
+                : ZERO;
+    }
+
+    /** Returns false, having added nothing, if the instrument belongs to no class. */
+    private boolean addToClass(int instrument, Listing listing, BigInteger units) {
+        Terms terms = listing.terms();
+        if (terms.kind() == Kind.STOCK) {
+            ClassTotals totals = classes.computeIfAbsent(instrument, _ -> new ClassTotals());
+            for (int point = 0; point < Scenarios.POINTS; point++) {
+                totals.gain(point, Rules.worth(units, Rules.stockGain(terms.rates(), listing.mark(), point)));
+            }
+            return true;
+        }
+        if (terms.kind().isOption()
+                && Rules.joinsClass(
+                        terms,
+                        !listing.scenarios().isEmpty(),
+                        use(terms.underlying()).terms())) {
+            ClassTotals totals = classes.computeIfAbsent(terms.underlying(), _ -> new ClassTotals());
+            for (int point = 0; point < Scenarios.POINTS; point++) {
+                totals.gain(point, Rules.worth(units, listing.scenarios().get(point)));
+            }
+            long minimum = Rules.classMinimum(units.signum() < 0, listing.mark());
+            totals.minimum = totals.minimum.add(Rules.worth(units.abs(), minimum));
+            return true;
+        }
+        return false;
+    }
+
+    private Breakdown.RiskClass chargeClass(int underlying, ClassTotals totals) {
+        BigDecimal leastGain = Collections.min(totals.gains);
+        BigDecimal charge = leastGain.negate().max(totals.minimum);
+        int currency = market.listing(underlying).terms().currency();
+        CurrencyTotals inCurrency = totalsIn(currency);
+        inCurrency.requirement = inCurrency.requirement.add(charge);
+        return new Breakdown.RiskClass(
+                underlying, currency, totals.gains, totals.gains.indexOf(leastGain), totals.minimum, charge);
+    }
+
+    private Breakdown.Currency convert(int currency, CurrencyTotals totals) {
+        BigDecimal equity = totals.cash.add(totals.positions);
+        if (currency == Terms.USD) {
+            return new Breakdown.Currency(currency, totals.cash, equity, totals.requirement, Decimals.ONE, 0);
+        }
+        Listing fx = use(currency);
+        return new Breakdown.Currency(
+                currency,
+                totals.cash,
+                equity,
+                totals.requirement,
+                fx.mark(),
+                fx.terms().rates().longRate());
+    }
+
+    private CurrencyTotals totalsIn(int currency) {
+        return currencies.computeIfAbsent(currency, _ -> new CurrencyTotals());
+    }
+
+    /** Looks an instrument up, and notes that the value depends on it. */
+    private Listing use(int instrument) {
+        Listing listing = market.listing(instrument);
+        feedMask |= 1L << listing.terms().feed();
+        overridden |= listing.overridden();
+        return listing;
+    }
+}

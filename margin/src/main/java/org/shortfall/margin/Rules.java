@@ -1,0 +1,118 @@
+package org.shortfall.margin;
+
+import static org.shortfall.model.Decimals.ONE;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.util.List;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Kind;
+import org.shortfall.model.Margin;
+import org.shortfall.model.Rates;
+import org.shortfall.model.Scenarios;
+
+/**
+ * The formulas of docs/margin-rules.md, shared by {@link Reference} and {@link Book}. Prices, rates and charges are
+ * {@link Decimals}. Within the limits no per-unit figure passes 10^17, so none of them wraps.
+ */
+final class Rules {
+    /** The most that a unit of an option adds to its class's minimum. */
+    static final long CLASS_MINIMUM = 37_500_000;
+
+    private static final long LOW_PRICE = 5 * ONE;
+    private static final long LOW_PRICE_FLOOR = 250_000_000;
+    private static final long OPTION_FLOOR_RATE = 10_000_000;
+    private static final int STEPS = Scenarios.POINTS / 2;
+    private static final int CENT_PLACES = 2;
+
+    private Rules() {}
+
+    static BigInteger units(Terms terms, BigInteger quantity) {
+        return quantity.multiply(BigInteger.valueOf(terms.multiplier()));
+    }
+
+    static BigDecimal worth(BigInteger count, long each) {
+        return times(new BigDecimal(count), each);
+    }
+
+    static BigDecimal times(BigDecimal amount, long decimal) {
+        return amount.multiply(Decimals.toBigDecimal(decimal));
+    }
+
+    /** A future is charged by the contract, and everything else by the unit. */
+    static long chargesPerContract(Terms terms) {
+        return terms.kind() == Kind.FUTURE ? 1 : terms.multiplier();
+    }
+
+    static long longCharge(Terms terms, long mark) {
+        return switch (terms.kind()) {
+            case STOCK, BOND, FX -> share(terms.rates().longRate(), mark);
+            case FUTURE -> terms.contractMargin();
+            case CALL, PUT -> Math.max(0, mark);
+        };
+    }
+
+    /** For anything but an option: see {@link #shortOptionCharge}. */
+    static long shortCharge(Terms terms, long mark) {
+        long byRate = share(terms.rates().shortRate(), mark);
+        return switch (terms.kind()) {
+            case STOCK -> Math.max(byRate, mark >= LOW_PRICE ? LOW_PRICE : Math.max(LOW_PRICE_FLOOR, mark));
+            case BOND, FX -> byRate;
+            case FUTURE -> terms.contractMargin();
+            case CALL, PUT -> throw new IllegalArgumentException("a short option's charge needs its underlying");
+        };
+    }
+
+    static long shortOptionCharge(Terms option, Rates underlyingRates, long underlyingMark) {
+        boolean call = option.kind() == Kind.CALL;
+        long outOfTheMoney = Math.max(0, call ? option.strike() - underlyingMark : underlyingMark - option.strike());
+        long floor = share(OPTION_FLOOR_RATE, call ? underlyingMark : option.strike());
+        return Math.max(share(underlyingRates.optionRate(), underlyingMark) - outOfTheMoney, floor);
+    }
+
+    /** The add-on for each unit beyond the liquid quantity. */
+    static long concentrationCharge(Terms terms, long mark) {
+        return terms.kind() == Kind.STOCK ? share(terms.rates().addonRate(), mark) : 0;
+    }
+
+    /** Whether the portfolio method puts an option in its underlying's class. A class has one currency. */
+    static boolean joinsClass(Terms option, boolean hasScenarios, Terms underlying) {
+        return hasScenarios && option.currency() == underlying.currency();
+    }
+
+    /** What a unit of stock gains at a point, from 0 (down5) to 9 (up5), rounded half to even. */
+    static long stockGain(Rates rates, long mark, int point) {
+        long fifths = point < STEPS ? (point - STEPS) * rates.moveDown() : (point - STEPS + 1) * rates.moveUp();
+        long divisor = STEPS * ONE;
+        long fraction = Math.floorMod(mark, divisor) * fifths;
+        long floor = Math.floorDiv(mark, divisor) * fifths + Math.floorDiv(fraction, divisor);
+        return Math.floorMod(fraction, divisor) + (floor & 1) > divisor / 2 ? floor + 1 : floor;
+    }
+
+    /** What a unit of an option adds to its class's minimum. */
+    static long classMinimum(boolean isShort, long mark) {
+        return isShort ? CLASS_MINIMUM : Math.clamp(mark, 0, CLASS_MINIMUM);
+    }
+
+    /** Converts each currency's exact totals, then rounds equity down and the requirement up. */
+    static Margin margin(List<Breakdown.Currency> currencies, boolean incomplete, boolean overridden) {
+        BigDecimal equity = BigDecimal.ZERO;
+        BigDecimal requirement = BigDecimal.ZERO;
+        for (Breakdown.Currency currency : currencies) {
+            equity = equity.add(currency.equityUsd());
+            requirement = requirement.add(currency.requirementUsd());
+        }
+        return new Margin(
+                equity.setScale(CENT_PLACES, RoundingMode.FLOOR),
+                requirement.setScale(CENT_PLACES, RoundingMode.CEILING),
+                incomplete,
+                overridden);
+    }
+
+    /** Rate x price, rounded up. A price below zero counts as zero, so that no charge is a credit. */
+    private static long share(long rate, long price) {
+        long positive = Math.max(0, price);
+        return positive / ONE * rate + (positive % ONE * rate + ONE - 1) / ONE;
+    }
+}
