@@ -11,10 +11,12 @@ import org.shortfall.model.Outcome;
  * @param position covers every input, and the original of each repeat
  * @param refusals the reason for each refused input, by its index
  * @param answers if they were asked for, each input's account's answer; null where the input names no account
+ * @param agedAtNs the node's monotonic time, read before the answers' ages were
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Receipt(
         long position,
         Outcome[] outcomes,
         Map<Integer, String> refusals,
-        @Nullable Answer @Nullable [] answers) {}
+        @Nullable Answer @Nullable [] answers,
+        long agedAtNs) {}

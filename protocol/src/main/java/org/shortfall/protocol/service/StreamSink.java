@@ -4,19 +4,19 @@ import java.util.List;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Tag;
 
-/** Receives one shard's shortfall stream, in order, on any thread. It must not block. */
+/** Receives one shard's shortfall stream, in order, on any thread. It must not block. {@code agedAtNs} is the node's monotonic time, read before the ages were. */
 public interface StreamSink {
     /** Every account in shortfall as of an epoch. Comes first, and only if no cursor was given. */
-    void onList(Tag tag, List<Answer> accounts);
+    void onList(Tag tag, List<Answer> accounts, long agedAtNs);
 
     /**
      * The accounts that entered or left shortfall at an epoch, in the same order at every site. An account has entered
      * if its margin is in shortfall. Epochs that changed nothing are left out.
      */
-    void onChanges(Tag tag, List<Answer> changes);
+    void onChanges(Tag tag, List<Answer> changes, long agedAtNs);
 
     /** At least every 50 ms: nothing else happened up to this tag. The age is that of the oldest feed in use. */
-    void onHeartbeat(Tag tag, int priceAgeMs, boolean stale);
+    void onHeartbeat(Tag tag, int priceAgeMs, boolean stale, long agedAtNs);
 
     /** The end: this replica can't give every change after the cursor, so the list must be taken again. */
     void onGap(String reason);

@@ -1,0 +1,60 @@
+package org.shortfall.protocol;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.shortfall.model.InvalidInputException;
+
+/**
+ * A body on its way into the journal. An entry's payload is a version byte and a run of parcels.
+ *
+ * @param origin the process that waits to acknowledge it, or {@link #NO_ORIGIN}
+ * @param request tells that process's parcels apart
+ * @param body an encoded {@link Body}, which nobody may change
+ */
+public record Parcel(long origin, long request, ByteBuffer body) {
+    public static final long NO_ORIGIN = 0;
+    private static final int VERSION = 1;
+    private static final int MOST_HEADER_BYTES = 8 + 10 + 5;
+
+    public int sizeBytes() {
+        return body.remaining();
+    }
+
+    public static byte[] pack(List<Parcel> parcels) {
+        int capacity = 1;
+        for (Parcel parcel : parcels) {
+            capacity += MOST_HEADER_BYTES + parcel.sizeBytes();
+        }
+        ByteWriter out = new ByteWriter(capacity).u8(VERSION);
+        for (Parcel parcel : parcels) {
+            ByteBuffer body = parcel.body;
+            out.i64(parcel.origin).varint(parcel.request).varint(body.remaining());
+            out.raw(body.array(), body.arrayOffset() + body.position(), body.remaining());
+        }
+        return out.toArray();
+    }
+
+    /** The parcels share {@code payload}. An empty payload, such as a new leader's first, has none. */
+    public static List<Parcel> unpack(byte[] payload) {
+        List<Parcel> parcels = new ArrayList<>();
+        if (payload.length == 0) {
+            return parcels;
+        }
+        ByteReader in = new ByteReader(payload);
+        int version = in.u8();
+        if (version != VERSION) {
+            throw new InvalidInputException("an entry has the unknown format version " + version);
+        }
+        while (in.remaining() > 0) {
+            long origin = in.i64();
+            long request = in.varint();
+            int length = in.count("a parcel's length", payload.length);
+            int start = in.position();
+            in.slice(length);
+            parcels.add(new Parcel(
+                    origin, request, ByteBuffer.wrap(payload, start, length).slice()));
+        }
+        return parcels;
+    }
+}
