@@ -46,16 +46,16 @@ public final class Token {
     }
 
     public Token including(int shard, long position) {
-        if (position <= position(shard)) {
-            return this;
-        }
-        long[] raised = positions.clone();
-        raised[shard - 1] = position;
-        return new Token(cluster, raised);
+        return position <= position(shard) ? this : with(shard, position);
     }
 
     public Token including(Tag tag) {
         return including(tag.shard(), tag.position());
+    }
+
+    /** The same token, but having seen nothing of one shard. */
+    public Token without(int shard) {
+        return with(shard, 0);
     }
 
     /** Covers both tokens. Refuses one from another cluster. */
@@ -88,6 +88,12 @@ public final class Token {
             text.append('-').append(Long.toString(position, RADIX));
         }
         return text.toString();
+    }
+
+    private Token with(int shard, long position) {
+        long[] changed = positions.clone();
+        changed[shard - 1] = position;
+        return new Token(cluster, changed);
     }
 
     private static InvalidInputException malformed() {

@@ -1,0 +1,34 @@
+package org.shortfall.client;
+
+import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Answer;
+import org.shortfall.model.Outcome;
+import org.shortfall.model.Token;
+
+/**
+ * What became of an input. An input that the client had to send again may be a {@link Outcome#DUPLICATE} of itself.
+ *
+ * @param reason why it was refused; otherwise empty
+ * @param token covers the input, or the original that it repeats
+ * @param answer the account's answer with the input in it, if that was asked for and the account is known
+ */
+public record Ack(
+        Outcome outcome,
+        String reason,
+        Token token,
+        @Nullable Answer answer) {
+    /** Two shards' word on one input. It is new if it was new to either, and a refusal or conflict prevails. */
+    Ack and(Ack other) {
+        Ack graver = gravity(other.outcome) > gravity(outcome) ? other : this;
+        return new Ack(graver.outcome, graver.reason, token.merge(other.token), null);
+    }
+
+    private static int gravity(Outcome outcome) {
+        return switch (outcome) {
+            case DUPLICATE -> 0;
+            case SAVED -> 1;
+            case CONFLICT -> 2;
+            case REFUSED -> 3;
+        };
+    }
+}

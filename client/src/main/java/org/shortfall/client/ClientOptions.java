@@ -1,0 +1,68 @@
+package org.shortfall.client;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.model.Limits;
+
+/**
+ * How a client reaches its cluster.
+ *
+ * @param site the home site
+ * @param pinned whether it stays with the home site even when that can't serve
+ * @param timeout how long a call is tried before its outcome is given up as unknown
+ * @param maxInFlight how many inputs may be unanswered at once, and apart from them how many reads
+ * @param waitsForRoom whether a call past that bound blocks its caller, or fails at once as overloaded
+ */
+public record ClientOptions(
+        ClusterFolder folder,
+        String site,
+        String apiToken,
+        boolean pinned,
+        Duration timeout,
+        int maxInFlight,
+        boolean waitsForRoom) {
+    public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
+    public static final int MAX_IN_FLIGHT = 262_144;
+
+    public ClientOptions {
+        var _ = folder.config().site(site);
+        Limits.whole(
+                "the timeout in milliseconds",
+                timeout.toMillis(),
+                1,
+                Duration.ofDays(1).toMillis());
+        Limits.whole("maxInFlight", maxInFlight, 1, MAX_IN_FLIGHT);
+    }
+
+    public static ClientOptions of(Path clusterFolder, String site, String apiToken) {
+        return of(ClusterFolder.open(clusterFolder), site, apiToken);
+    }
+
+    public static ClientOptions of(ClusterFolder folder, String site, String apiToken) {
+        return new ClientOptions(folder, site, apiToken, false, DEFAULT_TIMEOUT, MAX_IN_FLIGHT, true);
+    }
+
+    public ClientOptions pinnedToSite() {
+        return new ClientOptions(folder, site, apiToken, true, timeout, maxInFlight, waitsForRoom);
+    }
+
+    public ClientOptions withTimeout(Duration newTimeout) {
+        return new ClientOptions(folder, site, apiToken, pinned, newTimeout, maxInFlight, waitsForRoom);
+    }
+
+    public ClientOptions withMaxInFlight(int newMaxInFlight) {
+        return new ClientOptions(folder, site, apiToken, pinned, timeout, newMaxInFlight, waitsForRoom);
+    }
+
+    /** For callers that must never block, such as a server's event loop. */
+    public ClientOptions failingWhenFull() {
+        return new ClientOptions(folder, site, apiToken, pinned, timeout, maxInFlight, false);
+    }
+
+    /** Leaves out the API token. */
+    @Override
+    public String toString() {
+        return "a client of " + folder.path() + " at site " + site;
+    }
+}

@@ -1,0 +1,34 @@
+package org.shortfall.client;
+
+import java.time.Duration;
+import java.util.Optional;
+import org.shortfall.model.Tick;
+
+/**
+ * Publishes one feed to every shard's node at one site. It keeps each instrument's latest tick, sends what changed, and
+ * sends everything again to a node that missed a message or restarted. Any thread may call it, and it never waits for
+ * the network: ticks for a slow node are conflated.
+ */
+public interface FeedPublisher extends AutoCloseable {
+    Duration DEFAULT_FLUSH_INTERVAL = Duration.ofMillis(2);
+
+    /** Refuses a price past the limits, or a time in the future, with an {@code InvalidInputException}. */
+    void tick(String instrument, long price, long timeNs);
+
+    default void tick(Tick tick) {
+        tick(tick.instrument(), tick.price(), tick.timeNs());
+    }
+
+    /**
+     * Says that this publisher has been given every instrument's last tick up to a source time. This is the feed's
+     * heartbeat: answers are only as fresh as the latest such time, so call it every few milliseconds, ticks or no ticks.
+     */
+    void completeTo(long watermarkNs);
+
+    /** Why some node is not taking the feed at present, if one is not. */
+    Optional<String> problem();
+
+    /** Sends what is left, without waiting for replies. */
+    @Override
+    void close();
+}

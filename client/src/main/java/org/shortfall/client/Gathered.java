@@ -1,0 +1,52 @@
+package org.shortfall.client;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.shortfall.cluster.ClusterConfig;
+import org.shortfall.model.Input;
+import org.shortfall.model.Token;
+
+/** Joins many results into one future. */
+final class Gathered {
+    private Gathered() {}
+
+    static CompletableFuture<List<Ack>> acks(ShortfallClient client, List<? extends Input> inputs, boolean answers) {
+        if (inputs.isEmpty()) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        CompletableFuture<List<Ack>> future = new CompletableFuture<>();
+        Ack[] acks = new Ack[inputs.size()];
+        client.submitAll(inputs, answers, new Handler<>() {
+            private int missing = acks.length;
+
+            @Override
+            public void onResult(int index, Ack ack) {
+                acks[index] = ack;
+                if (--missing == 0) {
+                    future.complete(List.of(acks));
+                }
+            }
+
+            @Override
+            public void onFailure(int index, ShortfallException failure) {
+                future.completeExceptionally(failure);
+            }
+        });
+        return future;
+    }
+
+    static <R> CompletableFuture<Seen<List<R>>> fromEveryShard(
+            ClusterConfig cluster, IntFunction<CompletableFuture<Seen<R>>> ask) {
+        return all(IntStream.rangeClosed(1, cluster.shardCount()).mapToObj(ask).toList())
+                .thenApply(parts -> new Seen<>(
+                        parts.stream().map(Seen::value).toList(),
+                        parts.stream().map(Seen::token).reduce(Token::merge).orElseThrow()));
+    }
+
+    static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> parts) {
+        return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> parts.stream().map(CompletableFuture::join).toList());
+    }
+}

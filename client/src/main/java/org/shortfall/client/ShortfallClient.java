@@ -1,0 +1,116 @@
+package org.shortfall.client;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.shortfall.cluster.ClusterConfig;
+import org.shortfall.model.Answer;
+import org.shortfall.model.Input;
+import org.shortfall.model.Tick;
+import org.shortfall.model.Token;
+import org.shortfall.protocol.FeedOutcome;
+import org.shortfall.protocol.service.Listing;
+import org.shortfall.protocol.service.Query;
+
+/**
+ * A connection to a cluster. It uses its home site while that is well and another while it is not, and sends again
+ * whatever is unanswered. It keeps its own {@link Token}, so its reads include its acknowledged inputs and never go back.
+ *
+ * <p>Any thread may call it. Handlers, listeners and the stages that depend on its futures run on the client's one
+ * thread, and must not block. A call fails with a {@link ShortfallException}.
+ */
+public interface ShortfallClient extends AutoCloseable {
+    /** Returns at once. Calls wait for their connections. */
+    @SuppressWarnings("DoNotCallSuggester")
+    static ShortfallClient open(ClientOptions options) {
+        throw new UnsupportedOperationException();
+    }
+
+    ClusterConfig cluster();
+
+    /** Covers all that this client has seen or saved. */
+    Token token();
+
+    /** Makes this client's later reads include what another holder of a token has seen. */
+    void observe(Token token);
+
+    /** Completes once the input is durable at two sites, in every shard that needs it. */
+    default CompletableFuture<Ack> submit(Input input) {
+        return Gathered.acks(this, List.of(input), false).thenApply(List::getFirst);
+    }
+
+    /** The same, with the account's new answer in the acknowledgement. */
+    default CompletableFuture<Ack> submitAndRead(Input.ForAccount input) {
+        return Gathered.acks(this, List.of(input), true).thenApply(List::getFirst);
+    }
+
+    /** Completes once all are acknowledged. If it fails, any of them may have been saved: send them all again. */
+    default CompletableFuture<List<Ack>> submitAll(List<? extends Input> inputs) {
+        return Gathered.acks(this, inputs, false);
+    }
+
+    /** The form for high rates: no future, and one call to the handler for each input. The list is copied. */
+    void submitAll(List<? extends Input> inputs, boolean withAnswers, Handler<Ack> handler);
+
+    /** Empty for an account that the cluster has never heard of. */
+    default CompletableFuture<Optional<Answer>> read(String account) {
+        return read(account, Consistency.SESSION).thenApply(Seen::value);
+    }
+
+    CompletableFuture<Seen<Optional<Answer>>> read(String account, Consistency consistency);
+
+    /** The form for high rates: no future, and one call to the handler for each account. The list is copied. */
+    void readAll(List<String> accounts, Handler<Optional<Answer>> handler);
+
+    /** Every account's answer: a listing for each shard, each at one position. */
+    default CompletableFuture<Seen<List<Listing>>> export(Consistency consistency) {
+        return queryEveryShard(new Query.Export(), consistency);
+    }
+
+    /** The accounts in shortfall in all shards, worst first. */
+    default CompletableFuture<Seen<ShortfallPage>> shortfalls(int offset, int limit, Consistency consistency) {
+        return queryEveryShard(ShortfallPage.query(offset, limit), consistency)
+                .thenApply(seen -> seen.map(listings -> ShortfallPage.merge(listings, offset, limit)));
+    }
+
+    /** Follows the accounts that enter and leave shortfall, starting with each shard's list. */
+    default Subscription subscribe(StreamListener listener) {
+        return subscribe(StreamCursor.start(cluster()), Consistency.SESSION, listener);
+    }
+
+    /** Follows the stream from a cursor, which may come from another client or site. */
+    Subscription subscribe(StreamCursor from, Consistency consistency, StreamListener listener);
+
+    /** Publishes a feed to the home site. A feed has one publisher at each site. */
+    default FeedPublisher feed(String name) {
+        return feed(name, FeedPublisher.DEFAULT_FLUSH_INTERVAL);
+    }
+
+    /** The same, conflating ticks over another interval. */
+    FeedPublisher feed(String name, Duration flushInterval);
+
+    /** Passes one message to the home site, for a feed that numbers its own messages and sends its own images. */
+    CompletableFuture<FeedOutcome> publish(
+            String feed, long sequence, boolean image, long watermarkNs, List<Tick> ticks);
+
+    /** Asks one shard, such as {@code cluster().shardOf(account)}, at whichever site is in use. */
+    <R> CompletableFuture<Seen<R>> query(int shard, Query<R> query, Consistency consistency);
+
+    /** Asks every shard. The results are in the order of the shards. */
+    default <R> CompletableFuture<Seen<List<R>>> queryEveryShard(Query<R> query, Consistency consistency) {
+        return Gathered.fromEveryShard(cluster(), shard -> query(shard, query, consistency));
+    }
+
+    /** Asks one node, once, and fails soon if it is down. This is how an operator's command is sent. */
+    <R> CompletableFuture<R> queryNode(String node, Query<R> query);
+
+    /** What every node says of itself, or why it says nothing. It fails only if the API token is refused. */
+    default CompletableFuture<List<NodeReport>> status() {
+        return NodeReport.gather(this);
+    }
+
+    /** Fails the calls that are still unanswered, and ends subscriptions and feeds. */
+    @Override
+    void close();
+}

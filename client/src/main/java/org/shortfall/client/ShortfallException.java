@@ -1,0 +1,47 @@
+package org.shortfall.client;
+
+import org.shortfall.protocol.service.Failure;
+
+/** Why a call has no result. */
+public final class ShortfallException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    /** What the caller can do about it. */
+    public enum Reason {
+        /** No site answered in time. An input's outcome is unknown: send it again, anywhere. */
+        UNAVAILABLE,
+        /** Too many calls are in flight, and this one was not sent. */
+        OVERLOADED,
+        /** The call is wrong, and changed nothing. */
+        INVALID,
+        /** It names an account or a position that the node does not have. */
+        NOT_FOUND,
+        /** The API token is unknown or revoked, or lacks the role. */
+        FORBIDDEN
+    }
+
+    private final Reason reason;
+
+    public ShortfallException(Reason reason, String message) {
+        super(message, null, true, false);
+        this.reason = reason;
+    }
+
+    public Reason reason() {
+        return reason;
+    }
+
+    static ShortfallException unavailable(String message) {
+        return new ShortfallException(Reason.UNAVAILABLE, message);
+    }
+
+    static ShortfallException of(Failure failure) {
+        Reason reason = switch (failure.cause()) {
+            case UNAVAILABLE -> Reason.UNAVAILABLE;
+            case INVALID -> Reason.INVALID;
+            case NOT_FOUND -> Reason.NOT_FOUND;
+            case FORBIDDEN -> Reason.FORBIDDEN;
+        };
+        return new ShortfallException(reason, failure.message());
+    }
+}

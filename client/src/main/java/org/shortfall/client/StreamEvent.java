@@ -1,0 +1,30 @@
+package org.shortfall.client;
+
+import java.util.List;
+import org.shortfall.model.Answer;
+import org.shortfall.model.Tag;
+import org.shortfall.model.Token;
+
+/** What the shortfall stream says. Each shard's events come in order, with none missed or repeated when a site fails. */
+public sealed interface StreamEvent {
+    /** Resumes the stream just after this event. */
+    StreamCursor cursor();
+
+    /** Covers this event and all before it. */
+    Token token();
+
+    /** Every account of the tag's shard that is in shortfall. It replaces all that was known of that shard. */
+    record Listed(Tag tag, List<Answer> accounts, StreamCursor cursor, Token token) implements StreamEvent {}
+
+    /** The accounts that entered or left shortfall at one epoch. Each one's margin says which. */
+    record Changed(Tag tag, List<Answer> accounts, StreamCursor cursor, Token token) implements StreamEvent {}
+
+    /** Comes every 50 ms. The age is the worst of all shards', and it keeps growing for a shard that is silent. */
+    record Heartbeat(int priceAgeMs, boolean stale, StreamCursor cursor, Token token) implements StreamEvent {}
+
+    /** The shard's changes since the cursor are no longer known. Forget its accounts: a new {@link Listed} follows. */
+    record Gap(int shard, String reason, StreamCursor cursor, Token token) implements StreamEvent {}
+
+    /** The last event: the API token was refused, or the client was closed. */
+    record Ended(ShortfallException cause, StreamCursor cursor, Token token) implements StreamEvent {}
+}

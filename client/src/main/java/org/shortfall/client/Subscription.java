@@ -1,0 +1,8 @@
+package org.shortfall.client;
+
+/** A listener's hold on the shortfall stream. */
+public interface Subscription extends AutoCloseable {
+    /** Stops the stream. An event that is being delivered may still arrive. */
+    @Override
+    void close();
+}
