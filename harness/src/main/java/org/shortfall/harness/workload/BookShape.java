@@ -1,0 +1,55 @@
+package org.shortfall.harness.workload;
+
+import org.shortfall.model.InvalidInputException;
+
+/**
+ * Everything that the opening book depends on. Scale 1 is 120,000 accounts with 9 million positions in 60,000
+ * instruments. Above it instruments grow faster than accounts and ticks more slowly, to 1.2 million and 10 million a
+ * second at scale 10.
+ *
+ * @param wide twenty times the instruments, and the largest account holds each of its instruments only once
+ */
+public record BookShape(double scale, long seed, boolean wide) {
+    public BookShape {
+        if (!(scale >= 0.001 && scale <= 10)) {
+            throw new InvalidInputException("scale " + scale + " is outside 0.001 to 10");
+        }
+    }
+
+    public int accounts() {
+        return (int) Math.round(120_000 * scale);
+    }
+
+    public long positions() {
+        return Math.round(9_000_000 * scale);
+    }
+
+    public int largestAccountPositions() {
+        return (int) Math.round(300_000 * Math.min(1, scale));
+    }
+
+    public int instruments() {
+        return (int) (wide ? 20 * Math.round(60_000 * Math.min(1, scale)) : grown(60_000, 20));
+    }
+
+    public int feeds() {
+        return scale > 1 ? 12 : 4;
+    }
+
+    public int probes() {
+        return Math.min(240, accounts() / 20);
+    }
+
+    public Load peak() {
+        return new Load(Math.round(400_000 * scale), grown(1_500_000, 10 / 1.5), Math.round(50_000 * scale));
+    }
+
+    private long grown(double atScaleOne, double factorAtScaleTen) {
+        return Math.round(
+                atScaleOne * (scale <= 1 ? scale : StrictMath.pow(factorAtScaleTen, StrictMath.log10(scale))));
+    }
+
+    Dice dice(String purpose) {
+        return new Dice(seed).fork(purpose);
+    }
+}

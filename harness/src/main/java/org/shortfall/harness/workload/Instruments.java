@@ -1,0 +1,192 @@
+package org.shortfall.harness.workload;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.Kind;
+import org.shortfall.model.Rates;
+import org.shortfall.model.Scenarios;
+
+/**
+ * The instruments, by index: stocks, futures, options, then one stock for each {@link Probes probe}. Within a kind a
+ * lower index is more popular. Prices are in cents.
+ */
+public final class Instruments {
+    /** A cent as {@link Decimals}. */
+    public static final long CENT = Decimals.ONE / 100;
+
+    private static final int OPTION_MULTIPLIER = 100;
+    private static final int FUTURE_MULTIPLIER = 50;
+    private static final long PROBE_CENTS = 10_000;
+    private static final Rates CONCENTRATED =
+            new Rates(25_000_000, 30_000_000, 20_000_000, 15_000_000, 15_000_000, 5_000_000);
+
+    /** The instruments of one kind. */
+    record Range(int first, int count) {
+        int end() {
+            return first + count;
+        }
+
+        boolean holds(int instrument) {
+            return instrument >= first && instrument < end();
+        }
+    }
+
+    final Range stocks;
+    final Range futures;
+    final Range options;
+    final Range probes;
+
+    private final int feeds;
+    private final Dice dice;
+    private final String[] names;
+    private final int[] openingCents;
+    private final int[] underlyings;
+    private final float[] deltas;
+
+    Instruments(BookShape shape) {
+        int count = shape.instruments();
+        stocks = new Range(0, count / 4);
+        futures = new Range(stocks.end(), Math.max(2, count / 100));
+        options = new Range(futures.end(), count - futures.end() - shape.probes());
+        probes = new Range(options.end(), shape.probes());
+        feeds = shape.feeds();
+        dice = shape.dice("market");
+        names = new String[count];
+        openingCents = new int[count];
+        underlyings = new int[count];
+        deltas = new float[count];
+        IntStream.range(0, count).parallel().filter(i -> !options.holds(i)).forEach(this::defineOutright);
+        IntStream.range(options.first(), options.end()).parallel().forEach(this::defineOption);
+    }
+
+    private void defineOutright(int index) {
+        double cents = probes.holds(index)
+                ? PROBE_CENTS
+                : dice.fork("price").logNormal(index, 1) * (stocks.holds(index) ? 4_500 : 20_000);
+        names[index] = (stocks.holds(index) ? "STK" : futures.holds(index) ? "FUT" : "PRB") + index;
+        openingCents[index] = (int) cents;
+        underlyings[index] = index;
+        deltas[index] = 1;
+    }
+
+    /** Popular options are on popular stocks, which also have the most. */
+    private void defineOption(int index) {
+        double rank = (index - options.first() + 1.0) / options.count();
+        underlyings[index] =
+                (int) (stocks.count() * rank * dice.fork("underlying").uniform(index));
+        OptionModel model = optionModel(index);
+        double spot = openingCents[underlyings[index]];
+        names[index] = names[underlyings[index]] + (model.call() ? "-C" : "-P") + index;
+        openingCents[index] = (int) Math.max(1, Math.round(model.value(spot)));
+        deltas[index] = (float) model.delta(spot);
+    }
+
+    private OptionModel optionModel(int index) {
+        Dice terms = dice.fork("terms").fork(index);
+        double strike = openingCents[underlyings[index]] * terms.logNormal(0, 0.1);
+        return new OptionModel(
+                terms.uniform(1) < 0.5, Math.max(50, Math.round(strike / 50) * 50), terms.between(2, 0.05, 0.3));
+    }
+
+    public int count() {
+        return names.length;
+    }
+
+    public String name(int instrument) {
+        return names[instrument];
+    }
+
+    public long openingCents(int instrument) {
+        return openingCents[instrument];
+    }
+
+    public int multiplier(int instrument) {
+        return options.holds(instrument) ? OPTION_MULTIPLIER : futures.holds(instrument) ? FUTURE_MULTIPLIER : 1;
+    }
+
+    public int feeds() {
+        return feeds;
+    }
+
+    public int feedOf(int instrument) {
+        return instrument % feeds;
+    }
+
+    public static String feedName(int feed) {
+        return "feed-" + (feed + 1);
+    }
+
+    public int[] instrumentsOn(int feed) {
+        return IntStream.iterate(feed, i -> i < count(), i -> i + feeds).toArray();
+    }
+
+    /** An option's stock; any other instrument is its own. */
+    int underlying(int instrument) {
+        return underlyings[instrument];
+    }
+
+    double delta(int instrument) {
+        return deltas[instrument];
+    }
+
+    /** The exposure of one share or contract. */
+    long notionalCents(int instrument) {
+        return openingCents(underlying(instrument)) * multiplier(instrument);
+    }
+
+    /** The kinds interleave into one Zipf distribution. A probe's stock ticks on its own timetable. */
+    double tickWeight(int instrument) {
+        if (stocks.holds(instrument)) {
+            return 1 / (1 + 3.0 * instrument);
+        }
+        if (futures.holds(instrument)) {
+            return 1 / (3 + 50.0 * (instrument - futures.first()));
+        }
+        return options.holds(instrument) ? 1 / (8 + 1.5 * (instrument - options.first())) : 0;
+    }
+
+    public Instrument definition(int index) {
+        long price = openingCents[index] * CENT;
+        boolean option = options.holds(index);
+        boolean thin = stocks.holds(index) && index % 10 == 9;
+        Kind kind = futures.holds(index)
+                ? Kind.FUTURE
+                : !option ? Kind.STOCK : optionModel(index).call() ? Kind.CALL : Kind.PUT;
+        return new Instrument(
+                names[index],
+                kind,
+                price,
+                multiplier(index),
+                option ? names[underlyings[index]] : null,
+                option ? optionModel(index).strikeCents() * CENT : 0,
+                null,
+                kind == Kind.FUTURE ? price * FUTURE_MULTIPLIER / 10 : 0,
+                thin ? CONCENTRATED : Rates.DEFAULT,
+                thin ? 50_000_000 / openingCents[index] : Instrument.ALWAYS_LIQUID,
+                Instrument.BASE_CURRENCY,
+                feedName(feedOf(index)));
+    }
+
+    /** Every stock comes before the options on it. */
+    public Stream<Instrument> definitions() {
+        return IntStream.range(0, count()).mapToObj(this::definition);
+    }
+
+    public Stream<Scenarios> scenarios() {
+        return IntStream.range(options.first(), options.end()).mapToObj(this::scenariosOf);
+    }
+
+    Scenarios scenariosOf(int option) {
+        OptionModel model = optionModel(option);
+        double spot = openingCents[underlyings[option]];
+        double now = model.value(spot);
+        long[] gains = IntStream.rangeClosed(-5, 5)
+                .filter(point -> point != 0)
+                .mapToLong(point -> Math.round(100 * (model.value(spot * (1 + 0.03 * point)) - now)) * (CENT / 100))
+                .toArray();
+        return new Scenarios(names[option], Arrays.stream(gains).boxed().toList());
+    }
+}

@@ -1,0 +1,69 @@
+package org.shortfall.harness.workload;
+
+/**
+ * Every instrument's price at any moment of a run. A stock follows the market by its beta, wanders on its own, and
+ * bounces between bid and ask; an option follows its stock. The wandering is a sum of noises of four wavelengths, which
+ * looks like a random walk but can be read at any time without replaying the past.
+ */
+public final class PricePaths {
+    /** Each wavelength is 2^shift ns: 0.13 s, 2 s, 34 s and 9 minutes. */
+    private static final int[] WAVELENGTH_SHIFTS = {27, 31, 35, 39};
+
+    /** The shortest noise's amplitude, which makes 0.02% in a second: a busy day, of about 50% a year. */
+    private static final double SHORTEST_AMPLITUDE = 0.0001;
+
+    private static final double MARKET_SHARE_OF_NOISE = 0.6;
+    private static final double CRASH_FALL = 0.11;
+    private static final long CRASH_NS = 500_000_000;
+
+    private final Instruments instruments;
+    private final Probes probes;
+    private final long crashStartNs;
+    private final Dice noise;
+    private final Dice betas;
+    private final Dice bounces;
+
+    PricePaths(Instruments instruments, Probes probes, Schedule schedule) {
+        this.instruments = instruments;
+        this.probes = probes;
+        crashStartNs = schedule.day() == Day.CRASH ? schedule.eventS() * Schedule.NS_PER_S : Long.MAX_VALUE;
+        noise = schedule.dice("noise");
+        betas = schedule.dice("betas");
+        bounces = schedule.dice("bounces");
+    }
+
+    public long cents(int instrument, long timeNs) {
+        if (instruments.probes.holds(instrument)) {
+            return probes.cents(instrument - instruments.probes.first(), timeNs);
+        }
+        int underlying = instruments.underlying(instrument);
+        double marketMove = MARKET_SHARE_OF_NOISE * wander(-1, timeNs) - CRASH_FALL * crashProgress(timeNs);
+        double move = betas.between(underlying, 0.5, 1.5) * marketMove + wander(underlying, timeNs);
+        double mid = instruments.openingCents(instrument)
+                + instruments.delta(instrument) * instruments.openingCents(underlying) * move;
+        return Math.max(1, Math.round(mid + bounces.between(timeNs * 31 + instrument, -1, 1)));
+    }
+
+    /** While prices fall, and as long again. */
+    boolean crashing(long timeNs) {
+        return timeNs >= crashStartNs && timeNs - crashStartNs < 2 * CRASH_NS;
+    }
+
+    private double crashProgress(long timeNs) {
+        return timeNs < crashStartNs ? 0 : Math.min(1, (double) (timeNs - crashStartNs) / CRASH_NS);
+    }
+
+    private double wander(int path, long timeNs) {
+        double sum = 0;
+        double amplitude = SHORTEST_AMPLITUDE;
+        for (int shift : WAVELENGTH_SHIFTS) {
+            long knot = timeNs >> shift;
+            long key = (long) path << 32 | (long) shift << 24 | knot;
+            double along = (double) (timeNs - (knot << shift)) / (1L << shift);
+            double before = knot == 0 ? 0 : noise.between(key, -1, 1);
+            sum += amplitude * (before + along * (noise.between(key + 1, -1, 1) - before));
+            amplitude *= 4;
+        }
+        return sum;
+    }
+}

@@ -1,0 +1,97 @@
+package org.shortfall.harness.workload;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+
+/** One feed's ticks in order of time, as a cursor. Every site receives the same ones. */
+public final class TickStream {
+    private record ProbeStep(int probe, long step, long timeNs) {}
+
+    private final Probes probes;
+    private final PricePaths prices;
+    private final int[] instruments;
+    private final Lottery popularity;
+    private final Arrivals arrivals;
+    private final Dice dice;
+    private final long endNs;
+    private final PriorityQueue<ProbeStep> probeSteps =
+            new PriorityQueue<>(Comparator.comparingLong(ProbeStep::timeNs).thenComparingInt(ProbeStep::probe));
+
+    private long ordinaryTicks;
+    private long nextOrdinaryNs;
+    private long timeNs;
+    private int instrument;
+
+    TickStream(Workload workload, Schedule schedule, int feed) {
+        Instruments market = workload.instruments();
+        probes = workload.probes();
+        prices = workload.prices(schedule);
+        instruments = Arrays.stream(market.instrumentsOn(feed))
+                .filter(i -> !market.probes.holds(i))
+                .toArray();
+        double[] weights =
+                Arrays.stream(instruments).mapToDouble(market::tickWeight).toArray();
+        popularity = new Lottery(weights);
+        double share = Arrays.stream(weights).sum() / workload.totalTickWeight();
+        dice = schedule.dice("ticks").fork(feed);
+        arrivals = new Arrivals(schedule, dice.fork("times"), load -> load.ticksPerS() * share);
+        endNs = schedule.endNs();
+        nextOrdinaryNs = arrivals.nextNs();
+        for (int probe = 0; probe < probes.count(); probe++) {
+            if (market.feedOf(probes.instrument(probe)) == feed) {
+                plan(probe, 0);
+            }
+        }
+    }
+
+    /** Moves to the next tick, if there is one. */
+    public boolean next() {
+        ProbeStep step = probeSteps.peek();
+        if (step != null && step.timeNs() <= nextOrdinaryNs) {
+            probeSteps.remove();
+            timeNs = step.timeNs();
+            instrument = probes.instrument(step.probe());
+            plan(step.probe(), step.step() + 1);
+            return true;
+        }
+        if (nextOrdinaryNs == Arrivals.NEVER) {
+            return false;
+        }
+        timeNs = nextOrdinaryNs;
+        nextOrdinaryNs = arrivals.nextNs();
+        instrument = instruments[pick(ordinaryTicks++)];
+        return true;
+    }
+
+    /** In a crash every other tick goes round all the instruments, so that even the quietest moves. */
+    private int pick(long tick) {
+        return tick % 2 == 0 && prices.crashing(timeNs)
+                ? (int) (tick / 2 % instruments.length)
+                : popularity.draw(dice.bits(tick));
+    }
+
+    private void plan(int probe, long step) {
+        long stepNs = probes.stepNs(probe, step);
+        if (stepNs < endNs) {
+            probeSteps.add(new ProbeStep(probe, step, stepNs));
+        }
+    }
+
+    public long timeNs() {
+        return timeNs;
+    }
+
+    public int instrument() {
+        return instrument;
+    }
+
+    public long priceCents() {
+        return prices.cents(instrument, timeNs);
+    }
+
+    /** How long after its source's time a tick of the feed reaches the site: up to half a millisecond. */
+    public static long delayNs(int feed, int site) {
+        return (feed + site) % Source.SITES * 250_000L;
+    }
+}

@@ -1,0 +1,49 @@
+package org.shortfall.harness.workload;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntToLongFunction;
+import org.shortfall.margin.Holdings;
+import org.shortfall.margin.Listing;
+import org.shortfall.margin.Lot;
+import org.shortfall.margin.Reference;
+import org.shortfall.margin.Terms;
+import org.shortfall.model.Margin;
+
+/** Values the opening positions at a set of marks, by the plain reference calculation. */
+public final class Valuer {
+    private final Workload workload;
+    private final Listing[] listings;
+
+    public Valuer(Workload workload, IntToLongFunction markCents) {
+        this.workload = workload;
+        Instruments instruments = workload.instruments();
+        listings = new Listing[instruments.count()];
+        Arrays.parallelSetAll(
+                listings,
+                i -> new Listing(
+                        Terms.of(
+                                instruments.definition(i), instruments.underlying(i), Terms.USD, instruments.feedOf(i)),
+                        markCents.applyAsLong(i) * Instruments.CENT,
+                        instruments.options.holds(i)
+                                ? instruments.scenariosOf(i).gains()
+                                : List.of(),
+                        false));
+    }
+
+    /** The instrument as the margin module sees it, with indexes for ids. */
+    public Listing listing(int instrument) {
+        return listings[instrument];
+    }
+
+    public Margin value(int account, BigDecimal cash) {
+        List<Lot> lots = workload.positions().of(account).stream()
+                .map(held -> new Lot(held.instrument(), held.book(), BigInteger.valueOf(held.quantity())))
+                .toList();
+        Holdings holdings = new Holdings(workload.accounts().method(account), false, Map.of(Terms.USD, cash), lots);
+        return Reference.value(holdings, this::listing).margin();
+    }
+}

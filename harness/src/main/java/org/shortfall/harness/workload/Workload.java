@@ -1,0 +1,72 @@
+package org.shortfall.harness.workload;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/** A book, and the traffic on it for any schedule. Immutable; each stream that it makes belongs to one thread. */
+public final class Workload {
+    private final BookShape shape;
+    private final Instruments instruments;
+    private final Accounts accounts;
+    private final Probes probes;
+    private final Positions positions;
+    private final Lottery instrumentPopularity;
+    private final double totalTickWeight;
+
+    public Workload(BookShape shape) {
+        this.shape = shape;
+        instruments = new Instruments(shape);
+        accounts = new Accounts(shape);
+        probes = new Probes(shape, instruments);
+        positions = new Positions(shape, instruments, accounts, probes);
+        double[] weights = IntStream.range(0, instruments.probes.first())
+                .mapToDouble(instruments::tickWeight)
+                .toArray();
+        instrumentPopularity = new Lottery(weights);
+        totalTickWeight = Arrays.stream(weights).sum();
+    }
+
+    public BookShape shape() {
+        return shape;
+    }
+
+    public Instruments instruments() {
+        return instruments;
+    }
+
+    public Accounts accounts() {
+        return accounts;
+    }
+
+    public Probes probes() {
+        return probes;
+    }
+
+    public Positions positions() {
+        return positions;
+    }
+
+    public PricePaths prices(Schedule schedule) {
+        return new PricePaths(instruments, probes, schedule);
+    }
+
+    public FillStream fills(Schedule schedule, Source source) {
+        return new FillStream(this, schedule, source);
+    }
+
+    public TickStream ticks(Schedule schedule, int feed) {
+        return new TickStream(this, schedule, feed);
+    }
+
+    public ReadStream reads(Schedule schedule, Source source) {
+        return new ReadStream(accounts, schedule, source);
+    }
+
+    int drawInstrument(long randomBits) {
+        return instrumentPopularity.draw(randomBits);
+    }
+
+    double totalTickWeight() {
+        return totalTickWeight;
+    }
+}
