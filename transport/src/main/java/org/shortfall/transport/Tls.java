@@ -1,0 +1,117 @@
+package org.shortfall.transport;
+
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.cluster.NodeConfig;
+import org.shortfall.model.InvalidInputException;
+
+/** One end's TLS, which trusts only the cluster's own authority. In a cluster without TLS it does nothing. */
+public final class Tls {
+    private static final String TLS_13 = "TLSv1.3";
+    private static final Tls NONE = new Tls(null);
+
+    private final @Nullable SslContext context;
+
+    private Tls(@Nullable SslContext context) {
+        this.context = context;
+    }
+
+    /** For the HTTP gateway of a cluster that uses TLS. It also admits TLS 1.2, for older HTTP clients. */
+    public static SslContext forGateway(ClusterFolder folder, NodeConfig node) {
+        return build(server(folder, node).protocols(TLS_13, "TLSv1.2"));
+    }
+
+    static Tls forClientPort(ClusterFolder folder, NodeConfig node) {
+        return folder.config().tls() ? of(server(folder, node)) : NONE;
+    }
+
+    static Tls forPeerPort(ClusterFolder folder, NodeConfig node) {
+        return folder.config().tls()
+                ? of(server(folder, node)
+                        .trustManager(file(folder.caCertificate()))
+                        .clientAuth(ClientAuth.REQUIRE))
+                : NONE;
+    }
+
+    static Tls forClient(ClusterFolder folder) {
+        return folder.config().tls() ? of(client(folder)) : NONE;
+    }
+
+    static Tls forDialingPeer(ClusterFolder folder, NodeConfig node) {
+        return folder.config().tls()
+                ? of(client(folder).keyManager(file(folder.certificate(node)), file(folder.privateKey(node))))
+                : NONE;
+    }
+
+    void secureAccepted(Channel channel) {
+        if (context != null) {
+            channel.pipeline().addLast(context.newHandler(channel.alloc()));
+        }
+    }
+
+    void secureDialed(Channel channel, NodeConfig expected) {
+        if (context != null) {
+            channel.pipeline().addLast(context.newHandler(channel.alloc(), ClusterFolder.certifiedName(expected), -1));
+        }
+    }
+
+    /** Whether the other end's certificate was issued to the node that it claims to be. */
+    boolean vouchesFor(Channel channel, NodeConfig claimed) {
+        if (context == null) {
+            return true;
+        }
+        try {
+            var chain = channel.pipeline()
+                    .get(SslHandler.class)
+                    .engine()
+                    .getSession()
+                    .getPeerCertificates();
+            return ((X509Certificate) chain[0])
+                    .getSubjectX500Principal()
+                    .getName()
+                    .equals("CN=" + claimed.name());
+        } catch (SSLPeerUnverifiedException e) {
+            return false;
+        }
+    }
+
+    private static SslContextBuilder server(ClusterFolder folder, NodeConfig node) {
+        return SslContextBuilder.forServer(file(folder.certificate(node)), file(folder.privateKey(node)));
+    }
+
+    private static SslContextBuilder client(ClusterFolder folder) {
+        return SslContextBuilder.forClient()
+                .trustManager(file(folder.caCertificate()))
+                .endpointIdentificationAlgorithm("HTTPS");
+    }
+
+    private static Tls of(SslContextBuilder builder) {
+        return new Tls(build(builder.protocols(TLS_13)));
+    }
+
+    private static SslContext build(SslContextBuilder builder) {
+        try {
+            return builder.build();
+        } catch (SSLException e) {
+            throw new InvalidInputException("the cluster's certificates are unusable: " + Sockets.describe(e));
+        }
+    }
+
+    private static File file(Path path) {
+        if (!Files.isReadable(path)) {
+            throw new InvalidInputException("the cluster uses TLS, but " + path + " is missing or unreadable");
+        }
+        return path.toFile();
+    }
+}
