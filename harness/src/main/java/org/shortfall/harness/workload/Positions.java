@@ -89,7 +89,7 @@ public final class Positions {
                 .mapToDouble(holding ->
                         (double) Math.abs(holding.quantity()) * instruments.notionalCents(holding.instrument()))
                 .sum();
-        double swingCents = grossCents * (0.06 + 0.6 / Math.sqrt(ordinary.size()));
+        double swingCents = grossCents * (0.15 + 0.8 / Math.sqrt(ordinary.size()));
         Holding own = new Holding(0, probes.instrument(probe), (long) (swingCents / Probes.STEP_CENTS) + 1);
         return Stream.concat(ordinary.stream(), Stream.of(own)).toList();
     }
