@@ -37,7 +37,7 @@ public final class LogFold {
         this.term = snapshotTerm;
     }
 
-    /** @throws IllegalArgumentException if the record is malformed or of an unknown version */
+    /** Takes the next record. Throws {@link IllegalArgumentException} if it is malformed or of an unknown version. */
     public void accept(ByteBuffer record) {
         switch (LogRecord.decode(record)) {
             case LogRecord.Appended(Entry entry, long commit) -> {

@@ -16,7 +16,7 @@ public final class Sequencer {
         BUSY
     }
 
-    /** @param random must differ at each start: it draws the boot id */
+    /** The random numbers must differ at each start. */
     public Sequencer(
             Settings settings, DiskState disk, StartState start, RandomGenerator random, Host host, long nowNs) {}
 
@@ -98,7 +98,7 @@ public final class Sequencer {
         throw unwritten();
     }
 
-    /** @param bytes null if the read failed */
+    /** The bytes are null if the read failed. */
     public void onChunkRead(ChunkRead read, byte @Nullable [] bytes) {
         throw unwritten();
     }

@@ -10,7 +10,7 @@ public final class StartState {
     private final List<Entry> committed = new ArrayList<>();
     private final LogFold fold;
 
-    /** @param snapshot the one that the state machine starts from, or {@link Snapshot#NONE} */
+    /** Begins at the snapshot that the state machine starts from, or {@link Snapshot#NONE}. */
     public StartState(Snapshot snapshot) {
         this.snapshot = snapshot;
         this.fold = new LogFold(snapshot.index(), snapshot.term(), committed::add);
