@@ -1,0 +1,99 @@
+package org.shortfall.prices;
+
+import org.shortfall.model.Clock;
+
+/**
+ * Holds wall time to the monotonic clock, as an offset. A step of the wall clock may be a fault or a correction, so the
+ * anchor follows only a step that lasts, and only as far as the feeds allow: their clocks are right by assumption.
+ */
+final class AnchoredClock {
+    static final long STEP_LASTS_NS = 10 * Durations.SECOND;
+
+    /** Feeds' evidence expires, so that the cluster heals even if their clocks were stepped too. */
+    static final long EVIDENCE_LASTS_NS = 300 * Durations.SECOND;
+
+    private static final long SMALLEST_STEP_NS = Durations.MS;
+    private static final long CLEAN_READING_NS = Durations.MS / 10;
+    private static final int SLEW_DIVISOR = 1_000;
+
+    private final Clock clock;
+    private long anchorNs;
+    private long wallOffsetNs;
+    private long readAtNs;
+    private long agreedAtNs;
+    private long feedConfirmedAtNs;
+
+    // The greatest offset that a watermark has proved, in the current half of the evidence's life and the one before.
+    private long provedNs = Long.MIN_VALUE;
+    private long provedEarlierNs = Long.MIN_VALUE;
+    private long provingSinceNs;
+
+    AnchoredClock(Clock clock) {
+        this.clock = clock;
+        wallOffsetNs = readWallOffsetNs();
+        anchorNs = wallOffsetNs;
+        readAtNs = clock.monotonicNs();
+        agreedAtNs = readAtNs;
+        provingSinceNs = readAtNs;
+        feedConfirmedAtNs = readAtNs - STEP_LASTS_NS;
+    }
+
+    long anchorNs() {
+        return anchorNs;
+    }
+
+    long wallOffsetNs() {
+        return wallOffsetNs;
+    }
+
+    /** The later of the anchor and the wall clock. */
+    long lateOffsetNs() {
+        return Math.max(anchorNs, wallOffsetNs);
+    }
+
+    void feedReached(long watermarkNs, long nowNs) {
+        provedNs = Math.max(provedNs, watermarkNs - nowNs);
+        if (Math.abs(nowNs + anchorNs - watermarkNs) <= Durations.FRESH) {
+            feedConfirmedAtNs = nowNs;
+        }
+    }
+
+    void read(long nowNs) {
+        wallOffsetNs = readWallOffsetNs();
+        long stepNs = wallOffsetNs - anchorNs;
+        if (Math.abs(stepNs) < SMALLEST_STEP_NS) {
+            long slewNs = Math.max(0, nowNs - readAtNs) / SLEW_DIVISOR;
+            anchorNs += Math.clamp(stepNs, -slewNs, slewNs);
+            agreedAtNs = nowNs;
+        } else if (nowNs - agreedAtNs >= STEP_LASTS_NS) {
+            followStep(nowNs);
+        }
+        readAtNs = nowNs;
+        if (nowNs - provingSinceNs >= EVIDENCE_LASTS_NS / 2) {
+            provedEarlierNs = provedNs;
+            provedNs = Long.MIN_VALUE;
+            provingSinceNs = nowNs;
+        }
+    }
+
+    private void followStep(long nowNs) {
+        boolean forward = wallOffsetNs > anchorNs;
+        if (forward && nowNs - feedConfirmedAtNs >= STEP_LASTS_NS) {
+            anchorNs = wallOffsetNs;
+        } else {
+            anchorNs =
+                    Math.clamp(Math.max(provedNs, provedEarlierNs), Math.min(anchorNs, wallOffsetNs), lateOffsetNs());
+        }
+    }
+
+    /** A thread that is descheduled between the two clocks would see a step, so it reads again. */
+    private long readWallOffsetNs() {
+        for (int triesLeft = 3; ; triesLeft--) {
+            long beforeNs = clock.monotonicNs();
+            long wallNs = clock.wallNs();
+            if (clock.monotonicNs() - beforeNs <= CLEAN_READING_NS || triesLeft == 0) {
+                return wallNs - beforeNs;
+            }
+        }
+    }
+}

@@ -1,0 +1,125 @@
+package org.shortfall.prices;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.shortfall.prices.PeerMessage.Cover;
+import org.shortfall.protocol.Watermark;
+
+/**
+ * Every mark from this site's feeds that the journal has not shown. Each waits for a grace period, within which the
+ * leader's own feed normally supplies it, and is then sent to the leader until it shows.
+ */
+final class Backlog {
+    static final int MAX_MARKS_IN_COVER = 8_192;
+    private static final long LONGEST_PATIENCE_NS = Durations.SECOND;
+
+    private record Waiting(long sealedAtNs, Round round, List<Watermark> watermarks) {}
+
+    private record Sent(long sentAtNs, long firstNumber, Round round) {}
+
+    private final long boot;
+    private final MarkTable table;
+    private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+    private final ArrayDeque<Sent> sent = new ArrayDeque<>();
+    private List<Watermark> sealedWatermarks = List.of();
+    private List<Watermark> dueWatermarks = List.of();
+    private List<Watermark> sentWatermarks = List.of();
+    private long nextNumber;
+    private long resentFromNumber;
+    private boolean resendWanted;
+    private int fruitlessResends;
+
+    Backlog(long boot, MarkTable table) {
+        this.boot = boot;
+        this.table = table;
+    }
+
+    /** The watermarks must cover nothing that is not in the table yet. */
+    void seal(List<Watermark> watermarks, long nowNs) {
+        if (!table.ticked.isEmpty() || !watermarks.equals(sealedWatermarks)) {
+            waiting.add(new Waiting(nowNs, Round.seal(table), watermarks));
+            sealedWatermarks = watermarks;
+        }
+    }
+
+    /** A new leader has none of what was sent. */
+    void leaderChanged() {
+        resendWanted = true;
+        fruitlessResends = 0;
+    }
+
+    /** The leader could not use this cover's watermarks. One resend answers all such complaints about those before it. */
+    void leaderMissedBefore(long number) {
+        resendWanted |= number >= resentFromNumber;
+    }
+
+    /** Only for when this site has retracted all its watermarks. */
+    void clear() {
+        waiting.clear();
+        sent.clear();
+        sealedWatermarks = List.of();
+        dueWatermarks = List.of();
+    }
+
+    /** Sends what is overdue, with those of its watermarks that are {@code wanted}. */
+    void cover(long graceNs, Predicate<Watermark> wanted, Consumer<Cover> leader, long nowNs) {
+        Round due = takeBackSent(graceNs, nowNs);
+        while (!waiting.isEmpty() && nowNs - waiting.getFirst().sealedAtNs >= graceNs) {
+            Waiting oldest = waiting.removeFirst();
+            due = due.merge(oldest.round.dropShown(table));
+            dueWatermarks = oldest.watermarks;
+        }
+        List<Watermark> watermarks = dueWatermarks.stream().filter(wanted).toList();
+        if (due.size() > 0) {
+            sent.add(new Sent(nowNs, nextNumber, due));
+        } else if (sentWatermarks.containsAll(watermarks)) {
+            return;
+        }
+        sentWatermarks = watermarks;
+        long needsFrom = sent.isEmpty() ? nextNumber : sent.getFirst().firstNumber;
+        int from = 0;
+        do {
+            int to = Math.min(due.size(), from + MAX_MARKS_IN_COVER);
+            leader.accept(new Cover(
+                    boot, nextNumber++, needsFrom, due.marks(from, to), to == due.size() ? watermarks : List.of()));
+            from = to;
+        } while (from < due.size());
+    }
+
+    /** Lowers each feed's entry to the time of its earliest unshown mark. Rounds wholly after the limit are skipped. */
+    void lowerToEarliestUnshown(long[] timeByFeedNs, long limitNs, Rosters rosters) {
+        Consumer<Round> lower = round -> {
+            if (round.earliestNs() <= limitNs) {
+                round.dropShown(table).lowerToEarliest(timeByFeedNs, rosters);
+            }
+        };
+        sent.forEach(each -> lower.accept(each.round));
+        waiting.forEach(each -> lower.accept(each.round));
+    }
+
+    /** Forgets what has shown. If the rest is to go again, returns all of it as one round, which bounds its size. */
+    private Round takeBackSent(long graceNs, long nowNs) {
+        while (!sent.isEmpty() && sent.getFirst().round.dropShown(table).size() == 0) {
+            sent.removeFirst();
+            fruitlessResends = 0;
+        }
+        long patienceNs = Math.min(LONGEST_PATIENCE_NS, (graceNs + 50 * Durations.MS) << Math.min(fruitlessResends, 4));
+        if (!sent.isEmpty() && nowNs - sent.getFirst().sentAtNs >= patienceNs) {
+            fruitlessResends++;
+            resendWanted = true;
+        }
+        Round again = new Round(0);
+        if (resendWanted) {
+            // Newest first, so that the one large round at the head is copied once.
+            while (!sent.isEmpty()) {
+                again = again.merge(sent.removeLast().round.dropShown(table));
+            }
+            resendWanted = false;
+            resentFromNumber = nextNumber;
+            sentWatermarks = List.of();
+        }
+        return again;
+    }
+}

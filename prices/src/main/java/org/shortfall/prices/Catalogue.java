@@ -1,0 +1,53 @@
+package org.shortfall.prices;
+
+import java.util.BitSet;
+import java.util.Map;
+import java.util.TreeMap;
+import org.agrona.collections.Object2IntHashMap;
+import org.shortfall.model.Instrument;
+
+/** The defined instruments and their feeds, as far as the desk has heard from the ledger. */
+final class Catalogue {
+    static final int UNDEFINED = -1;
+
+    final Rosters rosters = new Rosters();
+
+    private final Object2IntHashMap<String> ids = new Object2IntHashMap<>(UNDEFINED);
+    private final Map<String, Integer> feeds = new TreeMap<>();
+    private final BitSet mayBeNegative = new BitSet();
+
+    /** Returns whether the instrument is new. */
+    boolean define(int id, Instrument terms, int feed) {
+        rosters.assign(id, feed);
+        feeds.put(terms.feed(), feed);
+        mayBeNegative.set(id, terms.kind().admitsPrice(-1));
+        return ids.put(terms.instrument(), id) == UNDEFINED;
+    }
+
+    int id(String name) {
+        return ids.getValue(name);
+    }
+
+    boolean isDefined(int id) {
+        return id != UNDEFINED && rosters.feedOf(id) != Rosters.NO_FEED;
+    }
+
+    boolean admits(int id, long price) {
+        return price >= 0 || mayBeNegative.get(id);
+    }
+
+    /** Slow: for refusals only. */
+    String name(int id) {
+        for (Map.Entry<String, Integer> entry : ids.entrySet()) {
+            if (entry.getValue() == id) {
+                return entry.getKey();
+            }
+        }
+        throw new IllegalArgumentException("instrument " + id + " is not defined");
+    }
+
+    /** Each feed that has ever had an instrument, with its bit. */
+    Map<String, Integer> feeds() {
+        return feeds;
+    }
+}

@@ -1,0 +1,244 @@
+package org.shortfall.prices;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Answer;
+import org.shortfall.model.Clock;
+import org.shortfall.model.FeedStatus;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.Limits;
+import org.shortfall.model.PriceStatus;
+import org.shortfall.prices.PeerMessage.Cover;
+import org.shortfall.prices.PeerMessage.Ping;
+import org.shortfall.prices.PeerMessage.Pong;
+import org.shortfall.prices.PeerMessage.Resend;
+import org.shortfall.protocol.Epoch;
+import org.shortfall.protocol.FeedMessage;
+import org.shortfall.protocol.FeedOutcome;
+import org.shortfall.protocol.Marks;
+import org.shortfall.protocol.Watermark;
+
+/** The parts of a {@link PriceDesk}, and what each event does to them. Confined to the desk's executor. */
+final class DeskState {
+    /** How much later than here a tick may reach the leader's site without being sent there. */
+    private static final long FEED_SKEW_NS = 25 * Durations.MS;
+
+    final PriceDesk.Options options;
+    final PriceDesk.Output output;
+    final Catalogue catalogue = new Catalogue();
+    final MarkTable table = new MarkTable();
+    final Timekeeper time;
+    final EpochPacer pacer;
+    final Watermarks journaled;
+    final Freshness freshness;
+
+    private final Clock clock;
+    private final AtomicBoolean inputsAwaitEpoch;
+    private final FeedIntake intake;
+    private final Backlog backlog;
+    private final CoverInbox[] inboxes;
+    private final Watermarks fromPeers;
+    private @Nullable EpochCutter cutter;
+    private long term = -1;
+    private int leader = PriceDesk.NO_LEADER;
+    private long sealedAtNs;
+    private long relayedMarks;
+
+    DeskState(
+            PriceDesk.Options options,
+            Clock clock,
+            Rosters readersRosters,
+            AtomicBoolean inputsAwaitEpoch,
+            EpochPacer pacer,
+            PriceDesk.Output output) {
+        this.options = options;
+        this.clock = clock;
+        this.inputsAwaitEpoch = inputsAwaitEpoch;
+        this.pacer = pacer;
+        this.output = output;
+        time = new Timekeeper(options, clock, output);
+        journaled = new Watermarks(catalogue.rosters, time);
+        fromPeers = new Watermarks(catalogue.rosters, time);
+        freshness = new Freshness(clock, time, readersRosters);
+        intake = new FeedIntake(catalogue, table, time);
+        backlog = new Backlog(options.bootId(), table);
+        inboxes = new CoverInbox[options.members()];
+        Arrays.setAll(inboxes, peer -> new CoverInbox());
+        sealedAtNs = clock.monotonicNs();
+    }
+
+    FeedOutcome publish(FeedMessage message) {
+        FeedOutcome outcome = intake.take(message, clock.monotonicNs());
+        cutIfDue();
+        return outcome;
+    }
+
+    void tick() {
+        long nowNs = clock.monotonicNs();
+        time.tick(nowNs);
+        cutIfDue();
+        if (nowNs - sealedAtNs >= EpochPacer.SHORTEST_NS) {
+            sealedAtNs = nowNs;
+            backlog.seal(hasFutureMark(nowNs) ? List.of() : intake.watermarks(), nowNs);
+            backlog.cover(graceNs(), watermark -> journaled.isImprovedBy(watermark, nowNs), this::sendToLeader, nowNs);
+        }
+    }
+
+    void fromPeer(int peer, PeerMessage message) {
+        long nowNs = clock.monotonicNs();
+        switch (message) {
+            case Ping ping -> time.onPing(peer, ping, pacer.intervalNs(), nowNs);
+            case Pong pong -> time.onPong(peer, pong, nowNs);
+            case Cover cover -> takeCover(peer, cover, nowNs);
+            case Resend resend -> backlog.leaderMissedBefore(resend.number());
+        }
+    }
+
+    void leadership(long newTerm, int newLeader) {
+        if (newTerm == term && newLeader == leader) {
+            return;
+        }
+        term = newTerm;
+        leader = newLeader;
+        backlog.leaderChanged();
+        cutter = leader == options.self() ? new EpochCutter(term, this, clock.monotonicNs()) : null;
+        // The last leader's final inputs may have no epoch after them.
+        inputsAwaitEpoch.set(true);
+        cutIfDue();
+    }
+
+    void listed(int id, Instrument terms, int feed, long mark, long markTimeNs) {
+        if (markTimeNs >= 0) {
+            table.show(id, mark, markTimeNs);
+        }
+        if (catalogue.define(id, terms, feed)) {
+            intake.defined(id, terms.instrument());
+        }
+    }
+
+    void committed(long number, Epoch epoch) {
+        long nowNs = clock.monotonicNs();
+        if (epoch.undateAfterNs() != Epoch.KEEP_DATES) {
+            undateAfter(epoch.undateAfterNs());
+        }
+        Marks marks = epoch.marks();
+        for (int row = 0; row < marks.size(); row++) {
+            table.show(marks.instrument(row), marks.price(row), marks.timeNs(row));
+        }
+        if (epoch.leaderBoot() == options.bootId()) {
+            pacer.committed(epoch.cutAtNs());
+        }
+        time.localise(epoch.leaderBoot(), epoch.watermarks(), nowNs).forEach(each -> journaled.offer(each, nowNs));
+        freshness.record(number, limitedByOwnTicks(journaled.all(), nowNs));
+    }
+
+    PriceStatus status() {
+        TreeSet<String> names = new TreeSet<>(catalogue.feeds().keySet());
+        names.addAll(intake.feeds().keySet());
+        return new PriceStatus(
+                names.stream().map(this::statusOf).toList(),
+                leadersIntervalNs() / 1_000,
+                intake.heldTicks(),
+                relayedMarks,
+                time.clockErrorNs() / Durations.MS);
+    }
+
+    /** Such a mark hides its instrument's real ticks, so no feed can be called complete. */
+    private boolean hasFutureMark(long nowNs) {
+        return table.latestTimeNs() > time.bounds().clearlyFutureNs(nowNs);
+    }
+
+    private FeedStatus statusOf(String name) {
+        Integer bit = catalogue.feeds().get(name);
+        LocalFeed local = intake.feeds().getOrDefault(name, new LocalFeed());
+        return new FeedStatus(
+                name,
+                bit == null ? Answer.UNKNOWN_AGE : freshness.ageMs(Long.MAX_VALUE, 1L << bit),
+                freshness.ageMs(local.watermark(0, 0)),
+                local.isComplete(),
+                local.sequence(),
+                local.ticks,
+                local.gaps,
+                local.refused);
+    }
+
+    private void cutIfDue() {
+        long nowNs = clock.monotonicNs();
+        if (cutter != null && pacer.mayCut(nowNs)) {
+            List<Watermark> vouched = intake.watermarks();
+            vouched.addAll(fromPeers.all());
+            cutter.cut(vouched, hasFutureMark(nowNs), inputsAwaitEpoch.getAndSet(false), nowNs);
+        }
+    }
+
+    /** A follower keeps them too: the sender may have heard of this replica's election first. */
+    private void takeCover(int peer, Cover cover, long nowNs) {
+        Marks marks = cover.marks();
+        for (int row = 0; row < marks.size(); row++) {
+            table.offer(marks.instrument(row), marks.price(row), marks.timeNs(row));
+        }
+        if (inboxes[peer].completes(cover)) {
+            time.localise(cover.boot(), cover.watermarks(), nowNs).forEach(each -> fromPeers.offer(each, nowNs));
+        } else {
+            output.send(peer, new Resend(cover.number()).encode());
+        }
+        cutIfDue();
+    }
+
+    private void sendToLeader(Cover cover) {
+        if (leader != PriceDesk.NO_LEADER && leader != options.self()) {
+            relayedMarks += cover.marks().size();
+            output.send(leader, cover.encode());
+        }
+    }
+
+    /** Time for the leader to get a tick, cut it, commit it (through this site, at worst) and say so. */
+    private long graceNs() {
+        PeerClock peer = leadersClock();
+        return FEED_SKEW_NS
+                + leadersIntervalNs()
+                + (peer == null ? 0 : Math.min(peer.roundTripNs(), Durations.FRESH) * 3 / 2);
+    }
+
+    private long leadersIntervalNs() {
+        PeerClock peer = leadersClock();
+        return peer == null ? pacer.intervalNs() : peer.latest().epochIntervalNs();
+    }
+
+    private @Nullable PeerClock leadersClock() {
+        return leader == PriceDesk.NO_LEADER ? null : time.peer(leader);
+    }
+
+    /** A feed that silently lost a tick at the vouching site is complete only up to that tick, if this site has it. */
+    private List<Watermark> limitedByOwnTicks(List<Watermark> watermarks, long nowNs) {
+        long[] earliestUnshownNs = new long[Limits.MAX_FEEDS];
+        Arrays.fill(earliestUnshownNs, Long.MAX_VALUE);
+        // Looking for watermarks that are stale anyway would slow a replica that is catching up.
+        watermarks.stream()
+                .filter(watermark -> nowNs - watermark.heardAtNs() <= Durations.FRESH)
+                .mapToLong(Watermark::timeNs)
+                .max()
+                .ifPresent(limitNs -> backlog.lowerToEarliestUnshown(earliestUnshownNs, limitNs, catalogue.rosters));
+        List<Watermark> limited = new ArrayList<>(watermarks.size());
+        for (Watermark each : watermarks) {
+            long timeNs = Math.min(each.timeNs(), earliestUnshownNs[each.feed()]);
+            limited.add(new Watermark(each.feed(), timeNs, each.heardAtNs(), each.roster()));
+        }
+        return limited;
+    }
+
+    private void undateAfter(long limitNs) {
+        table.undateAfter(limitNs);
+        intake.undatedAfter(limitNs);
+        backlog.clear();
+        journaled.clear();
+        fromPeers.clear();
+        if (cutter != null) {
+            cutter.undated();
+        }
+    }
+}

@@ -1,0 +1,108 @@
+package org.shortfall.prices;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.shortfall.protocol.Epoch;
+import org.shortfall.protocol.Marks;
+import org.shortfall.protocol.Watermark;
+
+/**
+ * The leader's side of one term. It starts from what is committed, and one term's epochs commit in order or not at all,
+ * so a watermark is always journaled with or after the marks that it covers.
+ */
+final class EpochCutter {
+    /** How long a mark must stay dated in the future, while a live feed agrees with the clock, before it is undated. */
+    static final long UNDATE_AFTER_NS = Durations.SECOND;
+
+    private final long term;
+    private final long boot;
+    private final MarkTable table;
+    private final Timekeeper time;
+    private final EpochPacer pacer;
+    private final PriceDesk.Output output;
+    private final Watermarks proposed;
+    private final Watermarks journaled;
+    private final Marks.Builder marks = new Marks.Builder(1_024);
+    private long datesLastPlausibleAtNs;
+    private boolean undating;
+
+    EpochCutter(long term, DeskState desk, long nowNs) {
+        this.term = term;
+        boot = desk.options.bootId();
+        table = desk.table;
+        time = desk.time;
+        pacer = desk.pacer;
+        output = desk.output;
+        journaled = desk.journaled;
+        proposed = new Watermarks(desk.catalogue.rosters, time);
+        datesLastPlausibleAtNs = nowNs;
+        table.uncutAllUnshown();
+        pacer.beginTerm(nowNs);
+    }
+
+    /**
+     * Cuts an epoch if anything changed, or if {@code wanted}.
+     *
+     * @param vouched watermarks that cover only marks that are in the table or committed
+     */
+    void cut(List<Watermark> vouched, boolean hasFutureMark, boolean wanted, long nowNs) {
+        if (hasFutureMark || undating) {
+            undateIfClockIsProved(vouched, nowNs);
+            cutMarks(List.of(), wanted, nowNs);
+            return;
+        }
+        datesLastPlausibleAtNs = nowNs;
+        List<Watermark> advanced = new ArrayList<>();
+        for (Watermark watermark : vouched) {
+            if (proposed.offer(watermark, nowNs)) {
+                advanced.removeIf(earlier -> earlier.feed() == watermark.feed());
+                advanced.add(watermark);
+            }
+        }
+        cutMarks(advanced, wanted, nowNs);
+    }
+
+    void undated() {
+        undating = false;
+        proposed.clear();
+    }
+
+    private void cutMarks(List<Watermark> watermarks, boolean wanted, long nowNs) {
+        BitSet uncut = table.uncut;
+        for (int id = uncut.nextSetBit(0); id >= 0; id = uncut.nextSetBit(id + 1)) {
+            if (table.isShown(id)) {
+                continue;
+            }
+            if (marks.size() == Marks.MAX_SIZE) {
+                propose(Epoch.KEEP_DATES, List.of(), nowNs);
+            }
+            marks.add(id, table.price(id), table.timeNs(id));
+        }
+        uncut.clear();
+        if (wanted || marks.size() > 0 || !watermarks.isEmpty()) {
+            propose(Epoch.KEEP_DATES, watermarks, nowNs);
+        }
+    }
+
+    private void undateIfClockIsProved(List<Watermark> vouched, long nowNs) {
+        TimeBounds bounds = time.bounds();
+        long limitNs = bounds.clearlyFutureNs(nowNs);
+        if (undating || vouched.stream().noneMatch(watermark -> bounds.isFresh(watermark, nowNs))) {
+            datesLastPlausibleAtNs = nowNs;
+            return;
+        }
+        // If a feed itself once claimed such a time, it is likelier that the clocks are slow now.
+        boolean feedsAgree = journaled.all().stream().allMatch(watermark -> watermark.timeNs() <= limitNs);
+        if (nowNs - datesLastPlausibleAtNs >= (feedsAgree ? UNDATE_AFTER_NS : AnchoredClock.EVIDENCE_LASTS_NS)) {
+            undating = true;
+            propose(limitNs, List.of(), nowNs);
+        }
+    }
+
+    private void propose(long undateAfterNs, List<Watermark> watermarks, long nowNs) {
+        long wallNs = time.bounds().earlyNs(nowNs);
+        pacer.proposed(nowNs);
+        output.propose(term, new Epoch(wallNs, boot, nowNs, undateAfterNs, marks.build(), watermarks));
+    }
+}

@@ -1,0 +1,57 @@
+package org.shortfall.prices;
+
+import java.util.ArrayDeque;
+import java.util.function.IntSupplier;
+
+/** Says when the leader may cut. Epochs lengthen while sweeps or commits lag, so that conflation absorbs the load. */
+final class EpochPacer {
+    static final long SHORTEST_NS = 5 * Durations.MS;
+    static final long LONGEST_NS = 50 * Durations.MS;
+
+    /** Well above the 10 or so that are in flight when every commit crosses the far link. */
+    private static final int CONGESTED_EPOCHS = 20;
+
+    static final int MAX_UNCOMMITTED_EPOCHS = 40;
+
+    private final IntSupplier unsweptEpochs;
+    private final ArrayDeque<Long> uncommittedCutsNs = new ArrayDeque<>();
+    private long intervalNs = SHORTEST_NS;
+    private long cutAtNs;
+
+    EpochPacer(IntSupplier unsweptEpochs) {
+        this.unsweptEpochs = unsweptEpochs;
+    }
+
+    long intervalNs() {
+        return intervalNs;
+    }
+
+    void beginTerm(long nowNs) {
+        uncommittedCutsNs.clear();
+        intervalNs = SHORTEST_NS;
+        cutAtNs = nowNs - LONGEST_NS;
+    }
+
+    boolean mayCut(long nowNs) {
+        return nowNs - cutAtNs >= intervalNs && uncommittedCutsNs.size() < MAX_UNCOMMITTED_EPOCHS;
+    }
+
+    /** Call for each epoch proposed. */
+    void proposed(long nowNs) {
+        uncommittedCutsNs.add(nowNs);
+        if (nowNs == cutAtNs) {
+            return;
+        }
+        // One unswept epoch is the last one, still in progress. Two are a queue.
+        boolean lagging = unsweptEpochs.getAsInt() > 1 || uncommittedCutsNs.size() > CONGESTED_EPOCHS;
+        long wantedNs = lagging ? intervalNs + intervalNs / 4 : intervalNs - intervalNs / 8;
+        intervalNs = Math.clamp(wantedNs, SHORTEST_NS, LONGEST_NS);
+        cutAtNs = nowNs;
+    }
+
+    void committed(long epochCutAtNs) {
+        while (!uncommittedCutsNs.isEmpty() && uncommittedCutsNs.getFirst() - epochCutAtNs <= 0) {
+            uncommittedCutsNs.removeFirst();
+        }
+    }
+}

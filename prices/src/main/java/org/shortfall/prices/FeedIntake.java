@@ -1,0 +1,172 @@
+package org.shortfall.prices;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Limits;
+import org.shortfall.model.Tick;
+import org.shortfall.protocol.FeedMessage;
+import org.shortfall.protocol.FeedMessage.Ticks;
+import org.shortfall.protocol.FeedOutcome;
+import org.shortfall.protocol.Watermark;
+
+/** Checks this site's feed messages and conflates their ticks into the mark table. */
+final class FeedIntake {
+    static final int MAX_HELD_TICKS = 250_000;
+
+    /** Leaves room for feeds that start before any of their instruments is defined. */
+    static final int MAX_FEEDS = 4 * Limits.MAX_FEEDS;
+
+    private record HeldTick(long price, long timeNs) {
+        HeldTick later(HeldTick other) {
+            return Tick.supersedes(timeNs, price, other.timeNs, other.price) ? this : other;
+        }
+    }
+
+    private final Catalogue catalogue;
+    private final MarkTable table;
+    private final Timekeeper time;
+    private final Map<String, LocalFeed> feeds = new TreeMap<>();
+
+    /** By name, or by id where the shard has a name for the instrument but no terms yet. */
+    private final Map<Object, HeldTick> held = new HashMap<>();
+
+    FeedIntake(Catalogue catalogue, MarkTable table, Timekeeper time) {
+        this.catalogue = catalogue;
+        this.table = table;
+        this.time = time;
+    }
+
+    FeedOutcome take(FeedMessage message, long nowNs) {
+        LocalFeed feed = feeds.getOrDefault(message.feed(), new LocalFeed());
+        String fault = faultIn(message, nowNs);
+        if (fault != null) {
+            feed.refused++;
+            return FeedOutcome.refused(fault);
+        }
+        LocalFeed.Order order = feed.orderOf(message);
+        if (order == LocalFeed.Order.GAP) {
+            feed.gaps++;
+            feed.awaitImage();
+            return FeedOutcome.gap("this site may have missed messages of feed " + message.feed() + " before number "
+                    + message.sequence() + ": send an image");
+        }
+        if (order == LocalFeed.Order.NEXT) {
+            feeds.put(message.feed(), feed);
+            feed.advance(message, nowNs);
+            time.feedReached(message.watermarkNs(), nowNs);
+        }
+        conflate(message.ticks(), feed);
+        return FeedOutcome.ACCEPTED;
+    }
+
+    /** Moves a newly defined instrument's held tick into the table, ahead of any watermark for its new roster. */
+    void defined(int id, String name) {
+        release(id, held.remove(name));
+        release(id, held.remove(id));
+        for (LocalFeed feed : feeds.values()) {
+            if (feed.droppedATick) {
+                feed.retract();
+            }
+        }
+    }
+
+    /** Marks dated after the limit may have hidden any feed's later ticks. */
+    void undatedAfter(long limitNs) {
+        held.values().removeIf(tick -> tick.timeNs > limitNs);
+        feeds.values().forEach(LocalFeed::retract);
+    }
+
+    /** Each covers only ticks that are in the table by now. */
+    List<Watermark> watermarks() {
+        List<Watermark> watermarks = new ArrayList<>();
+        catalogue.feeds().forEach((name, bit) -> {
+            LocalFeed feed = feeds.get(name);
+            Watermark watermark = feed == null ? null : feed.watermark(bit, catalogue.rosters.digest(bit));
+            if (watermark != null) {
+                watermarks.add(watermark);
+            }
+        });
+        return watermarks;
+    }
+
+    Map<String, LocalFeed> feeds() {
+        return feeds;
+    }
+
+    int heldTicks() {
+        return held.size();
+    }
+
+    private @Nullable String faultIn(FeedMessage message, long nowNs) {
+        if (feeds.size() == MAX_FEEDS && !feeds.containsKey(message.feed())) {
+            return "this site already has " + MAX_FEEDS + " feeds";
+        }
+        TimeBounds bounds = time.bounds();
+        long limitNs = bounds.latestAdmissibleNs(nowNs);
+        if (message.watermarkNs() > limitNs) {
+            return "the message " + bounds.describeFuture(message.watermarkNs(), nowNs);
+        }
+        Ticks ticks = message.ticks();
+        for (int row = 0; row < ticks.size(); row++) {
+            if (ticks.timeNs(row) > limitNs) {
+                return describe(ticks, row) + " " + bounds.describeFuture(ticks.timeNs(row), nowNs);
+            }
+            if (ticks.price(row) < 0 && !mayBeNegative(idOf(ticks, row))) {
+                return describe(ticks, row) + " has the price " + Decimals.format(ticks.price(row))
+                        + ", and only a future may be negative";
+            }
+        }
+        return null;
+    }
+
+    private boolean mayBeNegative(int id) {
+        return !catalogue.isDefined(id) || catalogue.admits(id, -1);
+    }
+
+    private String describe(Ticks ticks, int row) {
+        int ref = ticks.ref(row);
+        if (ref < 0) {
+            return "the tick for " + ticks.literal(ref);
+        }
+        return catalogue.isDefined(ref) ? "the tick for " + catalogue.name(ref) : "a tick";
+    }
+
+    private int idOf(Ticks ticks, int row) {
+        int ref = ticks.ref(row);
+        return ref >= 0 ? ref : catalogue.id(ticks.literal(ref));
+    }
+
+    private void conflate(Ticks ticks, LocalFeed feed) {
+        feed.ticks += ticks.size();
+        for (int row = 0; row < ticks.size(); row++) {
+            int id = idOf(ticks, row);
+            if (catalogue.isDefined(id)) {
+                table.tick(id, ticks.price(row), ticks.timeNs(row));
+                continue;
+            }
+            Object key = id == Catalogue.UNDEFINED ? ticks.literal(ticks.ref(row)) : Integer.valueOf(id);
+            if (held.size() < MAX_HELD_TICKS || held.containsKey(key)) {
+                held.merge(key, new HeldTick(ticks.price(row), ticks.timeNs(row)), HeldTick::later);
+            } else {
+                feed.droppedATick = true;
+            }
+        }
+    }
+
+    private void release(int id, @Nullable HeldTick tick) {
+        if (tick == null) {
+            return;
+        }
+        if (catalogue.admits(id, tick.price)) {
+            table.tick(id, tick.price, tick.timeNs);
+        } else {
+            // It would have been refused, and it has displaced the valid ticks before it.
+            feeds.values().forEach(LocalFeed::retract);
+        }
+    }
+}

@@ -1,0 +1,94 @@
+package org.shortfall.prices;
+
+import org.jspecify.annotations.Nullable;
+import org.shortfall.protocol.FeedMessage;
+import org.shortfall.protocol.Watermark;
+
+/** One feed's numbering at this site, and how far the site is complete. */
+final class LocalFeed {
+    enum Order {
+        NEXT,
+        /** Seen before. Its ticks are harmless and it proves nothing new. */
+        REPEAT,
+        GAP
+    }
+
+    private static final long NEVER = -1;
+
+    long ticks;
+    long gaps;
+    long refused;
+
+    /** A tick for an undefined instrument found no room since the last image. */
+    boolean droppedATick;
+
+    private boolean inStep;
+    private long sequence = -1;
+    private int part;
+    private boolean inMessage;
+    private boolean inImage;
+    private long messageWatermarkNs;
+    private long watermarkNs = NEVER;
+    private long heardAtNs;
+
+    Order orderOf(FeedMessage message) {
+        if (message.image() && message.part() == 0) {
+            return Order.NEXT;
+        }
+        if (!inStep) {
+            return Order.GAP;
+        }
+        boolean continues = message.sequence() == sequence
+                && message.part() == part + 1
+                && message.image() == inImage
+                && message.watermarkNs() == messageWatermarkNs;
+        if (inMessage ? continues : message.sequence() == sequence + 1 && message.part() == 0) {
+            return Order.NEXT;
+        }
+        // An old number with a later time is a publisher that began again, and what it sent between is lost.
+        boolean old = message.sequence() <= sequence && message.watermarkNs() <= watermarkNs;
+        return old ? Order.REPEAT : Order.GAP;
+    }
+
+    /** Call before taking the ticks of a message whose order is {@link Order#NEXT}. */
+    void advance(FeedMessage message, long nowNs) {
+        inStep = true;
+        sequence = message.sequence();
+        part = message.part();
+        inMessage = !message.last();
+        inImage = message.image();
+        messageWatermarkNs = message.watermarkNs();
+        if (inImage && part == 0) {
+            droppedATick = false;
+        }
+        // A watermark that stands still keeps its first stamp, or a frozen feed would look alive.
+        if (message.last() && message.watermarkNs() > watermarkNs) {
+            watermarkNs = message.watermarkNs();
+            heardAtNs = nowNs;
+        }
+    }
+
+    /** What the site has vouched for stays true, and nothing more is taken until an image. */
+    void awaitImage() {
+        inStep = false;
+    }
+
+    /** The site turns out to lack ticks that its watermark covers. */
+    void retract() {
+        awaitImage();
+        watermarkNs = NEVER;
+    }
+
+    boolean isComplete() {
+        return inStep && !(inMessage && inImage);
+    }
+
+    long sequence() {
+        return sequence;
+    }
+
+    @Nullable
+    Watermark watermark(int feed, int roster) {
+        return watermarkNs == NEVER ? null : new Watermark(feed, watermarkNs, heardAtNs, roster);
+    }
+}

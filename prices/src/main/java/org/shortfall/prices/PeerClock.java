@@ -1,0 +1,67 @@
+package org.shortfall.prices;
+
+import org.shortfall.prices.PeerMessage.Pong;
+
+/**
+ * What round trips prove about one process's clocks. A pong was written after its ping left and before it came back,
+ * which bounds the difference between the two monotonic clocks without assuming that the path is symmetric.
+ */
+final class PeerClock {
+    /** Monotonic clocks are taken to differ in rate by under 1 part in this many. */
+    private static final int DRIFT_DIVISOR = 2_000;
+
+    private Pong latest;
+    private long heardAtNs;
+
+    // Bounds on this process's monotonic reading less the peer's, as of heardAtNs.
+    private long leastOffsetNs;
+    private long mostOffsetNs;
+
+    PeerClock(Pong pong, long nowNs) {
+        latest = pong;
+        heardAtNs = nowNs;
+        leastOffsetNs = pong.ping().sentAtNs() - pong.monotonicNs();
+        mostOffsetNs = nowNs - pong.monotonicNs();
+    }
+
+    Pong latest() {
+        return latest;
+    }
+
+    long heardAtNs() {
+        return heardAtNs;
+    }
+
+    /** Keeps the tightest bounds seen, so that one slow round trip does not age any answer. */
+    void refine(Pong pong, long nowNs) {
+        PeerClock sample = new PeerClock(pong, nowNs);
+        long leastNs = Math.max(sample.leastOffsetNs, leastOffsetNs - driftNs(nowNs));
+        long mostNs = Math.min(sample.mostOffsetNs, mostOffsetNs + driftNs(nowNs));
+        // Bounds cross when a machine was suspended and its monotonic clock stood still.
+        boolean consistent = leastNs <= mostNs;
+        leastOffsetNs = consistent ? leastNs : sample.leastOffsetNs;
+        mostOffsetNs = consistent ? mostNs : sample.mostOffsetNs;
+        latest = pong;
+        heardAtNs = nowNs;
+    }
+
+    /** Added to a reading of the peer's monotonic clock, gives a local reading that is no later. */
+    long earliestOffsetNs(long nowNs) {
+        return leastOffsetNs - driftNs(nowNs);
+    }
+
+    long roundTripNs() {
+        return mostOffsetNs - leastOffsetNs;
+    }
+
+    /** The peer's vote on the wall offset: our own where the round trip can't tell the two apart, else its latest. */
+    long vote(long ownOffsetNs, long peerOffsetNs, long nowNs) {
+        long earliestNs = peerOffsetNs - mostOffsetNs - driftNs(nowNs);
+        long latestNs = peerOffsetNs - earliestOffsetNs(nowNs);
+        return earliestNs <= ownOffsetNs && ownOffsetNs <= latestNs ? ownOffsetNs : latestNs;
+    }
+
+    private long driftNs(long nowNs) {
+        return (nowNs - heardAtNs) / DRIFT_DIVISOR;
+    }
+}

@@ -1,0 +1,70 @@
+package org.shortfall.prices;
+
+import java.util.List;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.protocol.ByteReader;
+import org.shortfall.protocol.ByteWriter;
+import org.shortfall.protocol.Marks;
+import org.shortfall.protocol.Watermark;
+
+/** What desks send each other. Any may be lost, repeated or late. A changed layout takes a new code. */
+sealed interface PeerMessage {
+    int PING = 1;
+    int PONG = 2;
+    int COVER = 3;
+    int RESEND = 4;
+
+    record Ping(long boot, long sentAtNs) implements PeerMessage {}
+
+    /** The offsets turn the sender's monotonic time into its wall time: see {@link AnchoredClock}. */
+    record Pong(long boot, Ping ping, long monotonicNs, long anchorNs, long lateOffsetNs, long epochIntervalNs)
+            implements PeerMessage {}
+
+    /**
+     * Marks that the journal has not shown soon enough.
+     *
+     * @param needsFrom every mark that the watermarks cover is committed, or is in a cover numbered from here to this one
+     */
+    record Cover(long boot, long number, long needsFrom, Marks marks, List<Watermark> watermarks)
+            implements PeerMessage {}
+
+    /** A cover that this one needs did not arrive before it. */
+    record Resend(long number) implements PeerMessage {}
+
+    default byte[] encode() {
+        ByteWriter out = new ByteWriter();
+        switch (this) {
+            case Ping ping -> out.u8(PING).i64(ping.boot).i64(ping.sentAtNs);
+            case Pong pong ->
+                out.u8(PONG)
+                        .i64(pong.boot)
+                        .i64(pong.ping.boot)
+                        .i64(pong.ping.sentAtNs)
+                        .i64(pong.monotonicNs)
+                        .i64(pong.anchorNs)
+                        .i64(pong.lateOffsetNs)
+                        .varint(pong.epochIntervalNs);
+            case Cover cover -> {
+                out.u8(COVER).i64(cover.boot).varint(cover.number).varint(cover.needsFrom);
+                cover.marks.writeTo(out);
+                Watermark.writeAll(cover.watermarks, 0, 0, out);
+            }
+            case Resend resend -> out.u8(RESEND).varint(resend.number);
+        }
+        return out.toArray();
+    }
+
+    static PeerMessage decode(byte[] bytes) {
+        ByteReader in = new ByteReader(bytes);
+        int code = in.u8();
+        PeerMessage message = switch (code) {
+            case PING -> new Ping(in.i64(), in.i64());
+            case PONG -> new Pong(in.i64(), new Ping(in.i64(), in.i64()), in.i64(), in.i64(), in.i64(), in.varint());
+            case COVER -> new Cover(in.i64(), in.varint(), in.varint(), Marks.read(in), Watermark.readAll(0, 0, in));
+            case RESEND -> new Resend(in.varint());
+            default -> throw new InvalidInputException("a peer's price message has the unknown code " + code);
+        };
+        in.expectEnd();
+        return message;
+    }
+}

@@ -1,0 +1,121 @@
+package org.shortfall.prices;
+
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import org.shortfall.model.Clock;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.Limits;
+import org.shortfall.model.PriceStatus;
+import org.shortfall.protocol.Epoch;
+import org.shortfall.protocol.FeedMessage;
+import org.shortfall.protocol.FeedOutcome;
+
+/**
+ * One replica's prices: it conflates the site's ticks, cuts epochs while it leads, covers for the leader's feeds while
+ * it does not, and knows how old each epoch's prices are. Every method may be called from any thread and returns at
+ * once. The work, the callbacks and the {@link Output} run on the executor, in the order of the calls.
+ */
+public final class PriceDesk {
+    public static final int NO_LEADER = -1;
+
+    /**
+     * Where the desk stands in its shard.
+     *
+     * @param self this replica's number, from 0
+     * @param bootId random, and new for each process
+     * @param feedClockErrorNs how wrong a feed's clock may be. It counts toward every age, and a tick dated further
+     *     ahead is refused
+     */
+    public record Options(int self, int members, long bootId, long feedClockErrorNs) {
+        public static final long DEFAULT_FEED_CLOCK_ERROR_NS = 10 * Durations.MS;
+
+        public Options {
+            Limits.whole("a replica's number", self, 0, members - 1L);
+            Limits.whole("the feed clock error in nanoseconds", feedClockErrorNs, 0, Durations.FRESH / 2);
+        }
+
+        public Options(int self, int members, long bootId) {
+            this(self, members, bootId, DEFAULT_FEED_CLOCK_ERROR_NS);
+        }
+    }
+
+    public interface Output {
+        /**
+         * Appends the epoch to the journal if this replica still leads in that term, and otherwise drops it. A term's
+         * epochs must be appended in order, with none left out before a later one, and never passed to another leader.
+         */
+        void propose(long term, Epoch epoch);
+
+        /** The message may be lost, repeated or overtaken. */
+        void send(int peer, byte[] message);
+    }
+
+    private final Executor executor;
+    private final DeskState state;
+    private final Rosters readersRosters = new Rosters();
+    private final AtomicBoolean tickQueued = new AtomicBoolean();
+    private final AtomicBoolean inputsAwaitEpoch = new AtomicBoolean();
+
+    /** @param unsweptEpochs how many committed epochs the ledger has yet to value */
+    public PriceDesk(Options options, Executor executor, Clock clock, IntSupplier unsweptEpochs, Output output) {
+        this.executor = executor;
+        state = new DeskState(options, clock, readersRosters, inputsAwaitEpoch, new EpochPacer(unsweptEpochs), output);
+    }
+
+    public Freshness freshness() {
+        return state.freshness;
+    }
+
+    /** Takes a message from one of this site's feeds. The caller bounds how many await their outcome. */
+    public void publish(FeedMessage message, Consumer<FeedOutcome> done) {
+        executor.execute(() -> done.accept(state.publish(message)));
+    }
+
+    public void fromPeer(int peer, byte[] message) {
+        executor.execute(() -> state.fromPeer(peer, PeerMessage.decode(message)));
+    }
+
+    /** Call every millisecond or so. */
+    public void tick() {
+        if (!tickQueued.getAndSet(true)) {
+            executor.execute(() -> {
+                tickQueued.set(false);
+                state.tick();
+            });
+        }
+    }
+
+    /** Call whenever either changes. A replica that takes the lead cuts its first epoch at once. */
+    public void leadership(long term, int leader) {
+        executor.execute(() -> state.leadership(term, leader));
+    }
+
+    /**
+     * An instrument was defined or restored, or its terms or its mark changed outside an epoch. Call this in journal
+     * order with {@link #committed}, and before any answer can reflect it.
+     *
+     * @param markTimeNs negative while the mark is the opening price
+     */
+    public void listed(int id, Instrument terms, int feed, long mark, long markTimeNs) {
+        synchronized (readersRosters) {
+            readersRosters.assign(id, feed);
+        }
+        executor.execute(() -> state.listed(id, terms, feed, mark, markTimeNs));
+    }
+
+    /** The ledger applied an epoch, which has this number in answers' tags. */
+    public void committed(long number, Epoch epoch) {
+        executor.execute(() -> state.committed(number, epoch));
+    }
+
+    /** The ledger applied something other than an epoch. The shortfall stream will not show it until one follows. */
+    public void inputsJournaled() {
+        inputsAwaitEpoch.set(true);
+    }
+
+    public void status(Consumer<PriceStatus> done) {
+        executor.execute(() -> done.accept(state.status()));
+    }
+}

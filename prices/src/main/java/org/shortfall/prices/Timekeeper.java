@@ -1,0 +1,122 @@
+package org.shortfall.prices;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Clock;
+import org.shortfall.prices.PeerMessage.Ping;
+import org.shortfall.prices.PeerMessage.Pong;
+import org.shortfall.protocol.Watermark;
+
+/** Pings the other replicas, lets their clocks outvote this one, and brings their monotonic stamps into local time. */
+final class Timekeeper {
+    private static final long PING_EVERY_NS = 50 * Durations.MS;
+    private static final long VOTE_LASTS_NS = 10 * Durations.SECOND;
+
+    private final PriceDesk.Options options;
+    private final PriceDesk.Output output;
+    private final AnchoredClock own;
+    private final @Nullable PeerClock[] peers;
+    private long nextPingAtNs;
+    private boolean checked;
+    private volatile TimeBounds bounds;
+
+    Timekeeper(PriceDesk.Options options, Clock clock, PriceDesk.Output output) {
+        this.options = options;
+        this.output = output;
+        own = new AnchoredClock(clock);
+        peers = new PeerClock[options.members()];
+        nextPingAtNs = clock.monotonicNs();
+        checked = options.members() == 1;
+        bounds = new TimeBounds(own.anchorNs(), own.anchorNs(), options.feedClockErrorNs(), checked);
+    }
+
+    /** Any thread may call this. */
+    TimeBounds bounds() {
+        return bounds;
+    }
+
+    void tick(long nowNs) {
+        own.read(nowNs);
+        vote(nowNs);
+        if (nowNs - nextPingAtNs >= 0) {
+            nextPingAtNs = nowNs + PING_EVERY_NS;
+            byte[] ping = new Ping(options.bootId(), nowNs).encode();
+            for (int peer = 0; peer < peers.length; peer++) {
+                if (peer != options.self()) {
+                    output.send(peer, ping);
+                }
+            }
+        }
+    }
+
+    void feedReached(long watermarkNs, long nowNs) {
+        own.feedReached(watermarkNs, nowNs);
+    }
+
+    void onPing(int peer, Ping ping, long epochIntervalNs, long nowNs) {
+        output.send(
+                peer,
+                new Pong(options.bootId(), ping, nowNs, own.anchorNs(), own.lateOffsetNs(), epochIntervalNs).encode());
+    }
+
+    void onPong(int peer, Pong pong, long nowNs) {
+        PeerClock known = peers[peer];
+        boolean overtaken =
+                known != null && pong.ping().sentAtNs() - known.latest().ping().sentAtNs() <= 0;
+        if (pong.ping().boot() != options.bootId() || overtaken) {
+            return;
+        }
+        if (known != null && known.latest().boot() == pong.boot()) {
+            known.refine(pong, nowNs);
+        } else {
+            peers[peer] = new PeerClock(pong, nowNs);
+        }
+        checked = true;
+        vote(nowNs);
+    }
+
+    /** The watermarks with local stamps, or none if they were stamped by a process that has not answered a ping. */
+    List<Watermark> localise(long boot, List<Watermark> watermarks, long nowNs) {
+        if (boot == options.bootId()) {
+            return watermarks;
+        }
+        List<Watermark> local = new ArrayList<>(watermarks.size());
+        for (PeerClock peer : peers) {
+            if (peer != null && peer.latest().boot() == boot) {
+                watermarks.forEach(each -> local.add(each.shiftedBy(peer.earliestOffsetNs(nowNs))));
+            }
+        }
+        return local;
+    }
+
+    /** Null until the peer has answered. */
+    @Nullable
+    PeerClock peer(int peer) {
+        return peers[peer];
+    }
+
+    long clockErrorNs() {
+        return own.wallOffsetNs() - bounds.earlyOffsetNs();
+    }
+
+    /** Takes the median. Of two middle votes, the early bound takes the earlier and the late bound the later. */
+    private void vote(long nowNs) {
+        long[] early = new long[peers.length];
+        long[] late = new long[peers.length];
+        early[0] = own.anchorNs();
+        late[0] = own.lateOffsetNs();
+        int votes = 1;
+        for (PeerClock peer : peers) {
+            if (peer != null && nowNs - peer.heardAtNs() < VOTE_LASTS_NS) {
+                early[votes] = peer.vote(own.anchorNs(), peer.latest().anchorNs(), nowNs);
+                late[votes++] = peer.vote(own.lateOffsetNs(), peer.latest().lateOffsetNs(), nowNs);
+            }
+        }
+        Arrays.sort(early, 0, votes);
+        Arrays.sort(late, 0, votes);
+        long lateNs = Math.max(own.anchorNs(), late[votes / 2]);
+        bounds = new TimeBounds(early[(votes - 1) / 2], lateNs, options.feedClockErrorNs(), checked);
+    }
+}

@@ -1,0 +1,54 @@
+package org.shortfall.prices;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Limits;
+import org.shortfall.protocol.Watermark;
+
+/** The best watermark of each feed among those offered. */
+final class Watermarks {
+    private final @Nullable Watermark[] byFeed = new Watermark[Limits.MAX_FEEDS];
+    private final Rosters rosters;
+    private final Timekeeper time;
+
+    Watermarks(Rosters rosters, Timekeeper time) {
+        this.rosters = rosters;
+        this.time = time;
+    }
+
+    boolean isImprovedBy(Watermark watermark, long nowNs) {
+        Watermark old = byFeed[watermark.feed()];
+        return isUsable(watermark, nowNs)
+                && (old == null || watermark.timeNs() > old.timeNs() || !isUsable(old, nowNs));
+    }
+
+    /** Returns whether it was kept. */
+    boolean offer(Watermark watermark, long nowNs) {
+        boolean improves = isImprovedBy(watermark, nowNs);
+        if (improves) {
+            byFeed[watermark.feed()] = watermark;
+        }
+        return improves;
+    }
+
+    List<Watermark> all() {
+        List<Watermark> all = new ArrayList<>();
+        for (Watermark watermark : byFeed) {
+            if (watermark != null) {
+                all.add(watermark);
+            }
+        }
+        return all;
+    }
+
+    void clear() {
+        Arrays.fill(byFeed, null);
+    }
+
+    private boolean isUsable(Watermark watermark, long nowNs) {
+        return watermark.roster() == rosters.digest(watermark.feed())
+                && watermark.timeNs() <= time.bounds().clearlyFutureNs(nowNs);
+    }
+}
