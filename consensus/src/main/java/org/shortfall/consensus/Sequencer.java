@@ -3,134 +3,239 @@ package org.shortfall.consensus;
 import java.nio.ByteBuffer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.consensus.Message.Ack;
+import org.shortfall.consensus.Message.Canvass;
+import org.shortfall.consensus.Message.Chunk;
+import org.shortfall.consensus.Message.ChunkRequest;
+import org.shortfall.consensus.Message.FromLeader;
+import org.shortfall.consensus.Message.Hello;
+import org.shortfall.consensus.Message.Vote;
 
-/** One of a shard's three voters. Driven from one thread; its effects go to a {@link Host}. Bodies follow shortly. */
-@SuppressWarnings({"DoNotCallSuggester", "UnusedVariable"})
+/**
+ * One of a shard's three voters: Raft, with a restart rule that distrusts every disk until its peers have vouched for
+ * it. It has no I/O, threads or clock. One thread drives it with times from a monotonic clock, and its effects go to a
+ * {@link Host}. An {@link IllegalStateException} from any method is a broken invariant, and must stop the node.
+ */
 public final class Sequencer {
     public static final int NOBODY = -1;
 
-    /** What became of a proposal. An accepted one may still be lost if the leader changes. */
+    /** What became of a proposal. An accepted one may or may not be committed if the leader changes. */
     public enum Proposal {
         ACCEPTED,
         NOT_LEADER,
         BUSY
     }
 
-    /** The random numbers must differ at each start. */
+    private final Voter voter;
+    private final SnapshotServer snapshots;
+    private final SnapshotFetch fetch;
+    private final Roles roles;
+    private int reportedLeader = NOBODY;
+    private long reportedTerm;
+
+    /** Starts a voter, and makes its first write. The random numbers must differ at each start. */
     public Sequencer(
-            Settings settings, DiskState disk, StartState start, RandomGenerator random, Host host, long nowNs) {}
+            Settings settings, DiskState disk, StartState start, RandomGenerator random, Host host, long nowNs) {
+        voter = Voter.start(settings, disk, start, random, host, nowNs);
+        snapshots = new SnapshotServer(voter, start.snapshot());
+        fetch = new SnapshotFetch(voter, snapshots);
+        roles = new Roles(voter, snapshots, fetch);
+    }
 
-    /** Returns the time by which it must be called again (at most 8 ms on). */
+    /**
+     * Runs the timers, and returns the time by which to call again, at most 8 ms on. Other calls can bring that time
+     * forward, so call this after each run of them, and after the messages that have already arrived.
+     */
     public long tick(long nowNs) {
-        throw unwritten();
+        AwakeClock clock = voter.clock();
+        clock.advanceTo(nowNs);
+        roles.checkTimers();
+        voter.links().forEach(Link::greetIfDue);
+        advance();
+        voter.disk().markCommitIfDue();
+        voter.detector().shrinkIfDue();
+        snapshots.trimLog(roles.followers());
+        return clock.toRealNs(Math.min(roles.deadline(), clock.now() + AwakeClock.HEARTBEAT_NS));
     }
 
-    /** Copies what it keeps. Throws IllegalArgumentException, changing nothing, if the message is malformed. */
+    /** Copies what it keeps. Throws {@link IllegalArgumentException}, changing nothing, if the message is malformed. */
     public void onMessage(int from, ByteBuffer message, long nowNs) {
-        throw unwritten();
+        Link link = voter.link(from);
+        Envelope envelope = Envelope.decode(message);
+        voter.clock().advanceTo(nowNs);
+        if (envelope.message() instanceof Hello hello && link.acceptsNewBoot(hello)) {
+            roles.onPeerRestarted(from);
+        }
+        if (link.admits(envelope)) {
+            voter.detector().heard(from);
+            learnTerm(envelope.term());
+            dispatch(from, envelope);
+        }
+        if (envelope.message() instanceof Hello hello) {
+            link.answer(hello);
+        }
+        advance();
     }
 
+    /** Every write up to and including this one is durable. */
     public void onPersisted(long writeNumber, long nowNs) {
-        throw unwritten();
+        voter.clock().advanceTo(nowNs);
+        voter.disk().onPersisted(writeNumber);
+        advance();
     }
 
+    /** Appends an entry at {@code lastIndex() + 1}. The payload must not be changed afterwards. */
     public Proposal propose(byte[] payload) {
-        throw unwritten();
+        Leadership leadership = roles.leadership();
+        if (leadership == null) {
+            return Proposal.NOT_LEADER;
+        }
+        if (!leadership.hasRoom()) {
+            return Proposal.BUSY;
+        }
+        leadership.append(payload);
+        return Proposal.ACCEPTED;
     }
 
-    /** Whether propose would accept now. */
+    /** Whether {@link #propose} would accept now. */
     public boolean canPropose() {
-        throw unwritten();
+        Leadership leadership = roles.leadership();
+        return leadership != null && leadership.hasRoom();
     }
 
-    /** Pull after any call, at the state machine's pace. Starts after the snapshot. Payloads may be empty. */
+    /** The next entry to apply, from the one after the snapshot on. Pull after any call, at the state machine's pace. */
     public @Nullable Entry nextCommitted() {
-        throw unwritten();
+        return fetch.installing() ? null : voter.log().nextCommitted();
     }
 
-    /** Returns a rising ticket for Host.onReadConfirmed. Batched, and retried across leader changes. */
+    /** Returns a ticket for {@link Host#onReadConfirmed}. Tickets never fall, and outlast changes of leader. */
     public long requestRead(long nowNs) {
-        throw unwritten();
+        voter.clock().advanceTo(nowNs);
+        long ticket = voter.reads().request();
+        advance();
+        return ticket;
     }
 
     /** Renewed with every heartbeat. Null until this node has caught up since its start. */
     public @Nullable Contact lastContact() {
-        throw unwritten();
+        return voter.reads().contact();
     }
 
-    /** The index to apply before answering any read; Long.MAX_VALUE until known, then fixed. */
+    /** The index to apply before answering any read: {@link Long#MAX_VALUE} until it is known, then fixed. */
     public long caughtUpIndex() {
-        throw unwritten();
+        return voter.reads().caughtUpIndex();
     }
 
     public int leader() {
-        throw unwritten();
+        return roles.leader();
     }
 
     public boolean isLeader() {
-        throw unwritten();
+        return roles.leadership() != null;
     }
 
     public long term() {
-        throw unwritten();
+        return voter.standing().term();
     }
 
     public long commitIndex() {
-        throw unwritten();
+        return voter.log().commitIndex();
     }
 
     public long lastIndex() {
-        throw unwritten();
+        return voter.log().lastIndex();
     }
 
-    /** Call once a local snapshot is durable. */
+    /** Call once a local snapshot is durable. One that a later snapshot has overtaken is ignored. */
     public void compact(Snapshot snapshot) {
-        throw unwritten();
+        snapshots.add(snapshot);
     }
 
-    /** Keep snapshot files at or after this index. */
+    /** The host should keep the snapshot files at or after this index, since a peer may be fetching one. */
     public long oldestSnapshotInUse() {
-        throw unwritten();
+        return snapshots.oldestInUse();
     }
 
     /** Once the returned write is durable, earlier segments whose entries a snapshot covers may go, oldest first. */
     public long rewriteHardState() {
-        throw unwritten();
+        return voter.standing().writeHardState();
     }
 
-    /** The bytes are null if the read failed. */
+    /** Answers {@link Host#readChunk}. The bytes are null if the read failed. */
     public void onChunkRead(ChunkRead read, byte @Nullable [] bytes) {
-        throw unwritten();
+        snapshots.onRead(read, bytes);
     }
 
     public void onChunkWritten(Snapshot snapshot, long endOffset) {
-        throw unwritten();
+        fetch.onWritten(snapshot, endOffset);
+        advance();
     }
 
     public void onSnapshotInstalled(Snapshot snapshot) {
-        throw unwritten();
+        fetch.onInstalled(snapshot);
+        advance();
     }
 
-    /** The file was bad and the state machine is unchanged; the transfer starts again. */
+    /** The file was bad and the state machine is unchanged. The transfer starts again. */
     public void onSnapshotRejected(Snapshot snapshot) {
-        throw unwritten();
+        fetch.finish(snapshot);
     }
 
-    /** Before a graceful stop: hands leadership over. Keep driving until leader() is another node, or time runs out. */
+    /** Before a graceful stop: hands leadership over. Keep driving until another node leads, or time runs out. */
     public void retire() {
-        throw unwritten();
+        voter.standing().retire();
+        advance();
     }
 
-    /** The operator's override. Returns false if the node was verified already. The host keeps the audit record. */
+    /**
+     * The operator's override: takes this disk to hold everything that the node ever acknowledged. If it does not,
+     * saved entries can be lost. Returns false if the node was verified already. The host keeps the audit record.
+     */
     public boolean attestDiskIsCurrent() {
-        throw unwritten();
+        if (voter.standing().verified()) {
+            return false;
+        }
+        voter.standing().fixFloor();
+        voter.becomeVerified("an operator attested that the disk is current");
+        advance();
+        return true;
     }
 
     public Status status() {
-        throw unwritten();
+        return new StatusReport(voter, roles, snapshots, fetch).build();
     }
 
-    private static UnsupportedOperationException unwritten() {
-        return new UnsupportedOperationException();
+    private void learnTerm(long term) {
+        Standing standing = voter.standing();
+        if (term > standing.term()) {
+            roles.enterTerm(term);
+        }
+        if (!standing.floorKnown() && voter.links().stream().allMatch(Link::everHeard)) {
+            standing.fixFloor();
+        }
+    }
+
+    private void dispatch(int from, Envelope envelope) {
+        boolean current = envelope.term() == term();
+        switch (envelope.message()) {
+            case Canvass canvass -> roles.onCanvass(from, canvass);
+            case Vote vote when current -> roles.onVote(from, vote);
+            case Ack ack when current -> roles.onAck(from, ack);
+            case FromLeader message when current -> roles.onLeaderMessage(from, message);
+            case ChunkRequest request -> snapshots.onRequest(from, request);
+            case Chunk chunk -> fetch.onChunk(from, chunk);
+            case Hello _, Vote _, Ack _, FromLeader _ -> {}
+        }
+    }
+
+    private void advance() {
+        roles.advance();
+        fetch.advance();
+        voter.reads().confirm();
+        if (leader() != reportedLeader || (leader() != NOBODY && term() != reportedTerm)) {
+            reportedLeader = leader();
+            reportedTerm = term();
+            voter.host().onLeaderChanged(reportedLeader, reportedTerm);
+        }
     }
 }

@@ -31,6 +31,8 @@ public record Status(
     }
 
     /**
+     * What this node knows of another.
+     *
      * @param silentNs time since it was last heard, or -1 if it has not been since this node started
      * @param durableIndex known only to a leader; otherwise 0
      */

@@ -24,6 +24,14 @@ final class WireReader {
         return next() != 0;
     }
 
+    <T> T choice(T[] choices) {
+        int choice = next();
+        if (choice >= choices.length) {
+            throw malformed("unknown choice " + choice);
+        }
+        return choices[choice];
+    }
+
     long number() {
         long value = 0;
         for (int shift = 0; shift < Long.SIZE - 1; shift += 7) {

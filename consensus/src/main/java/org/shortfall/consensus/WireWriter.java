@@ -22,6 +22,11 @@ final class WireWriter {
         return put(value ? 1 : 0);
     }
 
+    @SuppressWarnings("EnumOrdinal") // The golden file pins the order.
+    WireWriter choice(Enum<?> value) {
+        return put(value.ordinal());
+    }
+
     WireWriter numbers(long... values) {
         for (long value : values) {
             long rest = value;

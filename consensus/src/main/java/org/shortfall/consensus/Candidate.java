@@ -1,0 +1,42 @@
+package org.shortfall.consensus;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.shortfall.consensus.Message.Canvass;
+
+/**
+ * A voter without a leader. All voters rank candidates alike and vote only upwards, so votes don't split and need no
+ * random delay.
+ */
+record Candidate(int id, int priority, Canvass canvass) {
+    static final Comparator<Candidate> RANK = Comparator.comparing((Candidate c) -> c.canvass.logEnd())
+            .thenComparing(c -> c.canvass.willing())
+            .thenComparingInt(Candidate::priority)
+            .thenComparingInt(c -> -c.id);
+
+    /** The restart rule: an election takes two verified voters, or all three with at most one known to be damaged. */
+    static boolean mayElect(List<Trust> voters) {
+        return count(voters, Trust.VERIFIED) >= 2
+                || (voters.size() == Settings.VOTERS && count(voters, Trust.DAMAGED) <= 1);
+    }
+
+    /** Those of the candidates who should settle the election between them; none if they can't. */
+    static List<Candidate> electorate(List<Candidate> candidates) {
+        List<Candidate> verified = candidates.stream()
+                .filter(c -> c.canvass.trust() == Trust.VERIFIED)
+                .toList();
+        if (verified.size() >= 2) {
+            return verified;
+        }
+        return mayElect(candidates.stream().map(c -> c.canvass.trust()).toList()) ? candidates : List.of();
+    }
+
+    static Optional<Candidate> best(List<Candidate> candidates) {
+        return candidates.stream().max(RANK);
+    }
+
+    private static long count(List<Trust> voters, Trust trust) {
+        return voters.stream().filter(trust::equals).count();
+    }
+}

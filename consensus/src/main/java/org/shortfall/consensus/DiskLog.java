@@ -1,0 +1,107 @@
+package org.shortfall.consensus;
+
+import static org.shortfall.consensus.AwakeClock.MS;
+import static org.shortfall.consensus.Invariant.check;
+
+import java.util.ArrayDeque;
+
+/** Numbers the writes to the host's log, and works out from their completions how much of the log is durable. */
+final class DiskLog {
+    private static final long COMMIT_MARK_DELAY_NS = 20 * MS;
+    private static final long STALLED_AFTER_NS = 400 * MS;
+
+    /** Once that write is durable, so is the log through that index. */
+    private record Pending(long writeNumber, long index) {}
+
+    private final Host host;
+    private final AwakeClock clock;
+    private final EntryLog log;
+    private final ArrayDeque<Pending> pending = new ArrayDeque<>();
+    private long lastWrite;
+    private long durableWrite;
+    private long durableIndex;
+    private long waitingSince;
+    private long recordedCommit;
+    private long commitRecordedAt;
+
+    DiskLog(Host host, AwakeClock clock, EntryLog log) {
+        this.host = host;
+        this.clock = clock;
+        this.log = log;
+        recordedCommit = log.commitIndex();
+        // What was read at start-up may have come from the page cache, so it counts once a first write is durable.
+        pending.add(new Pending(1, log.lastIndex()));
+    }
+
+    /** Adds an entry to the log, both in memory and on disk. */
+    void append(Entry entry) {
+        log.append(entry);
+        forgetFrom(entry.index());
+        recordedCommit = log.commitIndex();
+        commitRecordedAt = clock.now();
+        pending.add(new Pending(write(new LogRecord.Appended(entry, recordedCommit), entry.index()), entry.index()));
+    }
+
+    /** Records that the log now ends at the commit index, and that what it held from the given index on is void. */
+    void reset(long firstVoidIndex) {
+        forgetFrom(firstVoidIndex);
+        recordedCommit = log.commitIndex();
+        pending.add(new Pending(write(new LogRecord.Reset(recordedCommit), 0), recordedCommit));
+    }
+
+    long writeHardState(long term, boolean damaged) {
+        return write(new LogRecord.HardState(term, damaged), 0);
+    }
+
+    /** Entries record the commit index as they go. When none follows, a mark does it instead. */
+    void markCommitIfDue() {
+        if (recordedCommit == log.commitIndex()) {
+            commitRecordedAt = clock.now();
+        } else if (clock.since(commitRecordedAt) >= COMMIT_MARK_DELAY_NS) {
+            recordedCommit = log.commitIndex();
+            commitRecordedAt = clock.now();
+            write(new LogRecord.CommitMark(recordedCommit), 0);
+        }
+    }
+
+    void onPersisted(long writeNumber) {
+        check(writeNumber <= lastWrite, "a write was reported durable before it was made");
+        durableWrite = Math.max(durableWrite, writeNumber);
+        waitingSince = clock.now();
+        while (!pending.isEmpty() && pending.getFirst().writeNumber() <= durableWrite) {
+            durableIndex = pending.removeFirst().index();
+        }
+    }
+
+    boolean isDurable(long writeNumber) {
+        return writeNumber <= durableWrite;
+    }
+
+    long durableIndex() {
+        return durableIndex;
+    }
+
+    boolean stalled() {
+        return durableWrite < lastWrite && clock.since(waitingSince) >= STALLED_AFTER_NS;
+    }
+
+    /** A write that completes late must not vouch for the entry that has since taken its place. */
+    private void forgetFrom(long index) {
+        durableIndex = Math.min(durableIndex, index - 1);
+        long earliestWrite = 0;
+        while (!pending.isEmpty() && pending.getLast().index() >= index) {
+            earliestWrite = pending.removeLast().writeNumber();
+        }
+        if (earliestWrite > 0) {
+            pending.add(new Pending(earliestWrite, index - 1));
+        }
+    }
+
+    private long write(LogRecord record, long entryIndex) {
+        if (durableWrite == lastWrite) {
+            waitingSince = clock.now();
+        }
+        host.write(++lastWrite, record.encode(), entryIndex);
+        return lastWrite;
+    }
+}

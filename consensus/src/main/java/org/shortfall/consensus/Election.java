@@ -1,0 +1,195 @@
+package org.shortfall.consensus;
+
+import static org.shortfall.consensus.AwakeClock.HEARTBEAT_NS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.consensus.Message.Canvass;
+import org.shortfall.consensus.Message.Vote;
+
+/**
+ * Finds a leader in one round trip. A voter without a leader canvasses, which disturbs nobody. A voter that has lost
+ * the leader too, and sees a better candidate than itself, enters a new term and gives it a binding vote. So a term
+ * begins only when two voters have lost the leader, or when the leader hands over.
+ */
+final class Election {
+    private static final int MAX_DOUBLINGS = 4;
+
+    private record Heard(Canvass canvass, long at) {}
+
+    private final Voter voter;
+    private final Standing standing;
+    private final AwakeClock clock;
+    private final LongConsumer enterTerm;
+    private final Map<Integer, Heard> canvasses = new TreeMap<>();
+    private final Map<Integer, Vote> votes = new TreeMap<>();
+    private @Nullable Ballot ballot;
+    private boolean won;
+    private int failedBallots;
+    private long spokeAt = AwakeClock.NEVER;
+
+    /** This node's vote in the current term, repeated until the winner is heard from or time runs out. */
+    private static final class Ballot {
+        final Link candidate;
+        long firstSentAt = AwakeClock.NEVER;
+
+        Ballot(Link candidate) {
+            this.candidate = candidate;
+        }
+    }
+
+    Election(Voter voter, LongConsumer enterTerm) {
+        this.voter = voter;
+        this.standing = voter.standing();
+        this.clock = voter.clock();
+        this.enterTerm = enterTerm;
+    }
+
+    /** Kept even while this node has a leader, so that it can vote the moment its own timer fires. */
+    void onCanvass(int from, Canvass canvass) {
+        canvasses.put(from, new Heard(canvass, clock.now()));
+    }
+
+    void onVote(int from, Vote vote) {
+        votes.put(from, vote);
+    }
+
+    /** The votes of this term, which tell the winner where each voter's log can be picked up. */
+    Map<Integer, Vote> votes() {
+        return votes;
+    }
+
+    void onNewTerm() {
+        votes.clear();
+        ballot = null;
+        won = false;
+    }
+
+    void onPeerRestarted(int peer) {
+        canvasses.remove(peer);
+        votes.remove(peer);
+    }
+
+    void onLeaderFound() {
+        ballot = null;
+        failedBallots = 0;
+        spokeAt = AwakeClock.NEVER;
+    }
+
+    /** Does what is due while there is no leader. Returns whether this node may now lead. */
+    boolean advance(boolean canLead) {
+        if (!won && hasWinningVotes()) {
+            won = true;
+            standing.spendTerm();
+        }
+        if (won) {
+            boolean ready = canLead && standing.termIsDurable();
+            won = !ready;
+            return ready;
+        }
+        if (ballot != null) {
+            repeat(ballot);
+        }
+        if (ballot == null) {
+            canvassIfDue();
+            voteIfOutranked();
+        }
+        return false;
+    }
+
+    long deadline() {
+        boolean waitingForDisk = won || (ballot != null && !standing.termIsDurable());
+        return waitingForDisk ? Long.MAX_VALUE : spokeAt + HEARTBEAT_NS;
+    }
+
+    void voteFor(int candidate, long term) {
+        Invariant.check(term >= standing.firstFreeTerm(), "a node would vote twice in a term");
+        if (term > standing.term()) {
+            enterTerm.accept(term);
+        }
+        standing.spendTerm();
+        ballot = new Ballot(voter.link(candidate));
+        spokeAt = AwakeClock.NEVER;
+        repeat(ballot);
+    }
+
+    private boolean hasWinningVotes() {
+        if (votes.isEmpty() || !standing.floorKnown() || standing.firstFreeTerm() > standing.term()) {
+            return false;
+        }
+        List<Trust> supporters = new ArrayList<>(List.of(standing.trust()));
+        for (Vote vote : votes.values()) {
+            if (vote.logEnd().compareTo(voter.log().end()) <= 0) {
+                supporters.add(vote.trust());
+            }
+        }
+        return Candidate.mayElect(supporters);
+    }
+
+    private void repeat(Ballot cast) {
+        if (!standing.termIsDurable()) {
+            return;
+        }
+        if (cast.firstSentAt == AwakeClock.NEVER) {
+            cast.firstSentAt = clock.now();
+        }
+        if (clock.since(cast.firstSentAt) >= (3 * voter.detector().timeoutNs()) << failedBallots) {
+            failedBallots = Math.min(failedBallots + 1, MAX_DOUBLINGS);
+            ballot = null;
+        } else if (takeTurnToSpeak()) {
+            cast.candidate.send(new Vote(voter.log().end(), voter.log().commitIndex(), standing.trust()));
+        }
+    }
+
+    private void canvassIfDue() {
+        if (takeTurnToSpeak()) {
+            voter.links().forEach(link -> link.send(ownCanvass(link.audible())));
+        }
+    }
+
+    private boolean takeTurnToSpeak() {
+        boolean due = clock.since(spokeAt) >= HEARTBEAT_NS;
+        if (due) {
+            spokeAt = clock.now();
+        }
+        return due;
+    }
+
+    private void voteIfOutranked() {
+        Candidate self = candidate(voter.self(), ownCanvass(true));
+        List<Candidate> candidates = new ArrayList<>(List.of(self));
+        canvasses.forEach((peer, heard) -> {
+            if (heard.canvass().standing()
+                    && clock.since(heard.at()) < voter.detector().timeoutNs()) {
+                candidates.add(candidate(peer, heard.canvass()));
+            }
+        });
+        List<Candidate> electorate = Candidate.electorate(candidates);
+        Candidate best = Candidate.best(electorate).orElse(self);
+        if (self.canvass().standing() && electorate.contains(self) && best.id() != self.id()) {
+            long term = electorate.stream()
+                    .mapToLong(c -> c.canvass().forTerm())
+                    .max()
+                    .orElseThrow();
+            if (electorate.size() == Settings.VOTERS) {
+                // The third voter may need this node's canvass to reach the same choice.
+                voter.links().forEach(link -> link.send(self.canvass()));
+            }
+            voteFor(best.id(), term);
+        }
+    }
+
+    private Canvass ownCanvass(boolean hearsRecipient) {
+        boolean able = hearsRecipient && standing.floorKnown() && !voter.disk().stalled();
+        return new Canvass(
+                standing.firstFreeTerm(), voter.log().end(), standing.trust(), able, standing.willingToLead());
+    }
+
+    private Candidate candidate(int id, Canvass canvass) {
+        return new Candidate(id, voter.settings().priority(id), canvass);
+    }
+}

@@ -1,0 +1,180 @@
+package org.shortfall.consensus;
+
+import org.shortfall.consensus.Message.Ack;
+import org.shortfall.consensus.Message.Append;
+import org.shortfall.consensus.Message.FromLeader;
+import org.shortfall.consensus.Message.Heartbeat;
+import org.shortfall.consensus.Message.Notice;
+import org.shortfall.consensus.Message.SnapshotOffer;
+import org.shortfall.consensus.Message.Stage;
+
+/** Following one leader for one term: takes its entries, learns what is committed, and becomes verified. */
+final class Following {
+    private final Voter voter;
+    private final EntryLog log;
+    private final Standing standing;
+    private final Link leader;
+    private final SnapshotFetch fetch;
+    private final SnapshotServer snapshots;
+    private final EarlyAppends early;
+    private long matchIndex;
+    private long leaderCommitIndex;
+    private long leaderDurableIndex;
+    private long barrierIndex = Long.MAX_VALUE;
+    private long leaderStamp;
+    private long pass;
+    private boolean provenInTerm;
+    private boolean ackOwed;
+    private long ackedDurableIndex;
+    private long ackedGapEnd;
+
+    Following(Voter voter, Link leader, SnapshotFetch fetch, SnapshotServer snapshots) {
+        this.voter = voter;
+        this.log = voter.log();
+        this.standing = voter.standing();
+        this.leader = leader;
+        this.fetch = fetch;
+        this.snapshots = snapshots;
+        this.early = new EarlyAppends(2 * voter.settings().windowBytes());
+        this.matchIndex = log.commitIndex();
+    }
+
+    int leader() {
+        return leader.peer();
+    }
+
+    void onMessage(FromLeader message) {
+        if (message instanceof Heartbeat heartbeat) {
+            leaderStamp = Math.max(leaderStamp, heartbeat.stamp());
+            ackOwed = true;
+        }
+        if (!standing.floorKnown()) {
+            // This leader may have been deposed with the help of a vote that this disk has forgotten.
+            return;
+        }
+        switch (message) {
+            case Append append -> onAppend(append);
+            case Notice notice -> onNotice(notice);
+            case Heartbeat heartbeat -> onHeartbeat(heartbeat);
+            case SnapshotOffer offer -> {
+                if (matchIndex < offer.baseIndex()) {
+                    fetch.onOffer(leader, offer.snapshot());
+                }
+            }
+        }
+    }
+
+    void advance() {
+        matchIndex = Math.max(matchIndex, log.commitIndex());
+        if (!fetch.installing()) {
+            takeEntries();
+            verifyIfPastBarrier();
+            commit();
+        }
+        boolean asking = standing.verified() && voter.reads().takeAsk();
+        if (ackOwed || asking || durableIndex() > ackedDurableIndex || (ackedGapEnd == 0 && gapEnd() > 0)) {
+            sendAck(asking);
+        }
+    }
+
+    long deadline() {
+        return standing.verified() ? voter.reads().askDeadline() : Long.MAX_VALUE;
+    }
+
+    private void onAppend(Append append) {
+        leaderCommitIndex = Math.max(leaderCommitIndex, append.commitIndex());
+        ackOwed |= append.entries().isEmpty();
+        pass = Math.max(pass, append.pass());
+        early.add(append);
+    }
+
+    private void onNotice(Notice notice) {
+        leaderCommitIndex = Math.max(leaderCommitIndex, notice.commitIndex());
+        leaderDurableIndex = Math.max(leaderDurableIndex, notice.durableIndex());
+    }
+
+    private void onHeartbeat(Heartbeat heartbeat) {
+        onNotice(heartbeat.notice());
+        barrierIndex = heartbeat.barrierIndex();
+        if (heartbeat.echoedStamp() > 0) {
+            provenInTerm = true;
+            voter.reads().onProof(heartbeat.echoedStamp(), heartbeat.readIndex());
+        }
+    }
+
+    private void takeEntries() {
+        Append next;
+        while (hasRoom() && (next = early.takeNext(matchIndex)) != null) {
+            LogEnd previous = next.previous();
+            Invariant.check(
+                    previous.index() < log.baseIndex() || log.holds(previous.index(), previous.term()),
+                    "the leader's log differs from entries committed here");
+            next.entries().forEach(this::take);
+        }
+    }
+
+    /** A state machine that falls behind takes no snapshots, and must not fill the memory meanwhile. */
+    private boolean hasRoom() {
+        Settings settings = voter.settings();
+        return log.bytesBetween(snapshots.latest().index(), log.commitIndex()) < settings.maxLogBytes();
+    }
+
+    private void take(Entry entry) {
+        if (entry.index() > matchIndex) {
+            if (!log.holds(entry.index(), entry.term())) {
+                voter.disk().append(entry);
+            }
+            matchIndex = entry.index();
+            fetch.abandon();
+        }
+    }
+
+    private void verifyIfPastBarrier() {
+        if (!standing.verified() && durableIndex() >= barrierIndex && standing.termIsDurable()) {
+            voter.becomeVerified("the disk holds everything that the leader had when it met this boot");
+            ackOwed = true;
+        }
+    }
+
+    private void commit() {
+        log.commitThrough(Math.min(leaderCommitIndex, matchIndex));
+        long twoCopies = Math.min(leaderDurableIndex, durableIndex());
+        if (standing.verified() && log.holds(twoCopies, standing.term())) {
+            log.commitThrough(twoCopies);
+        }
+    }
+
+    private long durableIndex() {
+        return Math.min(matchIndex, voter.disk().durableIndex());
+    }
+
+    private long gapEnd() {
+        return early.gapEnd() > matchIndex ? early.gapEnd() : 0;
+    }
+
+    private void sendAck(boolean asking) {
+        ackOwed = false;
+        ackedDurableIndex = durableIndex();
+        ackedGapEnd = gapEnd();
+        long stamp = voter.clock().stamp();
+        leader.send(new Ack(
+                stamp,
+                leaderStamp,
+                matchIndex,
+                ackedDurableIndex,
+                ackedGapEnd,
+                pass,
+                stage(),
+                asking || !provenInTerm));
+    }
+
+    private Stage stage() {
+        if (!standing.verified()) {
+            return standing.floorKnown() ? Stage.UNVERIFIED : Stage.PROBING;
+        }
+        boolean keepingUp = log.bytesBetween(log.handedOutIndex(), log.commitIndex())
+                < voter.settings().windowBytes();
+        boolean fit = keepingUp && standing.willingToLead() && !voter.disk().stalled() && !fetch.installing();
+        return fit ? Stage.FIT_TO_LEAD : Stage.VERIFIED;
+    }
+}

@@ -1,0 +1,163 @@
+package org.shortfall.consensus;
+
+import static org.shortfall.consensus.AwakeClock.HEARTBEAT_NS;
+import static org.shortfall.consensus.AwakeClock.MS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.shortfall.consensus.Message.Ack;
+import org.shortfall.consensus.Message.Heartbeat;
+import org.shortfall.consensus.Message.Notice;
+import org.shortfall.consensus.Message.SnapshotOffer;
+import org.shortfall.consensus.Message.Vote;
+
+/** One term in office: appends entries, counts copies, and sends heartbeats. */
+final class Leadership {
+    private static final long ISOLATED_AFTER_NS = 300 * MS;
+
+    private final Voter voter;
+    private final EntryLog log;
+    private final DiskLog disk;
+    private final AwakeClock clock;
+    private final SnapshotServer snapshots;
+    private final long firstIndex;
+    private final List<Progress> followers = new ArrayList<>();
+    private final HandOver handOver;
+    private long heartbeatAt = AwakeClock.NEVER;
+    private long answeredAt;
+    private long announcedIndex;
+
+    Leadership(Voter voter, SnapshotServer snapshots, Map<Integer, Vote> votes) {
+        this.voter = voter;
+        this.log = voter.log();
+        this.disk = voter.disk();
+        this.clock = voter.clock();
+        this.snapshots = snapshots;
+        this.handOver = new HandOver(voter, followers);
+        this.answeredAt = clock.now();
+        this.firstIndex = log.lastIndex() + 1;
+        append(new byte[0]);
+        for (Link link : voter.links()) {
+            Progress follower = new Progress(voter, link);
+            Vote vote = votes.get(link.peer());
+            if (vote != null && vote.logEnd().compareTo(log.endAt(firstIndex - 1)) <= 0) {
+                follower.startAfter(vote.commitIndex());
+            }
+            followers.add(follower);
+        }
+    }
+
+    boolean hasRoom() {
+        Settings settings = voter.settings();
+        long settledIndex = Math.min(log.commitIndex(), disk.durableIndex());
+        return !handOver.draining()
+                && log.bytesAfter(settledIndex) < settings.maxUncommittedBytes()
+                && log.bytesAfter(snapshots.latest().index()) < settings.maxLogBytes();
+    }
+
+    /** Writes and sends at once: the leader's own disk is only one of the three that may supply the two copies. */
+    void append(byte[] payload) {
+        disk.append(new Entry(log.lastIndex() + 1, voter.standing().term(), payload));
+        followers.forEach(Progress::sendNew);
+    }
+
+    void onAck(int from, Ack ack) {
+        Progress follower = follower(from);
+        if (!follower.onAck(ack)) {
+            return;
+        }
+        // Any follower keeps the leader in office, or one that is catching up would depose the node it learns from.
+        answeredAt = clock.now();
+        countCopies();
+        if (ack.stage().verified()) {
+            voter.reads().onProof(ack.echoedStamp(), readIndex());
+            if (ack.wantsReply()) {
+                sendHeartbeat(follower);
+            }
+        }
+    }
+
+    void onPeerRestarted(int peer) {
+        followers.replaceAll(old -> old.link().peer() == peer ? new Progress(voter, old.link()) : old);
+    }
+
+    void advance() {
+        countCopies();
+        followers.forEach(Progress::sendNew);
+        followers.forEach(Progress::repairIfDue);
+        if (clock.since(heartbeatAt) >= HEARTBEAT_NS) {
+            heartbeatAt = clock.now();
+            voter.reads().takeAsk();
+            followers.forEach(this::sendHeartbeat);
+            followers.forEach(this::offerSnapshotIfNeeded);
+        } else if (voter.reads().takeAsk()) {
+            followers.forEach(this::sendHeartbeat);
+        }
+        announceProgress();
+    }
+
+    long deadline() {
+        return Math.min(heartbeatAt + HEARTBEAT_NS, voter.reads().askDeadline());
+    }
+
+    boolean isolated() {
+        return clock.since(answeredAt)
+                >= Math.max(ISOLATED_AFTER_NS, 2 * voter.detector().timeoutNs());
+    }
+
+    HandOver handOver() {
+        return handOver;
+    }
+
+    List<Progress> followers() {
+        return followers;
+    }
+
+    Progress follower(int peer) {
+        return followers.getFirst().link().peer() == peer ? followers.getFirst() : followers.getLast();
+    }
+
+    private void countCopies() {
+        long first = followers.getFirst().countedIndex();
+        long second = followers.getLast().countedIndex();
+        long twoCopies = Math.clamp(disk.durableIndex(), Math.min(first, second), Math.max(first, second));
+        if (twoCopies >= firstIndex) {
+            log.commitThrough(twoCopies);
+        }
+    }
+
+    /** A follower that has fsynced an entry, and hears that the leader has too, needs nothing more to commit it. */
+    private void announceProgress() {
+        if (announcedIndex < knownIndex()) {
+            announcedIndex = knownIndex();
+            Notice notice = notice();
+            followers.stream().map(Progress::link).filter(Link::audible).forEach(link -> link.send(notice));
+        }
+    }
+
+    private long knownIndex() {
+        return Math.max(log.commitIndex(), disk.durableIndex());
+    }
+
+    /** Followers can commit what is durable here before this node knows, so a read must wait for that too. */
+    private long readIndex() {
+        return Math.max(firstIndex, knownIndex());
+    }
+
+    private Notice notice() {
+        return new Notice(log.commitIndex(), disk.durableIndex());
+    }
+
+    private void sendHeartbeat(Progress follower) {
+        follower.link()
+                .send(new Heartbeat(
+                        notice(), follower.barrierIndex(), clock.stamp(), follower.trustedStamp(), readIndex()));
+    }
+
+    private void offerSnapshotIfNeeded(Progress follower) {
+        if (follower.needsSnapshot() && follower.link().audible()) {
+            follower.link().send(new SnapshotOffer(snapshots.latest(), log.baseIndex()));
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package org.shortfall.consensus;
+
+import static org.shortfall.consensus.AwakeClock.MS;
+
+import java.util.random.RandomGenerator;
+import org.shortfall.consensus.Message.Hello;
+
+/**
+ * The conversation with one peer, between one boot of it and this boot of ours.
+ *
+ * <p>A boot becomes current only by echoing our latest nonce, which we then replace, so a delayed greeting from a dead
+ * boot can't displace its successor. Every message names both boots, and those for any other pair are dropped. So once
+ * a message from the peer is admitted, the peer has forgotten what our earlier boots told it.
+ */
+final class Link {
+    private static final long GREETING_INTERVAL_NS = 50 * MS;
+    private static final long AUDIBLE_FOR_NS = 6 * GREETING_INTERVAL_NS;
+
+    private final int peer;
+    private final long ownBoot;
+    private final Host host;
+    private final AwakeClock clock;
+    private final Standing standing;
+    private final RandomGenerator random;
+    private long ownNonce;
+    private long peerBoot;
+    private long peerNonce;
+    private Trust peerTrust = Trust.UNVERIFIED;
+    private long heardAt = AwakeClock.NEVER;
+    private long greetedAt = AwakeClock.NEVER;
+
+    Link(int peer, long ownBoot, Host host, AwakeClock clock, Standing standing, RandomGenerator random) {
+        this.peer = peer;
+        this.ownBoot = ownBoot;
+        this.host = host;
+        this.clock = clock;
+        this.standing = standing;
+        this.random = random;
+        this.ownNonce = random.nextLong();
+    }
+
+    int peer() {
+        return peer;
+    }
+
+    void send(Message message) {
+        host.send(peer, new Envelope(linkId(ownBoot, peerBoot), standing.term(), message).encode(), message.urgent());
+    }
+
+    /** Returns whether the greeting made a new boot of the peer current. */
+    boolean acceptsNewBoot(Hello hello) {
+        peerNonce = hello.nonce();
+        if (hello.boot() == peerBoot || hello.echoedNonce() != ownNonce) {
+            return false;
+        }
+        peerBoot = hello.boot();
+        peerTrust = hello.trust();
+        ownNonce = random.nextLong();
+        return true;
+    }
+
+    boolean admits(Envelope envelope) {
+        if (envelope.linkId() != linkId(peerBoot, ownBoot)) {
+            return false;
+        }
+        heardAt = clock.now();
+        if (envelope.message() instanceof Hello hello) {
+            peerTrust = hello.trust();
+        }
+        return true;
+    }
+
+    void answer(Hello hello) {
+        if (hello.asking() || !everHeard()) {
+            greet();
+        }
+    }
+
+    /** Greetings go on for ever, so that two followers already know that they hear each other when the leader dies. */
+    void greetIfDue() {
+        if (clock.since(greetedAt) >= GREETING_INTERVAL_NS) {
+            greet();
+        }
+    }
+
+    void greet() {
+        greetedAt = clock.now();
+        send(new Hello(ownBoot, ownNonce, peerNonce, !everHeard(), standing.trust()));
+    }
+
+    boolean everHeard() {
+        return heardAt != AwakeClock.NEVER;
+    }
+
+    boolean audible() {
+        return silentNs() < AUDIBLE_FOR_NS;
+    }
+
+    long silentNs() {
+        return clock.since(heardAt);
+    }
+
+    Trust peerTrust() {
+        return peerTrust;
+    }
+
+    private static long linkId(long senderBoot, long recipientBoot) {
+        return senderBoot ^ Long.rotateLeft(recipientBoot, 1);
+    }
+}

@@ -1,0 +1,89 @@
+package org.shortfall.consensus;
+
+import java.util.List;
+
+/** What voters say to each other. Each travels in an {@link Envelope} with the sender's term. */
+sealed interface Message {
+    /** Whether it should overtake bulk traffic. */
+    default boolean urgent() {
+        return !(this instanceof Append || this instanceof Chunk);
+    }
+
+    /** The boot handshake, and afterwards a sign of life. See {@link Link}. */
+    record Hello(long boot, long nonce, long echoedNonce, boolean asking, Trust trust) implements Message {}
+
+    /**
+     * "I have no leader." It binds nobody and raises no term.
+     *
+     * @param forTerm the first term in which the sender is still free to vote or win
+     * @param standing the sender hears the recipient, knows its term floor and has a working disk
+     * @param willing the sender is not stopping, and its disk has not lately been slow
+     */
+    record Canvass(long forTerm, LogEnd logEnd, Trust trust, boolean standing, boolean willing) implements Message {}
+
+    /** "You may lead this term, if your log is as up to date as mine." Binding, and sent once the term is durable. */
+    record Vote(LogEnd logEnd, long commitIndex, Trust trust) implements Message {}
+
+    /** Only a term's leader sends these. */
+    sealed interface FromLeader extends Message {}
+
+    /**
+     * Entries that follow {@code previous}. With none, it asks whether everything sent before it has arrived.
+     *
+     * @param pass how many times the leader has had to resend; see {@link Progress}
+     */
+    record Append(LogEnd previous, long commitIndex, long pass, List<Entry> entries) implements FromLeader {}
+
+    /** How far the leader has got. It may overtake the entries that it speaks of. */
+    record Notice(long commitIndex, long durableIndex) implements FromLeader {}
+
+    /**
+     * Asks for an {@link Ack}.
+     *
+     * @param barrierIndex what the recipient must have on disk to become verified
+     * @param echoedStamp the recipient's latest stamp, or 0; at that moment nothing after readIndex was committed
+     */
+    record Heartbeat(Notice notice, long barrierIndex, long stamp, long echoedStamp, long readIndex)
+            implements FromLeader {}
+
+    /** The leader's log starts after {@code baseIndex}, which the recipient has not reached. */
+    record SnapshotOffer(Snapshot snapshot, long baseIndex) implements FromLeader {}
+
+    /**
+     * A follower's whole state, so that only the latest one matters.
+     *
+     * @param matchIndex how far its log is known to equal the leader's
+     * @param gapEnd if above matchIndex, the entries up to here are missing although later ones have come
+     * @param pass the highest that it has seen on an {@link Append}
+     */
+    record Ack(
+            long stamp,
+            long echoedStamp,
+            long matchIndex,
+            long durableIndex,
+            long gapEnd,
+            long pass,
+            Stage stage,
+            boolean wantsReply)
+            implements Message {}
+
+    /** How far a follower has come since it started. */
+    enum Stage {
+        /** It has not heard both peers' terms, so it takes no entries. */
+        PROBING,
+        UNVERIFIED,
+        VERIFIED,
+        /** Verified, willing, and applying entries about as fast as they commit. */
+        FIT_TO_LEAD;
+
+        boolean verified() {
+            return this == VERIFIED || this == FIT_TO_LEAD;
+        }
+    }
+
+    /** With a length of 0 it only says that the snapshot, and the log after it, are still wanted. */
+    record ChunkRequest(long snapshotIndex, long offset, long length) implements Message {}
+
+    @SuppressWarnings("ArrayRecordComponent")
+    record Chunk(long snapshotIndex, long offset, byte[] bytes) implements Message {}
+}

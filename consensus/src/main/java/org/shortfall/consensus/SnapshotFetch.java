@@ -1,0 +1,97 @@
+package org.shortfall.consensus;
+
+import org.jspecify.annotations.Nullable;
+import org.shortfall.consensus.Message.Chunk;
+
+/** Brings a follower that is behind the leader's log up to a snapshot: picks one, downloads it, has it installed. */
+final class SnapshotFetch {
+    private final Voter voter;
+    private final EntryLog log;
+    private final SnapshotServer snapshots;
+    private @Nullable Download download;
+    private boolean installing;
+
+    SnapshotFetch(Voter voter, SnapshotServer snapshots) {
+        this.voter = voter;
+        this.log = voter.log();
+        this.snapshots = snapshots;
+    }
+
+    /** While the host replaces the state machine, the log stands still. */
+    boolean installing() {
+        return installing;
+    }
+
+    @Nullable
+    Download download() {
+        return download;
+    }
+
+    /** A download that is moving is finished first. Chasing each newer snapshot might never end. */
+    void onOffer(Link source, Snapshot snapshot) {
+        Download current = download;
+        boolean same = current != null
+                && current.source() == source.peer()
+                && current.snapshot().equals(snapshot);
+        if (current == null || (current.stuck() && !same)) {
+            download = new Download(voter, source, snapshot);
+            voter.host()
+                    .onEvent("fetching the snapshot at entry " + snapshot.index() + " from member " + source.peer());
+        }
+    }
+
+    void onChunk(int from, Chunk chunk) {
+        if (download != null) {
+            download.onChunk(from, chunk);
+        }
+    }
+
+    void onWritten(Snapshot snapshot, long endOffset) {
+        if (download != null && download.snapshot().equals(snapshot)) {
+            download.onWritten(endOffset);
+        }
+    }
+
+    /** The log is moving again without it. */
+    void abandon() {
+        if (!installing) {
+            download = null;
+        }
+    }
+
+    void advance() {
+        if (download != null && download.snapshot().index() <= log.commitIndex()) {
+            abandon();
+        }
+        if (download == null) {
+            return;
+        }
+        download.advance();
+        if (download.complete() && !installing) {
+            installing = true;
+            voter.host().installSnapshot(download.snapshot());
+        }
+    }
+
+    void onInstalled(Snapshot snapshot) {
+        finish(snapshot);
+        if (log.holds(snapshot.index(), snapshot.term())) {
+            // Entries after it may have been acknowledged, so they stay.
+            log.skipTo(snapshot);
+        } else {
+            long firstVoidIndex = log.commitIndex() + 1;
+            log.resetTo(snapshot);
+            voter.disk().reset(firstVoidIndex);
+        }
+        snapshots.add(snapshot);
+        voter.host().onEvent("installed the snapshot at entry " + snapshot.index());
+    }
+
+    void finish(Snapshot snapshot) {
+        Invariant.check(
+                installing && download != null && download.snapshot().equals(snapshot),
+                "that snapshot was not being installed");
+        installing = false;
+        download = null;
+    }
+}

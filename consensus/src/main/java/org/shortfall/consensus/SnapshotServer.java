@@ -1,0 +1,93 @@
+package org.shortfall.consensus;
+
+import static org.shortfall.consensus.AwakeClock.MS;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.consensus.Message.Chunk;
+import org.shortfall.consensus.Message.ChunkRequest;
+
+/**
+ * Serves this node's snapshots to peers, and trims the log behind them. A snapshot is committed state, so it is served
+ * in any role and term, and a transfer outlives the leadership that began it.
+ */
+final class SnapshotServer {
+    private static final long PIN_NS = 3000 * MS;
+
+    /** A snapshot that a peer is fetching, and after which it will need the log. */
+    private record Pin(Snapshot snapshot, long askedAt) {}
+
+    private final Voter voter;
+    private final EntryLog log;
+    private final Map<Integer, Pin> pins = new TreeMap<>();
+    private Snapshot latest;
+    private long readingBytes;
+
+    SnapshotServer(Voter voter, Snapshot latest) {
+        this.voter = voter;
+        this.log = voter.log();
+        this.latest = latest;
+    }
+
+    Snapshot latest() {
+        return latest;
+    }
+
+    void add(Snapshot snapshot) {
+        if (snapshot.index() > latest.index()) {
+            Invariant.check(
+                    snapshot.sizeBytes() > 0
+                            && snapshot.index() <= log.handedOutIndex()
+                            && log.holds(snapshot.index(), snapshot.term()),
+                    "a snapshot does not match the applied log");
+            latest = snapshot;
+        }
+    }
+
+    long oldestInUse() {
+        return pins.values().stream().mapToLong(pin -> pin.snapshot().index()).reduce(latest.index(), Math::min);
+    }
+
+    void onRequest(int from, ChunkRequest request) {
+        Pin pin = pins.get(from);
+        Snapshot snapshot = pin != null && pin.snapshot().index() == request.snapshotIndex() ? pin.snapshot() : latest;
+        if (snapshot.index() != request.snapshotIndex()) {
+            return;
+        }
+        pins.put(from, new Pin(snapshot, voter.clock().now()));
+        long length = Math.min(request.length(), snapshot.sizeBytes() - request.offset());
+        if (length > 0
+                && length <= voter.settings().windowBytes()
+                && readingBytes < 2 * voter.settings().windowBytes()) {
+            readingBytes += length;
+            voter.host().readChunk(new ChunkRead(from, snapshot, request.offset(), (int) length));
+        }
+    }
+
+    void onRead(ChunkRead read, byte @Nullable [] bytes) {
+        readingBytes -= read.length();
+        if (bytes != null) {
+            voter.link(read.peer()).send(new Chunk(read.snapshot().index(), read.offset(), bytes));
+        }
+    }
+
+    /** Keeps a little of the log behind the snapshot, and much more of it for a peer that is on its way there. */
+    void trimLog(List<Progress> followers) {
+        pins.values().removeIf(pin -> voter.clock().since(pin.askedAt()) >= PIN_NS);
+        Settings settings = voter.settings();
+        while (log.bytesBetween(log.baseIndex(), latest.index()) > settings.slackBytes()) {
+            boolean affordable = log.bytesBetween(log.baseIndex(), latest.index()) <= settings.maxRetainedBytes();
+            if (affordable && peerResumesAt(log.baseIndex(), followers)) {
+                return;
+            }
+            log.dropFirst();
+        }
+    }
+
+    private boolean peerResumesAt(long index, List<Progress> followers) {
+        return pins.values().stream().anyMatch(pin -> pin.snapshot().index() == index)
+                || followers.stream().anyMatch(peer -> peer.matchIndex() == index && peer.silentNs() < PIN_NS);
+    }
+}

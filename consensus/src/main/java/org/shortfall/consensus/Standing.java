@@ -1,0 +1,95 @@
+package org.shortfall.consensus;
+
+import static org.shortfall.consensus.AwakeClock.MS;
+import static org.shortfall.consensus.Invariant.check;
+
+/** A voter's term, which terms it may still vote in, and how far its disk is trusted. */
+final class Standing {
+    private static final long SLOW_DISK_MEMORY_NS = 30_000 * MS;
+
+    private final DiskLog disk;
+    private final AwakeClock clock;
+    private long term;
+    private long termWrite;
+    private long spentTerm;
+    private boolean floorKnown;
+    private Trust trust;
+    private boolean retiring;
+    private long diskSlowAt = AwakeClock.NEVER;
+
+    Standing(DiskLog disk, AwakeClock clock, long term, boolean damaged) {
+        this.disk = disk;
+        this.clock = clock;
+        this.term = term;
+        this.spentTerm = term;
+        this.trust = damaged ? Trust.DAMAGED : Trust.UNVERIFIED;
+        this.termWrite = disk.writeHardState(term, damaged);
+    }
+
+    long term() {
+        return term;
+    }
+
+    void enterTerm(long newTerm) {
+        check(newTerm > term, "the term would go back");
+        term = newTerm;
+        termWrite = writeHardState();
+    }
+
+    /** When this holds, so does everything that was written before the term began. */
+    boolean termIsDurable() {
+        return disk.isDurable(termWrite);
+    }
+
+    /** The first term in which this node may still vote, for another or for itself. */
+    long firstFreeTerm() {
+        return Math.max(term, spentTerm + 1);
+    }
+
+    void spendTerm() {
+        spentTerm = term;
+    }
+
+    /** Both peers' terms have been heard. Whatever an earlier boot promised, it did so at or below this term. */
+    void fixFloor() {
+        floorKnown = true;
+        spendTerm();
+    }
+
+    boolean floorKnown() {
+        return floorKnown;
+    }
+
+    Trust trust() {
+        return trust;
+    }
+
+    boolean verified() {
+        return trust == Trust.VERIFIED;
+    }
+
+    void verify() {
+        check(floorKnown, "a node would be verified before it knows its term floor");
+        boolean wasDamaged = trust == Trust.DAMAGED;
+        trust = Trust.VERIFIED;
+        if (wasDamaged) {
+            writeHardState();
+        }
+    }
+
+    long writeHardState() {
+        return disk.writeHardState(term, trust == Trust.DAMAGED);
+    }
+
+    void retire() {
+        retiring = true;
+    }
+
+    void noteSlowDisk() {
+        diskSlowAt = clock.now();
+    }
+
+    boolean willingToLead() {
+        return !retiring && clock.since(diskSlowAt) >= SLOW_DISK_MEMORY_NS;
+    }
+}

@@ -1,0 +1,108 @@
+package org.shortfall.consensus;
+
+import static org.shortfall.consensus.Sequencer.NOBODY;
+
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Puts a voter's state into words. */
+record StatusReport(Voter voter, Roles roles, SnapshotServer snapshots, SnapshotFetch fetch) {
+    private static final String OVERRIDE =
+            "an operator who is sure that its disk is not an old copy can attest to that";
+
+    Status build() {
+        Standing standing = voter.standing();
+        return new Status(
+                role(),
+                standing.term(),
+                roles.leader(),
+                standing.verified(),
+                standing.trust() == Trust.DAMAGED,
+                caughtUp(),
+                voter.log().lastIndex(),
+                voter.disk().durableIndex(),
+                voter.log().commitIndex(),
+                snapshots.latest().index(),
+                voter.detector().timeoutNs(),
+                voter.links().stream().map(this::peer).toList(),
+                waitingFor());
+    }
+
+    private Status.Role role() {
+        if (roles.leader() == NOBODY) {
+            return Status.Role.CANDIDATE;
+        }
+        return roles.leader() == voter.self() ? Status.Role.LEADER : Status.Role.FOLLOWER;
+    }
+
+    private boolean caughtUp() {
+        return voter.log().handedOutIndex() >= voter.reads().caughtUpIndex();
+    }
+
+    private Status.Peer peer(Link link) {
+        Leadership leadership = roles.leadership();
+        return new Status.Peer(
+                link.peer(),
+                link.everHeard() ? link.silentNs() : -1,
+                link.peerTrust() == Trust.VERIFIED,
+                leadership == null ? 0 : leadership.follower(link.peer()).durableIndex());
+    }
+
+    private @Nullable String waitingFor() {
+        Download download = fetch.download();
+        if (voter.disk().stalled()) {
+            return "its disk, which has stopped completing writes";
+        }
+        if (!voter.standing().floorKnown()) {
+            return members(link -> !link.everHeard()) + ": after a start this node must hear from both other members; "
+                    + OVERRIDE;
+        }
+        if (download != null) {
+            return "a snapshot from member %d: %d of %d bytes have come"
+                    .formatted(
+                            download.source(),
+                            download.writtenBytes(),
+                            download.snapshot().sizeBytes());
+        }
+        if (roles.leader() == NOBODY) {
+            return whyNoLeader();
+        }
+        if (roles.leadership() != null && !hearsVerifiedPeer()) {
+            return "a verified follower: nothing can be saved until one has caught up, or "
+                    + members(link -> !link.audible()) + " can be heard";
+        }
+        return caughtUp() ? null : "the entries that it missed: it is catching up with the leader";
+    }
+
+    private String whyNoLeader() {
+        List<Link> links = voter.links();
+        if (links.stream().noneMatch(Link::audible)) {
+            return "either other member: this node is cut off from both";
+        }
+        long damaged =
+                links.stream().filter(link -> link.peerTrust() == Trust.DAMAGED).count()
+                        + (voter.standing().trust() == Trust.DAMAGED ? 1 : 0);
+        if (damaged >= 2) {
+            return "an operator: two or more disks are empty or damaged, so saved entries may be lost";
+        }
+        if (links.stream().allMatch(Link::audible) || (voter.standing().verified() && hearsVerifiedPeer())) {
+            return "an election, or word from the leader";
+        }
+        return members(link -> !link.audible()) + ": a member has restarted, so an election needs all three; "
+                + OVERRIDE;
+    }
+
+    private boolean hearsVerifiedPeer() {
+        return voter.links().stream().anyMatch(link -> link.audible() && link.peerTrust() == Trust.VERIFIED);
+    }
+
+    private String members(Predicate<Link> which) {
+        String names = voter.links().stream()
+                .filter(which)
+                .map(link -> "member " + link.peer())
+                .collect(Collectors.joining(" and "));
+        return names.isEmpty() ? "another member" : names;
+    }
+}

@@ -1,0 +1,65 @@
+package org.shortfall.consensus;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** The parts of a voter that last for its whole boot, and that every role works with. */
+record Voter(
+        Settings settings,
+        Host host,
+        AwakeClock clock,
+        EntryLog log,
+        DiskLog disk,
+        Standing standing,
+        List<Link> links,
+        FailureDetector detector,
+        Reads reads) {
+
+    static Voter start(
+            Settings settings, DiskState found, StartState start, RandomGenerator random, Host host, long nowNs) {
+        AwakeClock clock = new AwakeClock(nowNs);
+        EntryLog log = new EntryLog(start);
+        DiskLog disk = new DiskLog(host, clock, log);
+        LogFold fold = start.fold();
+        Standing standing = new Standing(disk, clock, fold.term(), found != DiskState.INTACT || fold.damaged());
+        if (fold.needsReset()) {
+            disk.reset(log.lastIndex() + 1);
+        }
+        long boot = random.nextLong();
+        List<Link> links = Arrays.stream(settings.peers())
+                .mapToObj(peer -> new Link(peer, boot, host, clock, standing, random))
+                .toList();
+        return new Voter(
+                settings,
+                host,
+                clock,
+                log,
+                disk,
+                standing,
+                links,
+                new FailureDetector(clock),
+                new Reads(host, clock, log));
+    }
+
+    int self() {
+        return settings.self();
+    }
+
+    Link link(int peer) {
+        for (Link link : links) {
+            if (link.peer() == peer) {
+                return link;
+            }
+        }
+        throw new IllegalArgumentException("voter " + peer + " is not a peer of voter " + self());
+    }
+
+    void becomeVerified(String how) {
+        if (!standing.verified()) {
+            standing.verify();
+            host.onEvent("verified: " + how);
+            links.forEach(Link::greet);
+        }
+    }
+}
