@@ -8,4 +8,17 @@
   </parent>
   <artifactId>shortfall-storage</artifactId>
   <description>Segments, checksums and snapshot files</description>
+  <build>
+    <plugins>
+      <!-- The simulator uses SimulatedDisk. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals><goal>test-jar</goal></goals>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

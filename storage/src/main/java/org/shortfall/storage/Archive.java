@@ -1,0 +1,74 @@
+package org.shortfall.storage;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * Keeps the history that a data folder drops. Its files form runs: a new run begins whenever the folder's journal does
+ * not continue the last one, as after the folder was emptied or restored, when segment numbers come round again.
+ */
+final class Archive {
+    private final Disk disk;
+
+    private Archive(Disk disk) {
+        this.disk = disk;
+    }
+
+    static Archive open(Disk disk, FolderIdentity owner) {
+        if (!disk.exists(IdentityFile.NAME)) {
+            new IdentityFile(owner, Origin.ARCHIVE).write(disk);
+        } else if (IdentityFile.readOwn(disk, owner).origin() != Origin.ARCHIVE) {
+            throw new StorageException(disk + " is a data folder, so it can't be the archive");
+        }
+        disk.syncFolder();
+        for (ArchiveRun run : ArchiveRun.list(disk)) {
+            PendingFile.deleteLeftovers(run);
+        }
+        return new Archive(disk);
+    }
+
+    /** Whether a folder whose oldest segment is {@code first} goes on where the run ends. */
+    static boolean continues(Disk run, Segment first) {
+        List<Segment> archived = Segment.list(run);
+        if (archived.isEmpty()) {
+            return true;
+        }
+        Segment last = archived.getLast();
+        // The two overlap between copying a segment and dropping it.
+        return first.number() == last.number() + 1 || (first.number() == last.number() && sameBytes(first, last));
+    }
+
+    /** Copies a data folder's oldest segment. */
+    void keep(Segment oldest) {
+        PendingFile.copy(oldest.disk(), oldest.name(), runFor(oldest), oldest.name());
+    }
+
+    void keep(SnapshotFile snapshot, Segment oldest) {
+        PendingFile.copy(snapshot.disk(), snapshot.name(), runFor(oldest), snapshot.name());
+    }
+
+    private Disk runFor(Segment oldest) {
+        List<ArchiveRun> runs = ArchiveRun.list(disk);
+        if (runs.isEmpty()) {
+            return new ArchiveRun(disk, 1);
+        }
+        ArchiveRun last = runs.getLast();
+        return continues(last, oldest) ? last : new ArchiveRun(disk, last.number() + 1);
+    }
+
+    private static boolean sameBytes(Segment one, Segment other) {
+        try (DiskFile left = one.open();
+                DiskFile right = other.open()) {
+            ByteBuffer leftChunk = ByteBuffer.allocate(16 * Block.BYTES);
+            ByteBuffer rightChunk = ByteBuffer.allocate(leftChunk.capacity());
+            for (long offset = 0; offset <= left.size(); offset += leftChunk.capacity()) {
+                left.read(offset, leftChunk.clear());
+                right.read(offset, rightChunk.clear());
+                if (!leftChunk.flip().equals(rightChunk.flip())) {
+                    return false;
+                }
+            }
+            return true;
+        }
+    }
+}

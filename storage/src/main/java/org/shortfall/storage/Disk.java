@@ -1,0 +1,36 @@
+package org.shortfall.storage;
+
+import java.util.List;
+
+/**
+ * One flat folder of files. Creating, renaming and deleting are durable only after {@link #syncFolder()}. Any failure
+ * is thrown as a {@link StorageException}.
+ */
+public interface Disk {
+    /** The files' names, sorted. */
+    List<String> list();
+
+    boolean exists(String name);
+
+    /** Creates a file that does not exist yet. */
+    DiskFile create(String name);
+
+    /** Opens an existing file. It stays usable after it is renamed or deleted. */
+    DiskFile open(String name);
+
+    /** Renames atomically, replacing any file named {@code to}. */
+    void rename(String from, String to);
+
+    void delete(String name);
+
+    void syncFolder();
+
+    /** Claims the folder for this process, or fails if it is claimed already. */
+    Lock lock();
+
+    /** A claim on a folder. It also ends with the process. */
+    interface Lock extends AutoCloseable {
+        @Override
+        void close();
+    }
+}

@@ -1,0 +1,214 @@
+package org.shortfall.storage;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/** A folder of real files. */
+public final class FileDisk implements Disk {
+    private static final String LOCK_FILE = "lock";
+
+    /** Closing any channel to a file frees the process's lock on it, so a held lock file is never opened again. */
+    private static final Set<Path> LOCKED_HERE = ConcurrentHashMap.newKeySet();
+
+    private final Path folder;
+    private final boolean writable;
+
+    private FileDisk(Path folder, boolean writable) {
+        this.folder = folder;
+        this.writable = writable;
+    }
+
+    /** Opens a folder, creating it if it is missing. */
+    public static FileDisk open(Path folder) {
+        createDurably(folder.toAbsolutePath());
+        return new FileDisk(folder, true);
+    }
+
+    /** Opens a folder, which a running node may be using, without changing anything in it. */
+    public static FileDisk readOnly(Path folder) {
+        if (!Files.isDirectory(folder)) {
+            throw new StorageException("There is no folder " + folder);
+        }
+        return new FileDisk(folder, false);
+    }
+
+    @Override
+    public List<String> list() {
+        return call("list", folder, () -> {
+            try (Stream<Path> files = Files.list(folder)) {
+                return files.map(file -> file.getFileName().toString()).sorted().toList();
+            }
+        });
+    }
+
+    @Override
+    public boolean exists(String name) {
+        return Files.exists(folder.resolve(name));
+    }
+
+    @Override
+    public DiskFile create(String name) {
+        return openFile(toChange(name), CREATE_NEW, READ, WRITE);
+    }
+
+    @Override
+    public DiskFile open(String name) {
+        return writable ? openFile(folder.resolve(name), READ, WRITE) : openFile(folder.resolve(name), READ);
+    }
+
+    @Override
+    public void rename(String from, String to) {
+        Path source = toChange(from);
+        run("rename", source, () -> Files.move(source, folder.resolve(to), StandardCopyOption.ATOMIC_MOVE));
+    }
+
+    @Override
+    public void delete(String name) {
+        Path file = toChange(name);
+        run("delete", file, () -> Files.delete(file));
+    }
+
+    @Override
+    public void syncFolder() {
+        sync(folder);
+    }
+
+    @Override
+    public Lock lock() {
+        Path file = call("find", folder, folder::toRealPath).resolve(LOCK_FILE);
+        if (!LOCKED_HERE.add(file)) {
+            throw inUse();
+        }
+        try {
+            RealFile held = openFile(toChange(LOCK_FILE), CREATE, WRITE);
+            if (call("lock", file, () -> held.channel.tryLock() == null)) {
+                held.close();
+                throw inUse();
+            }
+            return () -> {
+                held.close();
+                LOCKED_HERE.remove(file);
+            };
+        } catch (StorageException e) {
+            LOCKED_HERE.remove(file);
+            throw e;
+        }
+    }
+
+    @Override
+    public String toString() {
+        return folder.toString();
+    }
+
+    private StorageException inUse() {
+        return new StorageException(folder + " is in use by a running node");
+    }
+
+    private Path toChange(String name) {
+        if (!writable) {
+            throw new IllegalStateException(folder + " was opened read-only");
+        }
+        return folder.resolve(name);
+    }
+
+    private static void createDurably(Path folder) {
+        Path parent = folder.getParent();
+        if (parent != null && !Files.isDirectory(folder)) {
+            createDurably(parent);
+            run("create", folder, () -> Files.createDirectories(folder));
+            sync(parent);
+        }
+    }
+
+    private static void sync(Path folder) {
+        run("sync", folder, () -> {
+            try (FileChannel channel = FileChannel.open(folder, READ)) {
+                channel.force(true);
+            }
+        });
+    }
+
+    private static RealFile openFile(Path file, OpenOption... options) {
+        return new RealFile(file, call("open", file, () -> FileChannel.open(file, options)));
+    }
+
+    private static void run(String verb, Path path, IoAction action) {
+        call(verb, path, () -> {
+            action.run();
+            return path;
+        });
+    }
+
+    private static <T> T call(String verb, Path path, IoCall<T> call) {
+        try {
+            return call.call();
+        } catch (IOException e) {
+            String reason = e instanceof FileSystemException failure ? failure.getReason() : e.getMessage();
+            throw new StorageException(
+                    "Can't %s %s: %s"
+                            .formatted(verb, path, reason == null ? e.getClass().getSimpleName() : reason),
+                    e);
+        }
+    }
+
+    private interface IoCall<T> {
+        T call() throws IOException;
+    }
+
+    private interface IoAction {
+        void run() throws IOException;
+    }
+
+    private record RealFile(Path path, FileChannel channel) implements DiskFile {
+        @Override
+        public long size() {
+            return call("measure", path, channel::size);
+        }
+
+        @Override
+        public void read(long offset, ByteBuffer into) {
+            long origin = offset - into.position();
+            run("read", path, () -> {
+                int count = 0;
+                while (into.hasRemaining() && count >= 0) {
+                    count = channel.read(into, origin + into.position());
+                }
+            });
+        }
+
+        @Override
+        public void write(long offset, ByteBuffer bytes) {
+            long origin = offset - bytes.position();
+            run("write", path, () -> {
+                while (bytes.hasRemaining()) {
+                    channel.write(bytes, origin + bytes.position());
+                }
+            });
+        }
+
+        @Override
+        public void sync() {
+            run("sync", path, () -> channel.force(false));
+        }
+
+        @Override
+        public void close() {
+            run("close", path, channel::close);
+        }
+    }
+}

@@ -1,0 +1,84 @@
+package org.shortfall.storage;
+
+import java.nio.ByteBuffer;
+
+/** A file that is written under a temporary name, and appears whole or not at all. */
+final class PendingFile implements AutoCloseable {
+    /** A journal sync can wait for whatever else the disk has queued, so little is ever queued. */
+    static final int SYNC_EVERY_BYTES = 512 * 1024;
+
+    private static final String SUFFIX = ".tmp";
+
+    private final Disk disk;
+    private final String name;
+    private final String temporaryName;
+    private final DiskFile file;
+    private long size;
+    private long syncedSize;
+    private boolean closed;
+
+    PendingFile(Disk disk, String name) {
+        this.disk = disk;
+        this.name = name;
+        String free = name + SUFFIX;
+        // An abandoned transfer of the same snapshot may still be open.
+        while (disk.exists(free)) {
+            free += SUFFIX;
+        }
+        this.temporaryName = free;
+        this.file = disk.create(temporaryName);
+    }
+
+    static void deleteLeftovers(Disk disk) {
+        disk.list().stream().filter(name -> name.endsWith(SUFFIX)).forEach(disk::delete);
+    }
+
+    static void copy(Disk from, String fromName, Disk to, String toName) {
+        try (DiskFile source = from.open(fromName);
+                PendingFile copy = new PendingFile(to, toName)) {
+            ByteBuffer chunk = ByteBuffer.allocate((int) Math.min(source.size(), SYNC_EVERY_BYTES));
+            while (copy.size < source.size()) {
+                source.read(copy.size, chunk.clear());
+                copy.append(chunk.flip());
+            }
+            copy.publish();
+        }
+    }
+
+    long size() {
+        return size;
+    }
+
+    void append(ByteBuffer bytes) {
+        int count = bytes.remaining();
+        file.write(size, bytes);
+        size += count;
+        if (size - syncedSize >= SYNC_EVERY_BYTES) {
+            file.sync();
+            syncedSize = size;
+        }
+    }
+
+    /** Opens what has been written so far. */
+    DiskFile reopen() {
+        return disk.open(temporaryName);
+    }
+
+    void publish() {
+        file.sync();
+        file.close();
+        closed = true;
+        disk.rename(temporaryName, name);
+        disk.syncFolder();
+    }
+
+    /** Abandons the file, unless it was published. */
+    @Override
+    public void close() {
+        if (!closed) {
+            closed = true;
+            file.close();
+            disk.delete(temporaryName);
+        }
+    }
+}

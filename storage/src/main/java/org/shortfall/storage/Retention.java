@@ -1,0 +1,96 @@
+package org.shortfall.storage;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One pass that drops old history, in an order that leaves a usable folder after every step. */
+final class Retention {
+    /** Old snapshots are thinned to about this many, evenly spaced over the retained journal. */
+    static final int SNAPSHOTS_IN_HISTORY = 8;
+
+    /** The newest, and one to fall back on if that proves damaged. */
+    private static final int ALWAYS_KEPT = 2;
+
+    private final Disk disk;
+    private final long budgetBytes;
+    private final SegmentSupply supply;
+    private final @Nullable Archive archive;
+    private final List<SnapshotFile> snapshots;
+    private final List<Segment> segments;
+
+    Retention(Disk disk, long budgetBytes, SegmentSupply supply, @Nullable Archive archive) {
+        this.disk = disk;
+        this.budgetBytes = budgetBytes;
+        this.supply = supply;
+        this.archive = archive;
+        this.snapshots = new ArrayList<>(SnapshotFile.list(disk));
+        this.segments = new ArrayList<>(Segment.list(disk));
+    }
+
+    void trim() {
+        if (snapshots.size() < ALWAYS_KEPT || segments.isEmpty()) {
+            return;
+        }
+        thinSnapshots();
+        if (usedBytes() > budgetBytes) {
+            dropSegmentsBefore(snapshots.getFirst());
+        }
+        while (usedBytes() > budgetBytes && snapshots.size() > ALWAYS_KEPT) {
+            SnapshotFile oldest = snapshots.getFirst();
+            if (archive != null) {
+                archive.keep(oldest, segments.getFirst());
+            }
+            delete(oldest);
+            dropSegmentsBefore(snapshots.getFirst());
+        }
+    }
+
+    /** Keeps the oldest, where the journal starts, and each received one, as nothing else leads to its state. */
+    private void thinSnapshots() {
+        long keptAtBytes = journalBytesAfter(snapshots.getFirst());
+        for (int i = 1; i < snapshots.size() - ALWAYS_KEPT; ) {
+            SnapshotFile snapshot = snapshots.get(i);
+            long atBytes = journalBytesAfter(snapshot);
+            boolean spaced = Math.abs(keptAtBytes - atBytes) >= Math.max(1, budgetBytes / SNAPSHOTS_IN_HISTORY);
+            if (spaced || snapshot.received()) {
+                keptAtBytes = atBytes;
+                i++;
+            } else {
+                delete(snapshot);
+            }
+        }
+    }
+
+    private void dropSegmentsBefore(SnapshotFile oldest) {
+        // The newest segment with a header may not have synced it, so it can't yet stand in for the one before.
+        int begun = Segment.holdingAllAfter(Long.MAX_VALUE, segments).size();
+        int needed = Segment.holdingAllAfter(oldest.id().index(), segments).size();
+        while (needed > 0 && segments.size() > Math.max(needed, begun + 1)) {
+            Segment segment = segments.removeFirst();
+            if (archive != null) {
+                archive.keep(segment);
+            }
+            supply.recycle(segment);
+        }
+    }
+
+    private void delete(SnapshotFile snapshot) {
+        disk.delete(snapshot.name());
+        disk.syncFolder();
+        snapshots.remove(snapshot);
+    }
+
+    private long journalBytesAfter(SnapshotFile snapshot) {
+        return sizeOf(Segment.holdingAllAfter(snapshot.id().index(), segments));
+    }
+
+    private long usedBytes() {
+        return sizeOf(segments)
+                + snapshots.stream().mapToLong(SnapshotFile::size).sum();
+    }
+
+    private static long sizeOf(List<Segment> segments) {
+        return segments.stream().mapToLong(Segment::size).sum();
+    }
+}

@@ -1,0 +1,61 @@
+package org.shortfall.storage;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Names one snapshot's file.
+ *
+ * @param received whether it came from a peer, so that the journal before it does not lead up to it
+ */
+record SnapshotFile(Disk disk, SnapshotId id, boolean received) {
+    private static final Pattern NAME =
+            Pattern.compile("snapshot-([0-9]{1,18})-term-([0-9]{1,18})-position-([0-9]{1,18})(-received)?");
+
+    /** Oldest first. */
+    static List<SnapshotFile> list(Disk disk) {
+        return disk.list().stream()
+                .map(NAME::matcher)
+                .filter(Matcher::matches)
+                .map(name -> new SnapshotFile(
+                        disk,
+                        new SnapshotId(
+                                Long.parseLong(name.group(1)),
+                                Long.parseLong(name.group(2)),
+                                Long.parseLong(name.group(3))),
+                        name.group(4) != null))
+                .sorted(Comparator.comparingLong(file -> file.id.index()))
+                .toList();
+    }
+
+    String name() {
+        return "snapshot-" + id.index() + "-term-" + id.term() + "-position-" + id.position()
+                + (received ? "-received" : "");
+    }
+
+    long size() {
+        try (DiskFile file = disk.open(name())) {
+            return file.size();
+        }
+    }
+
+    SnapshotReader read() {
+        return new SnapshotReader(disk.open(name()), id, toString());
+    }
+
+    boolean isIntact() {
+        try (SnapshotReader reader = read()) {
+            reader.verifyRest();
+            return true;
+        } catch (DamagedFileException e) {
+            return false;
+        }
+    }
+
+    @Override
+    public String toString() {
+        return name() + " in " + disk;
+    }
+}

@@ -1,0 +1,34 @@
+package org.shortfall.storage;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How much a data folder keeps.
+ *
+ * @param historyBytes journal and snapshots beyond this are dropped, oldest first; the two newest snapshots and the
+ *     journal since then stay whatever their size
+ * @param segmentBytes the size that journal segments grow to
+ * @param archive where history is copied before it is dropped, if anywhere
+ */
+public record StorageOptions(
+        long historyBytes, int segmentBytes, @Nullable Disk archive) {
+    public static final StorageOptions DEFAULTS = new StorageOptions(2L << 30, 32 << 20, null);
+
+    public StorageOptions {
+        if (historyBytes < 0 || segmentBytes < 2 * Block.BYTES || segmentBytes % Block.BYTES != 0) {
+            throw new IllegalArgumentException("History can't be negative, and a segment is two or more whole blocks");
+        }
+    }
+
+    public StorageOptions withHistoryBytes(long bytes) {
+        return new StorageOptions(bytes, segmentBytes, archive);
+    }
+
+    public StorageOptions withSegmentBytes(int bytes) {
+        return new StorageOptions(historyBytes, bytes, archive);
+    }
+
+    public StorageOptions withArchive(@Nullable Disk disk) {
+        return new StorageOptions(historyBytes, segmentBytes, disk);
+    }
+}

@@ -1,0 +1,69 @@
+package org.shortfall.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.shortfall.storage.TestNode.IDENTITY;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataFolderTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void missingFolderStaysRebuiltAcrossRestarts() {
+        for (int start = 0; start < 2; start++) {
+            try (DataFolder folder = open(IDENTITY)) {
+                assertThat(folder.origin()).isEqualTo(Origin.REBUILT);
+            }
+        }
+    }
+
+    @Test
+    void initialisedFolderIsSmallAndIsNotInitialisedTwice() throws IOException {
+        DataFolder.initialise(disk(), IDENTITY);
+        assertThatThrownBy(() -> DataFolder.initialise(disk(), IDENTITY)).hasMessageContaining("already holds");
+        try (DataFolder folder = open(IDENTITY)) {
+            assertThat(folder.origin()).isEqualTo(Origin.INITIALISED);
+        }
+        assertThat(Files.size(root.resolve("data/a1/journal-000000000001"))).isEqualTo(256 * 1024);
+    }
+
+    @Test
+    void anotherNodesFolderIsRefused() {
+        DataFolder.initialise(disk(), IDENTITY);
+        assertThatThrownBy(() -> open(new FolderIdentity("other", 1, "a1"))).hasMessageContaining("cluster-1");
+        assertThatThrownBy(() -> open(new FolderIdentity("cluster-1", 1, "b1")))
+                .hasMessageContaining("belongs to node a1");
+        open(IDENTITY).close();
+    }
+
+    @Test
+    void folderInUseIsRefused() {
+        try (DataFolder _ = open(IDENTITY)) {
+            assertThatThrownBy(() -> open(IDENTITY)).hasMessageContaining("in use");
+        }
+    }
+
+    @Test
+    void dataWithADamagedOrMissingIdentityIsRefused() throws IOException {
+        DataFolder.initialise(disk(), IDENTITY);
+        Path identity = root.resolve("data/a1/identity");
+        Files.writeString(identity, Files.readString(identity).replace("a1", "a3"));
+        assertThatThrownBy(() -> open(IDENTITY)).hasMessageContaining("is damaged");
+        Files.delete(identity);
+        assertThatThrownBy(() -> open(IDENTITY)).hasMessageContaining("no identity file");
+    }
+
+    private DataFolder open(FolderIdentity identity) {
+        return DataFolder.open(disk(), identity, StorageOptions.DEFAULTS);
+    }
+
+    private Disk disk() {
+        return FileDisk.open(root.resolve("data/a1"));
+    }
+}
