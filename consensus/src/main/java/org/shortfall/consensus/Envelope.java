@@ -45,7 +45,12 @@ record Envelope(long linkId, long term, Message message) {
                 head(5).numbers(m.notice().commitIndex(), m.notice().durableIndex())
                         .numbers(m.barrierIndex(), m.stamp(), m.echoedStamp(), m.readIndex());
             case SnapshotOffer(Snapshot snapshot, long baseIndex) ->
-                head(6).numbers(snapshot.index(), snapshot.term(), snapshot.sizeBytes(), baseIndex);
+                head(6).numbers(
+                                snapshot.index(),
+                                snapshot.term(),
+                                snapshot.position(),
+                                snapshot.sizeBytes(),
+                                baseIndex);
             case Ack m ->
                 head(7).numbers(m.stamp(), m.echoedStamp(), m.matchIndex(), m.durableIndex(), m.gapEnd(), m.pass())
                         .choice(m.stage())
@@ -82,7 +87,7 @@ record Envelope(long linkId, long term, Message message) {
             case 3 -> readAppend(in);
             case 4 -> readNotice(in);
             case 5 -> new Heartbeat(readNotice(in), in.number(), in.number(), in.number(), in.number());
-            case 6 -> new SnapshotOffer(new Snapshot(in.number(), in.number(), in.number()), in.number());
+            case 6 -> new SnapshotOffer(new Snapshot(in.number(), in.number(), in.number(), in.number()), in.number());
             case 7 ->
                 new Ack(
                         in.number(),

@@ -5,6 +5,10 @@ import java.nio.ByteBuffer;
 /** A record of the on-disk log. Its first byte holds the format's version and the record's kind. */
 sealed interface LogRecord {
     int VERSION = 1;
+    int APPENDED = 0;
+    int HARD_STATE = 1;
+    int COMMIT_MARK = 2;
+    int RESET = 3;
 
     /** An entry, which replaces any at or after its index, and the commit index known when it was written. */
     record Appended(Entry entry, long commitIndex) implements LogRecord {}
@@ -21,15 +25,15 @@ sealed interface LogRecord {
         WireWriter out = new WireWriter(VERSION);
         return switch (this) {
             case Appended(Entry entry, long commitIndex) ->
-                out.kind(0)
+                out.kind(APPENDED)
                         .numbers(entry.index(), entry.term(), commitIndex)
                         .bytes(entry.payload())
                         .finish();
             case HardState(long term, boolean damaged) ->
-                out.kind(1).numbers(term).flag(damaged).finish();
+                out.kind(HARD_STATE).numbers(term).flag(damaged).finish();
             case CommitMark(long commitIndex) ->
-                out.kind(2).numbers(commitIndex).finish();
-            case Reset(long index) -> out.kind(3).numbers(index).finish();
+                out.kind(COMMIT_MARK).numbers(commitIndex).finish();
+            case Reset(long index) -> out.kind(RESET).numbers(index).finish();
         };
     }
 
@@ -38,15 +42,15 @@ sealed interface LogRecord {
         int kind = in.kind(VERSION);
         return in.finish(
                 switch (kind) {
-                    case 0 -> {
+                    case APPENDED -> {
                         long index = in.number();
                         long term = in.number();
                         long commitIndex = in.number();
                         yield new Appended(new Entry(index, term, in.bytes()), commitIndex);
                     }
-                    case 1 -> new HardState(in.number(), in.flag());
-                    case 2 -> new CommitMark(in.number());
-                    case 3 -> new Reset(in.number());
+                    case HARD_STATE -> new HardState(in.number(), in.flag());
+                    case COMMIT_MARK -> new CommitMark(in.number());
+                    case RESET -> new Reset(in.number());
                     default -> throw in.malformed("unknown kind " + kind);
                 });
     }

@@ -16,6 +16,11 @@ public final class StartState {
         this.fold = new LogFold(snapshot.index(), snapshot.term(), committed::add);
     }
 
+    /** Whether a record holds the term. The latest such record must outlive the deletion of old segments. */
+    public static boolean isHardState(byte[] record) {
+        return new WireReader(ByteBuffer.wrap(record), "log record").kind(LogRecord.VERSION) == LogRecord.HARD_STATE;
+    }
+
     public void accept(ByteBuffer record) {
         fold.accept(record);
     }

@@ -1,0 +1,61 @@
+package org.shortfall.consensus;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Watches all three voters from outside, and fails the moment a promise is broken. */
+final class Checker {
+    private final Map<Long, Integer> leaders = new HashMap<>();
+    private final Map<Long, Long> stateHashes = new HashMap<>();
+    private final Map<LogEnd, Integer> syncedAt = new HashMap<>();
+    private final TreeMap<Long, Long> commitIndexSince = new TreeMap<>(Map.of(-1L, 0L));
+    final List<Long> terms = new ArrayList<>();
+    private long commitIndex;
+
+    void leads(int node, long term) {
+        require(leaders.put(term, node) == null, "a term was led twice");
+        terms.add(term);
+    }
+
+    void synced(int node, byte[] record) {
+        if (LogRecord.decode(ByteBuffer.wrap(record)) instanceof LogRecord.Appended(Entry entry, long _)) {
+            syncedAt.merge(new LogEnd(entry.term(), entry.index()), 1 << node, (a, b) -> a | b);
+        }
+    }
+
+    void committed(long index, long nowNs) {
+        if (index > commitIndex) {
+            commitIndex = index;
+            commitIndexSince.put(nowNs, index);
+        }
+    }
+
+    void applied(Entry entry, long stateHash) {
+        int disks = Integer.bitCount(syncedAt.getOrDefault(new LogEnd(entry.term(), entry.index()), 0));
+        require(disks >= 2, "an entry was committed before two disks had synced it");
+        reached(entry.index(), stateHash);
+    }
+
+    void reached(long index, long stateHash) {
+        require(stateHashes.computeIfAbsent(index, _ -> stateHash) == stateHash, "two states differ at one index");
+    }
+
+    /** Someone claims that nothing after the index was committed before that time. */
+    void claimsCurrent(long atNs, long index) {
+        require(index >= commitIndexSince.lowerEntry(atNs).getValue(), "a read would miss a committed entry");
+    }
+
+    long commitIndex() {
+        return commitIndex;
+    }
+
+    static void require(boolean holds, String broken) {
+        if (!holds) {
+            throw new AssertionError(broken);
+        }
+    }
+}

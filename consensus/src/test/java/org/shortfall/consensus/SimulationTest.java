@@ -1,0 +1,72 @@
+package org.shortfall.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.consensus.Timeline.MS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Random faults under the {@link Checker}, then healing. Choose seeds with -DfirstSeed and -Dseeds. */
+class SimulationTest {
+    @Test
+    void promisesHoldUnderFaultsAndTheClusterHeals() {
+        long first = Long.getLong("firstSeed", 0);
+        List<AssertionError> failures = LongStream.range(first, first + Long.getLong("seeds", 2000))
+                .parallel()
+                .mapToObj(SimulationTest::failureOf)
+                .filter(Objects::nonNull)
+                .toList();
+        if (!failures.isEmpty()) {
+            List<String> some =
+                    failures.stream().limit(5).map(Throwable::getMessage).toList();
+            throw new AssertionError(
+                    failures.size() + " seeds failed: " + String.join("\n", some), failures.getFirst());
+        }
+    }
+
+    @Test
+    void aSeedAlwaysGivesTheSameRun() {
+        assertThat(run(7).network.sentBytes).isDeepEqualTo(run(7).network.sentBytes);
+    }
+
+    private static AssertionError failureOf(long seed) {
+        try {
+            run(seed);
+            return null;
+        } catch (AssertionError | RuntimeException e) {
+            return new AssertionError("seed " + seed + ": " + e, e);
+        }
+    }
+
+    private static SimCluster run(long seed) {
+        SimCluster cluster = new SimCluster(seed).withSmallBounds();
+        cluster.entriesPerSnapshot = 10 + cluster.random.nextInt(200);
+        Chaos chaos = new Chaos(cluster);
+        cluster.start(0, 1, 2);
+        cluster.startLoad((2 + cluster.random.nextInt(20)) * MS);
+        for (int step = 0; step < 100; step++) {
+            chaos.step();
+        }
+        chaos.heal();
+        if (cluster.random.nextBoolean()) {
+            cluster.stopLoad();
+        }
+        cluster.awaitHealthy();
+        checkServes(cluster);
+        return cluster;
+    }
+
+    private static void checkServes(SimCluster cluster) {
+        long goal = cluster.checker.commitIndex() + 5;
+        cluster.liveNodes().forEach(SimNode::read);
+        cluster.startLoad(5 * MS);
+        List<SimNode> waiting = new ArrayList<>(cluster.liveNodes().toList());
+        cluster.await("new entries and answered reads", 10_000, () -> {
+            waiting.removeIf(node -> node.appliedIndex >= goal && node.waitingReads() == 0);
+            return waiting.isEmpty();
+        });
+    }
+}
