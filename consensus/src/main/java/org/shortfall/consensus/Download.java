@@ -50,8 +50,7 @@ final class Download {
 
     /** The source is gone, or no longer has the file. */
     boolean stuck() {
-        return receivedBytes < requestedBytes
-                && clock.since(arrivedAt) >= (receivedBytes == 0 ? RETRY_NS : STUCK_AFTER_NS);
+        return receivedBytes < requestedBytes && clock.since(arrivedAt) >= STUCK_AFTER_NS;
     }
 
     void onChunk(int from, Chunk chunk) {

@@ -157,7 +157,8 @@ final class Leadership {
 
     private void offerSnapshotIfNeeded(Progress follower) {
         if (follower.needsSnapshot() && follower.link().audible()) {
-            follower.link().send(new SnapshotOffer(snapshots.latest(), log.baseIndex()));
+            follower.link()
+                    .send(new SnapshotOffer(snapshots.offerTo(follower.link().peer()), log.baseIndex()));
         }
     }
 }

@@ -178,7 +178,7 @@ public final class Sequencer {
 
     /** The file was bad and the state machine is unchanged. The transfer starts again. */
     public void onSnapshotRejected(Snapshot snapshot) {
-        fetch.finish(snapshot);
+        fetch.onRejected(snapshot);
     }
 
     /** Before a graceful stop: hands leadership over. Keep driving until another node leads, or time runs out. */

@@ -10,6 +10,8 @@ final class SnapshotFetch {
     private final SnapshotServer snapshots;
     private @Nullable Download download;
     private boolean installing;
+    private Snapshot rejected = Snapshot.NONE;
+    private long rejectedAt;
 
     SnapshotFetch(Voter voter, SnapshotServer snapshots) {
         this.voter = voter;
@@ -29,6 +31,10 @@ final class SnapshotFetch {
 
     /** A download that is moving is finished first. Chasing each newer snapshot might never end. */
     void onOffer(Link source, Snapshot snapshot) {
+        if (snapshot.equals(rejected) && voter.clock().since(rejectedAt) < SnapshotServer.PIN_NS) {
+            // The fault may lie in the source's file. Once nobody asks for that file, it offers its latest.
+            return;
+        }
         Download current = download;
         boolean same = current != null
                 && current.source() == source.peer()
@@ -87,7 +93,13 @@ final class SnapshotFetch {
         voter.host().onEvent("installed the snapshot at entry " + snapshot.index());
     }
 
-    void finish(Snapshot snapshot) {
+    void onRejected(Snapshot snapshot) {
+        finish(snapshot);
+        rejected = snapshot;
+        rejectedAt = voter.clock().now();
+    }
+
+    private void finish(Snapshot snapshot) {
         Invariant.check(
                 installing && download != null && download.snapshot().equals(snapshot),
                 "that snapshot was not being installed");

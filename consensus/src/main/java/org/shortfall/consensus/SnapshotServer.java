@@ -14,7 +14,7 @@ import org.shortfall.consensus.Message.ChunkRequest;
  * in any role and term, and a transfer outlives the leadership that began it.
  */
 final class SnapshotServer {
-    private static final long PIN_NS = 3000 * MS;
+    static final long PIN_NS = 3000 * MS;
 
     /** A snapshot that a peer is fetching, and after which it will need the log. */
     private record Pin(Snapshot snapshot, long askedAt) {}
@@ -48,6 +48,16 @@ final class SnapshotServer {
 
     long oldestInUse() {
         return pins.values().stream().mapToLong(pin -> pin.snapshot().index()).reduce(latest.index(), Math::min);
+    }
+
+    /** Pins what it offers, or a newer snapshot could replace each one before the peer's request arrives. */
+    Snapshot offerTo(int peer) {
+        Pin pin = pins.get(peer);
+        if (pin == null || pin.snapshot().index() < log.baseIndex()) {
+            pin = new Pin(latest, voter.clock().now());
+            pins.put(peer, pin);
+        }
+        return pin.snapshot();
     }
 
     void onRequest(int from, ChunkRequest request) {

@@ -20,8 +20,10 @@ class SimulationTest {
                 .filter(Objects::nonNull)
                 .toList();
         if (!failures.isEmpty()) {
-            List<String> some =
-                    failures.stream().limit(5).map(Throwable::getMessage).toList();
+            List<String> some = failures.stream()
+                    .limit(10)
+                    .map(e -> e.getMessage().lines().findFirst().orElseThrow())
+                    .toList();
             throw new AssertionError(
                     failures.size() + " seeds failed: " + String.join("\n", some), failures.getFirst());
         }
@@ -43,7 +45,7 @@ class SimulationTest {
 
     private static SimCluster run(long seed) {
         SimCluster cluster = new SimCluster(seed).withSmallBounds();
-        cluster.entriesPerSnapshot = 10 + cluster.random.nextInt(200);
+        cluster.entriesPerSnapshot = 10L + cluster.random.nextInt(200);
         Chaos chaos = new Chaos(cluster);
         cluster.start(0, 1, 2);
         cluster.startLoad((2 + cluster.random.nextInt(20)) * MS);
