@@ -19,5 +19,10 @@
       <artifactId>shortfall-storage</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>org.shortfall</groupId>
+      <artifactId>shortfall-consensus</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

@@ -1,73 +1,179 @@
 package org.shortfall.ledger;
 
 import java.nio.ByteBuffer;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.shortfall.model.Clock;
+import org.shortfall.margin.Book;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.Margin;
 import org.shortfall.model.Tag;
 
 /**
- * A shard's deterministic state machine. Every method may be called from any thread and returns at once; calls from one
- * thread take effect in order. Callbacks run on one of the ledger's executors and must be quick.
+ * A shard's deterministic state machine: a front that runs {@link ShardState}, and partitions that hold the accounts.
+ *
+ * <p>Every method may be called from any thread and returns at once; calls from one thread take effect in order.
+ * Callbacks run on one of the ledger's executors and must be quick. The ledger queues whatever it is given, so the
+ * caller bounds what is outstanding, with {@link #whenApplied}.
  */
-@SuppressWarnings("DoNotCallSuggester")
 public final class Ledger {
-    public Ledger(int shard, Executor front, List<Executor> partitions, Clock clock, LedgerListener listener) {}
+    private final Executor front;
+    private final Partitions partitions;
+    private final Dispatcher dispatcher;
+    private final ShardState state;
+    private final ShortfallStream stream;
+    private volatile Tag applied;
+    private boolean catchingUp;
 
-    /** Applies the journal's next body. The bytes must not change afterwards. */
-    public void apply(ByteBuffer body) {
-        throw new UnsupportedOperationException();
+    public Ledger(int shard, Executor front, List<Executor> partitions, LedgerListener listener) {
+        this.front = front;
+        applied = new Tag(shard, 0, 0);
+        this.partitions = new Partitions(partitions, applied);
+        dispatcher = new Dispatcher(this.partitions, listener);
+        state = new ShardState(shard, dispatcher);
+        stream = new ShortfallStream(front, this.partitions, state.names().accounts(), listener);
     }
 
-    /** The same, with a receipt. Receipts without answers come in order; those with answers may be overtaken. */
+    /** Applies the journal's next body, which must be backed by an array that nobody changes. */
+    public void apply(ByteBuffer body) {
+        front.execute(() -> publish(state.judge(body)));
+    }
+
+    /** The same, with a receipt. One that has answers, or outcomes of opening positions, may be overtaken. */
     public void apply(ByteBuffer body, boolean withAnswers, Consumer<Receipt> done) {
-        throw new UnsupportedOperationException();
+        front.execute(() -> {
+            Verdicts verdicts = state.judge(body);
+            boolean provisional = publish(verdicts);
+            Tag tag = applied;
+            Consumer<List<@Nullable Valuation>> answered = answers -> done.accept(verdicts.receipt(tag, answers));
+            if (withAnswers) {
+                partitions.read(names().accounts(), verdicts.accounts(), tag, tag.position(), answered);
+            } else if (provisional) {
+                partitions.whenApplied(tag, () -> answered.accept(List.of()));
+            } else {
+                answered.accept(List.of());
+            }
+        });
+    }
+
+    /** Steps go to the partitions before the tag is published, so a read that names the tag arrives behind them. */
+    private boolean publish(Verdicts verdicts) {
+        Tag before = applied;
+        Tag after = state.tag();
+        boolean provisional = dispatcher.send(before, after, verdicts);
+        if (after.epoch() != before.epoch()) {
+            if (catchingUp) {
+                stream.skip();
+            } else {
+                stream.sweep(after);
+            }
+        }
+        applied = after;
+        return provisional;
     }
 
     /** Calls back, in order, once every partition has applied all that came before. */
     public void whenApplied(Consumer<Tag> done) {
-        throw new UnsupportedOperationException();
+        front.execute(() -> {
+            Tag tag = applied;
+            partitions.whenApplied(tag, () -> done.accept(tag));
+        });
     }
 
     /** How far the front has applied. A read may ask for any position up to this one. */
     public Tag applied() {
-        throw new UnsupportedOperationException();
+        return applied;
     }
 
     /** Epochs that the front has applied and whose sweeps have not ended. An epoch cut while this is 0 never waits. */
     public int unsweptEpochs() {
-        throw new UnsupportedOperationException();
+        return stream.unsweptEpochs();
     }
 
     /** While catching up, epochs set marks and sweep nothing. Reads stay exact. The next epoch after it values all. */
     public void catchingUp(boolean catchingUp) {
-        throw new UnsupportedOperationException();
+        front.execute(() -> this.catchingUp = catchingUp);
     }
 
     public NameTables names() {
-        throw new UnsupportedOperationException();
+        return state.names();
     }
 
     /** The terms of the instrument with this id, or null if it is not defined. */
-    public org.shortfall.model.@Nullable Instrument terms(int instrument) {
-        throw new UnsupportedOperationException();
+    public @Nullable Instrument terms(int instrument) {
+        return state.sections.instruments.publishedTerms(instrument);
     }
 
-    /** Values accounts at {@code atLeastPosition} (no more than {@link #applied}) or later. Null is an unknown account. */
+    /**
+     * Values accounts at {@code atLeastPosition} or later. Null is an unknown account. The read goes straight to the
+     * partitions, so the position may be no more than one that {@link #applied}, a receipt or an answer has shown.
+     */
     public void read(List<String> accounts, long atLeastPosition, Consumer<List<@Nullable Valuation>> done) {
-        throw new UnsupportedOperationException();
+        Tag sent = applied;
+        if (sent.position() >= atLeastPosition) {
+            read(accounts, sent, atLeastPosition, done);
+        } else {
+            // A partition has answered from a body that the front is still handing out.
+            front.execute(() -> read(accounts, applied, atLeastPosition, done));
+        }
+    }
+
+    private void read(List<String> accounts, Tag sent, long atLeastPosition, Consumer<List<@Nullable Valuation>> done) {
+        if (sent.position() < atLeastPosition) {
+            throw new IllegalStateException("a read needs position " + atLeastPosition + " of a ledger at " + sent);
+        }
+        Names names = names().accounts();
+        int[] ids = new int[accounts.size()];
+        for (int i = 0; i < ids.length; i++) {
+            ids[i] = names.id(accounts.get(i));
+        }
+        partitions.read(names, ids, sent, atLeastPosition, done);
+    }
+
+    /** One account, or null if it is unknown, at the position reached by the calls before this one. */
+    public void copy(String account, Consumer<@Nullable AccountCopy> done) {
+        front.execute(() -> {
+            int id = names().accounts().id(account);
+            if (id == Names.UNKNOWN) {
+                done.accept(null);
+                return;
+            }
+            Tag tag = applied;
+            FrozenMarket market = state.sections.instruments.frozenMarket();
+            int local = partitions.localId(id);
+            partitions
+                    .all()
+                    .get(partitions.indexOf(id))
+                    .submit(
+                            tag,
+                            tag,
+                            false,
+                            book -> done.accept(
+                                    book.hasAccount(local)
+                                            ? new AccountCopy(tag, book.holdings(local), market)
+                                            : null));
+        });
     }
 
     /** Every account, at the position reached by the calls before this one. */
     public void census(Consumer<Census> done) {
-        throw new UnsupportedOperationException();
+        list(_ -> true, Partitions.BY_ID, done);
     }
 
-    /** The accounts in shortfall, worst first, at the position reached by the calls before this one. */
+    /** The accounts in shortfall, worst first and then by name, at the position reached by the calls before this one. */
     public void shortfalls(Consumer<Census> done) {
-        throw new UnsupportedOperationException();
+        list(Margin::inShortfall, Partitions.WORST_FIRST, done);
+    }
+
+    private void list(Predicate<Margin> wanted, Comparator<Partitions.Row> order, Consumer<Census> done) {
+        front.execute(() -> {
+            Tag tag = applied;
+            Consumer<List<Valuation>> listed = accounts -> done.accept(new Census(tag, accounts));
+            partitions.collect(names().accounts(), tag, Book::valueEveryone, wanted, order, listed);
+        });
     }
 
     /**
@@ -75,7 +181,7 @@ public final class Ledger {
      * {@link LedgerListener#swept} for that epoch, so the stream joins it with nothing missed or repeated.
      */
     public void shortfallsAtNextEpoch(Consumer<Census> done) {
-        throw new UnsupportedOperationException();
+        front.execute(() -> stream.listAtNextEpoch(done));
     }
 
     /**
@@ -83,34 +189,53 @@ public final class Ledger {
      * and the subscriber must take the list again. Delivered on the front's executor, between calls to the listener.
      */
     public void crossingsAfter(long epoch, Consumer<@Nullable List<Crossings>> done) {
-        throw new UnsupportedOperationException();
+        front.execute(() -> done.accept(stream.after(epoch)));
     }
 
     /** The oldest inputs in suspense. */
     public void suspense(int limit, Consumer<List<Suspended>> done) {
-        throw new UnsupportedOperationException();
+        front.execute(() -> done.accept(state.sections.suspense.oldest(limit, state.sections.instruments::isListed)));
     }
 
     public void catalogue(Consumer<List<Listing>> done) {
-        throw new UnsupportedOperationException();
+        front.execute(
+                () -> done.accept(state.sections.instruments.frozenMarket().catalogue()));
     }
 
     public void counts(Consumer<Counts> done) {
-        throw new UnsupportedOperationException();
+        Sections sections = state.sections;
+        front.execute(() -> done.accept(new Counts(
+                applied,
+                sections.accounts.count(),
+                sections.instruments.count(),
+                sections.identities.openSources(),
+                sections.identities.sizeBytes(),
+                sections.suspense.size(),
+                stream.inShortfall())));
     }
 
     /** Writes the state at the position reached by the calls before this one, while later bodies are applied. */
     public void snapshot(SnapshotSink sink) {
-        throw new UnsupportedOperationException();
+        front.execute(() -> new SnapshotJob(front, state, sink).start(partitions));
     }
 
     /** Gives a new ledger a snapshot's next chunk. {@code taken} runs when it is used up, for push-back. */
     public void restore(byte[] chunk, Runnable taken) {
-        throw new UnsupportedOperationException();
+        front.execute(() -> {
+            state.restore(chunk);
+            dispatcher.send(applied, applied, new Verdicts(0));
+            partitions.whenApplied(applied, taken);
+        });
     }
 
     /** Follows the last chunk. Bodies may be applied straight after this call; reads must wait for {@code done}. */
     public void finishRestore(Consumer<Tag> done) {
-        throw new UnsupportedOperationException();
+        front.execute(() -> {
+            state.finishRestore();
+            Tag tag = state.tag();
+            stream.skip();
+            partitions.whenApplied(tag, () -> done.accept(tag));
+            applied = tag;
+        });
     }
 }

@@ -1,9 +1,15 @@
 package org.shortfall.ledger;
 
+import org.shortfall.model.Tag;
+import org.shortfall.protocol.Epoch;
+
 /** Hears what the ledger applies, on the front's executor and in journal order. */
 public interface LedgerListener {
     /** An instrument was defined or restored, its terms changed, or a tick record moved its mark. */
     default void listed(Listing listing) {}
+
+    /** An epoch was applied, also while catching up. No answer can carry its tag before this returns. */
+    default void epoch(Tag tag, Epoch epoch) {}
 
     /** An epoch's sweep has ended. Called for every epoch that was valued, also when nothing crossed. */
     default void swept(Crossings crossings) {}

@@ -1,9 +1,14 @@
 package org.shortfall.ledger;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import org.shortfall.ledger.snapshot.Items;
+import org.shortfall.ledger.snapshot.Section;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.protocol.ByteReader;
 
 /** An append-only table of names, numbered in journal order. The front writes it, and any thread may read it. */
 public final class Names {
@@ -27,10 +32,14 @@ public final class Names {
         return size;
     }
 
+    /** Refuses a name that a snapshot could not give back as it was. */
     int intern(String name) {
         int id = id(name);
         if (id != UNKNOWN) {
             return id;
+        }
+        if (!StandardCharsets.UTF_8.newEncoder().canEncode(name)) {
+            throw new InvalidInputException("a name is not valid Unicode");
         }
         id = size;
         if (id == names.length) {
@@ -40,5 +49,22 @@ public final class Names {
         size = id + 1;
         ids.put(name, id);
         return id;
+    }
+
+    Section section() {
+        return new Section() {
+            @Override
+            public Items freeze() {
+                return new Items(size, (out, id) -> out.varint(id).string(name(id)));
+            }
+
+            @Override
+            public void restore(ByteReader item) {
+                long id = item.varint();
+                if (intern(item.string()) != id) {
+                    throw new InvalidInputException("the snapshot's name " + id + " is out of place");
+                }
+            }
+        };
     }
 }

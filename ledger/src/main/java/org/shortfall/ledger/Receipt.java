@@ -10,7 +10,7 @@ import org.shortfall.model.Tag;
  * What one body did.
  *
  * @param tag covers every input of the body, and the original of every repeat
- * @param outcomes one for each input; none if the body could not be read
+ * @param outcomes one for each input; none if the body could not be read, and then reason 0 says why
  * @param reasons why each refused input was refused, by its index
  * @param answers empty unless asked for; then one for each input, null where it names no known account
  */

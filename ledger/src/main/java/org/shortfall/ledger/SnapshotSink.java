@@ -4,6 +4,9 @@ import org.shortfall.model.Tag;
 
 /** Takes a snapshot's chunks, which must be restored whole and in this order. Called on the front's executor. */
 public interface SnapshotSink {
+    /** Comes first, with the position that the snapshot covers. */
+    void begin(Tag tag);
+
     /** The ledger slows the snapshot, never the shard, while a few chunks still owe {@code written} (any thread). */
     void write(byte[] chunk, Runnable written);
 

@@ -8,4 +8,8 @@ import org.shortfall.model.Tag;
  *
  * @param feeds a bit for each feed that the value depends on
  */
-public record Valuation(String account, Margin margin, long feeds, Tag tag) {}
+public record Valuation(String account, Margin margin, long feeds, Tag tag) {
+    public static Valuation of(String account, org.shortfall.margin.Valuation value, Tag tag) {
+        return new Valuation(account, value.margin(), value.feedMask(), tag);
+    }
+}

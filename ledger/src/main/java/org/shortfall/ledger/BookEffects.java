@@ -1,0 +1,23 @@
+package org.shortfall.ledger;
+
+import org.shortfall.margin.Book;
+import org.shortfall.margin.Terms;
+import org.shortfall.model.Method;
+
+/** The effects that take more than one call on a {@link Book}. */
+public final class BookEffects {
+    private BookEffects() {}
+
+    /** An undefined account is kept as an empty one, so that it is answered, listed and saved like any other. */
+    public static void incomplete(Book book, int account, boolean incomplete) {
+        if (!book.hasAccount(account)) {
+            book.defineAccount(account, Method.RULES);
+        }
+        book.setIncomplete(account, incomplete);
+    }
+
+    public static void listed(Book book, Listing listing, Terms terms) {
+        book.defineInstrument(listing.id(), terms, listing.mark());
+        book.setMark(listing.id(), listing.mark());
+    }
+}

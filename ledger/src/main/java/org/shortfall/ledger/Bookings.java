@@ -1,0 +1,177 @@
+package org.shortfall.ledger;
+
+import static org.shortfall.ledger.snapshot.Hashes.mix;
+
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.identity.Identities;
+import org.shortfall.model.CashMovement;
+import org.shortfall.model.Fill;
+import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.Outcome;
+
+/**
+ * Fills, opening positions and cash. A first sight takes its identity and is then placed: applied, or put in suspense.
+ * Whatever leaves suspense is only placed again.
+ */
+final class Bookings {
+    private final NameTables names;
+    private final Progress progress;
+    private final Accounts accounts;
+    private final Instruments instruments;
+    private final Identities identities;
+    private final Suspense suspense;
+    private final Effects effects;
+
+    Bookings(Sections state, Effects effects) {
+        names = state.names;
+        progress = state.progress;
+        accounts = state.accounts;
+        instruments = state.instruments;
+        identities = state.identities;
+        suspense = state.suspense;
+        this.effects = effects;
+    }
+
+    Verdict fill(
+            int source, long sequence, int account, int book, int instrument, long quantity, long price, long timeNs) {
+        int fingerprint = (int) mix(mix(mix(mix(mix(0, account), book), instrument), quantity), price);
+        Outcome seen = identities.judge(source, sequence, fingerprint);
+        if (seen != Outcome.SAVED) {
+            return Verdict.ofIdentity(seen, names.sources(), source);
+        }
+        if (instruments.refusesPrice(instrument, price)) {
+            return instruments.negativePrice(instrument);
+        }
+        Need need = need(account, instrument, price);
+        if (need == null) {
+            effects.trade(account, book, instrument, quantity, price);
+        } else if (suspense.isFull()) {
+            return Suspense.FULL;
+        } else {
+            Fill fill = new Fill(
+                    names.sources().name(source),
+                    sequence,
+                    names.accounts().name(account),
+                    names.books().name(book),
+                    names.instruments().name(instrument),
+                    quantity,
+                    price,
+                    timeNs);
+            suspense.add(progress.position(), fill, need);
+        }
+        identities.save(source, sequence, fingerprint);
+        return Verdict.SAVED;
+    }
+
+    Verdict fill(Fill fill) {
+        return fill(
+                names.sources().intern(fill.source()),
+                fill.sequence(),
+                names.accounts().intern(fill.account()),
+                names.books().intern(fill.book()),
+                names.instruments().intern(fill.instrument()),
+                fill.quantity(),
+                fill.price(),
+                fill.timeNs());
+    }
+
+    /** A repeat of one that has been applied is saved here, and found out by the account's book. */
+    Verdict opening(int account, int book, int instrument, long quantity) {
+        Need need = need(account, instrument, 0);
+        if (need == null) {
+            effects.opening(account, book, instrument, quantity);
+            return Verdict.SAVED;
+        }
+        OpeningPosition opening = new OpeningPosition(
+                names.accounts().name(account),
+                names.books().name(book),
+                names.instruments().name(instrument),
+                quantity);
+        if (suspense.holdsLike(opening)) {
+            return Verdict.DUPLICATE;
+        }
+        if (suspense.isFull()) {
+            return Suspense.FULL;
+        }
+        suspense.add(progress.position(), opening, need);
+        return Verdict.SAVED;
+    }
+
+    Verdict opening(OpeningPosition opening) {
+        return opening(
+                names.accounts().intern(opening.account()),
+                names.books().intern(opening.book()),
+                names.instruments().intern(opening.instrument()),
+                opening.quantity());
+    }
+
+    Verdict cash(CashMovement cash) {
+        int source = names.sources().intern(cash.source());
+        int account = names.accounts().intern(cash.account());
+        int currency = instruments.currencyId(cash.currency());
+        long amount = cash.amount().unscaledValue().longValue();
+        int fingerprint = (int) mix(mix(mix(1, account), currency), amount);
+        Outcome seen = identities.judge(source, cash.sequence(), fingerprint);
+        if (seen != Outcome.SAVED) {
+            return Verdict.ofIdentity(seen, names.sources(), source);
+        }
+        if (!instruments.isCurrency(currency) && instruments.isListed(currency)) {
+            return instruments.notACurrency(currency);
+        }
+        if (suspense.isFull() && needOfCash(account, currency) != null) {
+            return Suspense.FULL;
+        }
+        identities.save(source, cash.sequence(), fingerprint);
+        place(progress.position(), cash);
+        return Verdict.SAVED;
+    }
+
+    void place(long position, Fill fill) {
+        int account = names.accounts().id(fill.account());
+        int instrument = names.instruments().id(fill.instrument());
+        Need need = need(account, instrument, fill.price());
+        if (need == null) {
+            effects.trade(account, names.books().id(fill.book()), instrument, fill.quantity(), fill.price());
+        } else {
+            suspense.add(position, fill, need);
+        }
+    }
+
+    void place(long position, OpeningPosition opening) {
+        int account = names.accounts().id(opening.account());
+        int instrument = names.instruments().id(opening.instrument());
+        Need need = need(account, instrument, 0);
+        if (need == null) {
+            effects.opening(account, names.books().id(opening.book()), instrument, opening.quantity());
+        } else {
+            suspense.add(position, opening, need);
+        }
+    }
+
+    void place(long position, CashMovement cash) {
+        int account = names.accounts().id(cash.account());
+        int currency = instruments.currencyId(cash.currency());
+        Need need = needOfCash(account, currency);
+        if (need == null) {
+            effects.cash(account, currency, cash.amount());
+        } else {
+            suspense.add(position, cash, need);
+        }
+    }
+
+    /** A negative price that was saved before its instrument turned out to be no future can only go on waiting. */
+    private @Nullable Need need(int account, int instrument, long price) {
+        if (!accounts.isDefined(account)) {
+            return Need.account(account);
+        }
+        boolean ready = instruments.isListed(instrument) && !instruments.refusesPrice(instrument, price);
+        return ready ? null : Need.instrument(instrument);
+    }
+
+    private @Nullable Need needOfCash(int account, int currency) {
+        if (!accounts.isDefined(account)) {
+            return Need.account(account);
+        }
+        return instruments.isCurrency(currency) ? null : Need.instrument(currency);
+    }
+}

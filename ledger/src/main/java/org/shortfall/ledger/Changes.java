@@ -1,0 +1,79 @@
+package org.shortfall.ledger;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.shortfall.margin.Book;
+
+/** What one body does to one partition, in order. Postings are four longs each, and anything rarer is a function. */
+final class Changes {
+    private static final int WIDTH = 4;
+    private static final int TRADE = -1;
+    private static final int OTHER = -2;
+
+    /** Rows of: kind or an opening's input index, with the account; book, with the instrument; quantity; price. */
+    private long[] rows;
+
+    private int size;
+    private final List<Consumer<Book>> others = new ArrayList<>();
+    private boolean movesMarket;
+
+    Changes(int expectedRows) {
+        rows = new long[WIDTH * Math.max(expectedRows, 1)];
+    }
+
+    int rowCount() {
+        return size / WIDTH;
+    }
+
+    boolean movesMarket() {
+        return movesMarket;
+    }
+
+    void trade(int account, int book, int instrument, long quantity, long price) {
+        add(TRADE, account, book, instrument, quantity, price);
+    }
+
+    void opening(int input, int account, int book, int instrument, long quantity) {
+        add(input, account, book, instrument, quantity, 0);
+    }
+
+    void toAccount(Consumer<Book> change) {
+        others.add(change);
+        add(OTHER, 0, 0, 0, 0, 0);
+    }
+
+    void toMarket(Consumer<Book> change) {
+        movesMarket = true;
+        toAccount(change);
+    }
+
+    private void add(int kind, int account, int book, int instrument, long quantity, long price) {
+        if (size == rows.length) {
+            rows = Arrays.copyOf(rows, 2 * size);
+        }
+        rows[size] = (long) kind << Integer.SIZE | account;
+        rows[size + 1] = (long) book << Integer.SIZE | instrument;
+        rows[size + 2] = quantity;
+        rows[size + 3] = price;
+        size += WIDTH;
+    }
+
+    void applyTo(Book target, Verdicts verdicts) {
+        int other = 0;
+        for (int at = 0; at < size; at += WIDTH) {
+            int kind = (int) (rows[at] >> Integer.SIZE);
+            int account = (int) rows[at];
+            int book = (int) (rows[at + 1] >> Integer.SIZE);
+            int instrument = (int) rows[at + 1];
+            if (kind == TRADE) {
+                target.fill(account, book, instrument, rows[at + 2], rows[at + 3]);
+            } else if (kind == OTHER) {
+                others.get(other++).accept(target);
+            } else if (!target.open(account, book, instrument, rows[at + 2])) {
+                verdicts.setRepeatedOpening(kind);
+            }
+        }
+    }
+}

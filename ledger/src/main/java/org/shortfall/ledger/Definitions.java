@@ -1,0 +1,119 @@
+package org.shortfall.ledger;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Account;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.Kind;
+import org.shortfall.model.Limits;
+import org.shortfall.model.Scenarios;
+
+/** Definitions and changes of terms. Those that name something undefined wait in suspense, so any order will do. */
+final class Definitions {
+    private final Sections state;
+    private final Names names;
+    private final Instruments instruments;
+    private final Suspense suspense;
+    private final Consumer<Need> met;
+
+    /** {@code met} hears of each definition that something in suspense may be waiting for. */
+    Definitions(Sections state, Consumer<Need> met) {
+        this.state = state;
+        names = state.names.instruments();
+        instruments = state.instruments;
+        suspense = state.suspense;
+        this.met = met;
+    }
+
+    Verdict account(Account account) {
+        int id = state.names.accounts().intern(account.account());
+        Verdict verdict = state.accounts.define(id, account);
+        met.accept(Need.account(id));
+        return verdict;
+    }
+
+    Verdict instrument(Instrument given) {
+        Definition old = instruments.find(names.intern(given.instrument()));
+        Verdict refusal = refusal(given, old);
+        if (refusal != null) {
+            return refusal;
+        }
+        if (need(given) != null && suspense.isFull()) {
+            return Suspense.FULL;
+        }
+        state.feeds.intern(given.feed());
+        if (old != null && old.given().equals(given) && !suspense.holdsLike(given)) {
+            return Verdict.DUPLICATE;
+        }
+        suspense.supersede(given);
+        place(state.progress.position(), given);
+        return Verdict.SAVED;
+    }
+
+    void place(long position, Instrument given) {
+        Need need = need(given);
+        if (need == null) {
+            int id = names.id(given.instrument());
+            instruments.define(id, given);
+            met.accept(Need.instrument(id));
+        } else {
+            suspense.add(position, given, need);
+        }
+    }
+
+    Verdict scenarios(Scenarios scenarios) {
+        Definition old = instruments.find(names.intern(scenarios.instrument()));
+        if (old == null && suspense.isFull()) {
+            return Suspense.FULL;
+        }
+        if (old != null && !old.terms().kind().isOption()) {
+            return Verdict.refused(scenarios.instrument() + " is not an option, so it can't have scenarios");
+        }
+        if (old != null && old.scenarios().equals(scenarios.gains())) {
+            return Verdict.DUPLICATE;
+        }
+        suspense.supersede(scenarios);
+        place(state.progress.position(), scenarios);
+        return Verdict.SAVED;
+    }
+
+    void place(long position, Scenarios scenarios) {
+        int id = names.id(scenarios.instrument());
+        Definition old = instruments.find(id);
+        if (old == null) {
+            suspense.add(position, scenarios, Need.instrument(id));
+        } else {
+            instruments.setScenarios(id, old, scenarios.gains());
+        }
+    }
+
+    private @Nullable Verdict refusal(Instrument given, @Nullable Definition old) {
+        String name = given.instrument();
+        boolean isFx = given.kind() == Kind.FX;
+        if (old != null && isFx != (old.terms().kind() == Kind.FX)) {
+            return Verdict.refused(name + " can't change its kind to or from fx");
+        }
+        if (isFx && !given.currency().equals(Instrument.BASE_CURRENCY)) {
+            return Verdict.refused("the currency " + name + " must be priced in " + Instrument.BASE_CURRENCY);
+        }
+        if (given.kind().isOption() && name.equals(given.underlying())) {
+            return Verdict.refused(name + " can't be its own underlying");
+        }
+        if (state.feeds.id(given.feed()) == Names.UNKNOWN && state.feeds.size() == Limits.MAX_FEEDS) {
+            return Verdict.refused("feed " + given.feed() + " is past the limit of " + Limits.MAX_FEEDS + " feeds");
+        }
+        int currency = instruments.currencyId(given.currency());
+        boolean known = instruments.isListed(currency) || currency == names.id(name);
+        return known && !instruments.isCurrency(currency) ? instruments.notACurrency(currency) : null;
+    }
+
+    private @Nullable Need need(Instrument given) {
+        String underlying = given.underlying();
+        int underlyingId = underlying == null ? Names.UNKNOWN : names.intern(underlying);
+        if (given.kind().isOption() && !instruments.isListed(underlyingId)) {
+            return Need.instrument(underlyingId);
+        }
+        int currency = instruments.currencyId(given.currency());
+        return instruments.isCurrency(currency) ? null : Need.instrument(currency);
+    }
+}

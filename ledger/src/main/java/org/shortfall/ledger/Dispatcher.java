@@ -1,0 +1,141 @@
+package org.shortfall.ledger;
+
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.margin.Book;
+import org.shortfall.margin.Terms;
+import org.shortfall.model.Method;
+import org.shortfall.model.Tag;
+import org.shortfall.protocol.Epoch;
+
+/** Gathers one body's effects for each partition, and sends each its share as one step. */
+final class Dispatcher implements Effects {
+    private final Partitions partitions;
+    private final LedgerListener listener;
+    private final @Nullable Changes[] changes;
+    private final int[] latestRowCounts;
+    private final IntArrayList markedInstruments = new IntArrayList();
+    private final LongArrayList marks = new LongArrayList();
+    private int input = -1;
+    private boolean hasOpenings;
+
+    Dispatcher(Partitions partitions, LedgerListener listener) {
+        this.partitions = partitions;
+        this.listener = listener;
+        changes = new Changes[partitions.all().size()];
+        latestRowCounts = new int[changes.length];
+    }
+
+    /** Ends the body. Returns whether its outcomes are final only once the partitions have taken their steps. */
+    boolean send(Tag before, Tag after, Verdicts verdicts) {
+        for (int index = 0; index < changes.length; index++) {
+            Changes share = changes[index];
+            if (share != null) {
+                latestRowCounts[index] = share.rowCount();
+                partitions
+                        .all()
+                        .get(index)
+                        .submit(before, after, share.movesMarket(), book -> share.applyTo(book, verdicts));
+            }
+        }
+        Arrays.fill(changes, null);
+        input = -1;
+        boolean provisional = hasOpenings;
+        hasOpenings = false;
+        return provisional;
+    }
+
+    @Override
+    public void beforeInput(long position, long epoch) {
+        input++;
+    }
+
+    @Override
+    public void account(int account, Method method) {
+        changesOf(account).toAccount(book -> book.defineAccount(partitions.localId(account), method));
+    }
+
+    @Override
+    public void incomplete(int account, boolean incomplete) {
+        changesOf(account).toAccount(book -> BookEffects.incomplete(book, partitions.localId(account), incomplete));
+    }
+
+    @Override
+    public void cash(int account, int currency, BigDecimal amount) {
+        changesOf(account).toAccount(book -> book.addCash(partitions.localId(account), currency, amount));
+    }
+
+    @Override
+    public void trade(int account, int book, int instrument, long quantity, long price) {
+        changesOf(account).trade(partitions.localId(account), book, instrument, quantity, price);
+    }
+
+    @Override
+    public void opening(int account, int book, int instrument, long quantity) {
+        hasOpenings = true;
+        changesOf(account).opening(input, partitions.localId(account), book, instrument, quantity);
+    }
+
+    @Override
+    public void restored(int account, ByteBuffer holdings) {
+        changesOf(account).toAccount(book -> book.read(partitions.localId(account), holdings));
+    }
+
+    @Override
+    public void listed(Listing listing, Terms terms) {
+        listener.listed(listing);
+        toEveryMarket(book -> BookEffects.listed(book, listing, terms));
+    }
+
+    @Override
+    public void scenarios(int instrument, List<Long> gains) {
+        toEveryMarket(book -> book.setScenarios(instrument, gains));
+    }
+
+    @Override
+    public void ticked(Listing listing) {
+        listener.listed(listing);
+        toEveryMarket(book -> book.setMark(listing.id(), listing.mark()));
+    }
+
+    @Override
+    public void mark(int instrument, long price) {
+        markedInstruments.addInt(instrument);
+        marks.addLong(price);
+    }
+
+    @Override
+    public void epoch(Tag tag, Epoch epoch) {
+        listener.epoch(tag, epoch);
+        int[] instruments = markedInstruments.toIntArray();
+        long[] prices = marks.toLongArray();
+        markedInstruments.clear();
+        marks.clear();
+        toEveryMarket(book -> book.setMarks(instruments, prices, instruments.length));
+    }
+
+    private void toEveryMarket(Consumer<Book> change) {
+        for (int index = 0; index < changes.length; index++) {
+            changesAt(index).toMarket(change);
+        }
+    }
+
+    private Changes changesOf(int account) {
+        return changesAt(partitions.indexOf(account));
+    }
+
+    private Changes changesAt(int index) {
+        Changes share = changes[index];
+        if (share == null) {
+            share = new Changes(latestRowCounts[index] + latestRowCounts[index] / 4);
+            changes[index] = share;
+        }
+        return share;
+    }
+}

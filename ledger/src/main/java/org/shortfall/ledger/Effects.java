@@ -1,0 +1,50 @@
+package org.shortfall.ledger;
+
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.shortfall.margin.Terms;
+import org.shortfall.model.Method;
+import org.shortfall.model.Tag;
+import org.shortfall.protocol.Epoch;
+
+/**
+ * What inputs do to cash, positions and prices, once repeats, refusals and suspense are dealt with. Names are ids in
+ * the shard's tables, and each is defined before an effect uses it. The live partitions take these, and so does
+ * the audit.
+ */
+public interface Effects {
+    /** The effects so far are exactly those of this prefix of the journal, and another input follows. */
+    default void beforeInput(long position, long epoch) {}
+
+    /** Defines an account, or changes its method. */
+    void account(int account, Method method);
+
+    /** Something of the account's has begun to wait in suspense, or nothing does any more. It may be undefined. */
+    void incomplete(int account, boolean incomplete);
+
+    /** The currency is {@link Terms#USD} or the id of an fx instrument. */
+    void cash(int account, int currency, BigDecimal amount);
+
+    /** Adds to a position, and takes the trade's value from cash. */
+    void trade(int account, int book, int instrument, long quantity, long price);
+
+    /** Adds to a position and leaves cash alone, unless the position has had its opening before. */
+    void opening(int account, int book, int instrument, long quantity);
+
+    /** Defines an instrument, or changes its terms and perhaps its mark. */
+    void listed(Listing listing, Terms terms);
+
+    void scenarios(int instrument, List<Long> gains);
+
+    /** A tick record has set the mark. */
+    void ticked(Listing listing);
+
+    /** One of the marks of the epoch that {@link #epoch} is about to announce. */
+    void mark(int instrument, long price);
+
+    void epoch(Tag tag, Epoch epoch);
+
+    /** An account from a snapshot, as {@link org.shortfall.margin.Book#write} gave it. */
+    void restored(int account, ByteBuffer holdings);
+}

@@ -1,0 +1,53 @@
+package org.shortfall.ledger;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.margin.Market;
+
+/** Every instrument's terms and mark at one position. Any thread may read it. */
+public final class FrozenMarket implements Market {
+    private final @Nullable Definition[] definitions;
+    private final long[] marks;
+    private final long[] timesNs;
+
+    FrozenMarket(@Nullable Definition[] definitions, long[] marks, long[] timesNs) {
+        this.definitions = definitions;
+        this.marks = marks;
+        this.timesNs = timesNs;
+    }
+
+    public boolean isListed(int instrument) {
+        return instrument >= 0 && instrument < definitions.length && definitions[instrument] != null;
+    }
+
+    @Override
+    public org.shortfall.margin.Listing listing(int instrument) {
+        Definition definition = definition(instrument);
+        return new org.shortfall.margin.Listing(definition.terms(), marks[instrument], definition.scenarios(), false);
+    }
+
+    /** The defined instruments, by id. */
+    public List<Listing> catalogue() {
+        return IntStream.range(0, size())
+                .filter(this::isListed)
+                .mapToObj(this::entry)
+                .toList();
+    }
+
+    int size() {
+        return definitions.length;
+    }
+
+    Listing entry(int instrument) {
+        return definition(instrument).listing(instrument, marks[instrument], timesNs[instrument]);
+    }
+
+    Definition definition(int instrument) {
+        Definition definition = isListed(instrument) ? definitions[instrument] : null;
+        if (definition == null) {
+            throw new IllegalArgumentException("instrument " + instrument + " is not defined");
+        }
+        return definition;
+    }
+}

@@ -1,0 +1,65 @@
+package org.shortfall.ledger;
+
+import java.util.Arrays;
+import org.shortfall.protocol.NameSpace;
+import org.shortfall.protocol.Postings;
+
+/** Takes a batch of postings row by row. This is the hot path: a row makes no object and hashes no text. */
+final class PostingsApplier {
+    private static final Verdict UNKNOWN_ID = Verdict.refused("it uses a name's id that the shard never gave out");
+
+    private final NameTables names;
+    private final Progress progress;
+    private final Bookings bookings;
+
+    PostingsApplier(Sections state, Bookings bookings) {
+        names = state.names;
+        progress = state.progress;
+        this.bookings = bookings;
+    }
+
+    void apply(Postings postings, Verdicts verdicts) {
+        boolean fills = postings.type() == Postings.Type.FILLS;
+        int[] accounts = ids(postings, NameSpace.ACCOUNT);
+        int[] books = ids(postings, NameSpace.BOOK);
+        int[] instruments = ids(postings, NameSpace.INSTRUMENT);
+        int[] sources = fills ? ids(postings, NameSpace.SOURCE) : accounts;
+        for (int row = 0; row < postings.size(); row++) {
+            progress.nextInput();
+            Verdict verdict;
+            if ((accounts[row] | books[row] | instruments[row] | sources[row]) < 0) {
+                verdict = UNKNOWN_ID;
+            } else if (fills) {
+                verdict = bookings.fill(
+                        sources[row],
+                        postings.sequence(row),
+                        accounts[row],
+                        books[row],
+                        instruments[row],
+                        postings.quantity(row),
+                        postings.price(row),
+                        postings.timeNs(row));
+            } else {
+                verdict = bookings.opening(accounts[row], books[row], instruments[row], postings.quantity(row));
+            }
+            verdicts.set(row, verdict, accounts[row]);
+        }
+    }
+
+    /** A column's ids, with each literal added to the table once, and {@link Names#UNKNOWN} for an id past its end. */
+    private int[] ids(Postings postings, NameSpace space) {
+        Names table = names.of(space);
+        int known = table.size();
+        int[] ofLiteral = new int[postings.literalCount()];
+        Arrays.fill(ofLiteral, Names.UNKNOWN);
+        int[] ids = new int[postings.size()];
+        for (int row = 0; row < ids.length; row++) {
+            int ref = postings.ref(space, row);
+            if (ref < 0 && ofLiteral[~ref] == Names.UNKNOWN) {
+                ofLiteral[~ref] = table.intern(postings.literal(ref));
+            }
+            ids[row] = ref < 0 ? ofLiteral[~ref] : ref < known ? ref : Names.UNKNOWN;
+        }
+        return ids;
+    }
+}

@@ -1,0 +1,105 @@
+package org.shortfall.ledger;
+
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Queue;
+import org.shortfall.model.Account;
+import org.shortfall.model.CashMovement;
+import org.shortfall.model.CloseSource;
+import org.shortfall.model.Fill;
+import org.shortfall.model.Input;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.Outcome;
+import org.shortfall.model.Scenarios;
+import org.shortfall.model.SettledRange;
+import org.shortfall.model.Tick;
+import org.shortfall.protocol.Records;
+
+/** Sends each kind of record to the class that applies it, and retries what a definition lets out of suspense. */
+final class RecordsApplier {
+    private final Sections state;
+    private final Bookings bookings;
+    private final Queue<Need> met = new ArrayDeque<>();
+    private final Definitions definitions;
+
+    RecordsApplier(Sections state, Bookings bookings) {
+        this.state = state;
+        this.bookings = bookings;
+        definitions = new Definitions(state, met::add);
+    }
+
+    void apply(Records records, Verdicts verdicts) {
+        BitSet doneBefore = state.requests.done(records.requestId());
+        BitSet done = new BitSet();
+        for (int i = 0; i < records.inputCount(); i++) {
+            state.progress.nextInput();
+            Input input = records.inputs().get(i);
+            boolean setsTerms = setsTerms(input);
+            Verdict verdict = setsTerms && doneBefore.get(i) ? Verdict.DUPLICATE : applyOrRefuse(input);
+            done.set(i, setsTerms && verdict.outcome() != Outcome.REFUSED);
+            retryReleased();
+            verdicts.set(i, verdict, accountOf(input));
+        }
+        if (!done.isEmpty()) {
+            state.requests.remember(records.requestId(), done);
+        }
+    }
+
+    /** Such an input has no identity but its request's. All others can tell a repeat by themselves. */
+    private static boolean setsTerms(Input input) {
+        return input instanceof Account || input instanceof Instrument || input instanceof Scenarios;
+    }
+
+    private Verdict applyOrRefuse(Input input) {
+        try {
+            return switch (input) {
+                case Account account -> definitions.account(account);
+                case Instrument instrument -> definitions.instrument(instrument);
+                case Scenarios scenarios -> definitions.scenarios(scenarios);
+                case Tick tick -> state.instruments.tick(tick);
+                case Fill fill -> bookings.fill(fill);
+                case OpeningPosition opening -> bookings.opening(opening);
+                case CashMovement cash -> bookings.cash(cash);
+                case SettledRange range -> settle(range);
+                case CloseSource close -> close(close);
+                default ->
+                    Verdict.refused("a shard can't apply a " + input.getClass().getSimpleName());
+            };
+        } catch (InvalidInputException e) {
+            return Verdict.refused(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private void retryReleased() {
+        for (Need need = met.poll(); need != null; need = met.poll()) {
+            for (Suspense.Waiting waiting : state.suspense.release(need)) {
+                switch (waiting.input()) {
+                    case Fill fill -> bookings.place(waiting.position(), fill);
+                    case OpeningPosition opening -> bookings.place(waiting.position(), opening);
+                    case CashMovement cash -> bookings.place(waiting.position(), cash);
+                    case Instrument instrument -> definitions.place(waiting.position(), instrument);
+                    case Scenarios scenarios -> definitions.place(waiting.position(), scenarios);
+                    default -> throw new IllegalStateException("suspense holds " + waiting);
+                }
+            }
+        }
+    }
+
+    private Verdict settle(SettledRange range) {
+        Names sources = state.names.sources();
+        int source = sources.intern(range.source());
+        return Verdict.ofIdentity(state.identities.settle(source, range.first(), range.last()), sources, source);
+    }
+
+    private Verdict close(CloseSource close) {
+        Names sources = state.names.sources();
+        int source = sources.intern(close.source());
+        return Verdict.ofIdentity(state.identities.close(source), sources, source);
+    }
+
+    private int accountOf(Input input) {
+        return input instanceof Input.ForAccount named ? state.names.accounts().id(named.account()) : Names.UNKNOWN;
+    }
+}

@@ -1,0 +1,44 @@
+package org.shortfall.ledger;
+
+import java.util.EnumMap;
+import java.util.Map;
+import org.shortfall.ledger.identity.Identities;
+import org.shortfall.ledger.identity.RecentRequests;
+import org.shortfall.ledger.snapshot.Part;
+import org.shortfall.ledger.snapshot.Section;
+
+/** All of the replicated state but cash and positions. New state is a field here and a {@link Part}. */
+final class Sections {
+    final NameTables names = new NameTables();
+    final Names feeds = new Names();
+    final Identities identities = new Identities();
+    final RecentRequests requests = new RecentRequests();
+    final Progress progress;
+    final Accounts accounts;
+    final Instruments instruments;
+    final Suspense suspense;
+
+    Sections(int shard, Effects effects) {
+        progress = new Progress(shard, effects);
+        accounts = new Accounts(effects);
+        instruments = new Instruments(names.instruments(), feeds, effects);
+        suspense = new Suspense(names, effects);
+    }
+
+    Map<Part, Section> byPart() {
+        Map<Part, Section> sections = new EnumMap<>(Part.class);
+        sections.put(Part.PROGRESS, progress);
+        sections.put(Part.ACCOUNT_NAMES, names.accounts().section());
+        sections.put(Part.INSTRUMENT_NAMES, names.instruments().section());
+        sections.put(Part.BOOK_NAMES, names.books().section());
+        sections.put(Part.SOURCE_NAMES, names.sources().section());
+        sections.put(Part.FEED_NAMES, feeds.section());
+        sections.put(Part.INSTRUMENTS, instruments);
+        sections.put(Part.ACCOUNTS, accounts);
+        sections.put(Part.SEQUENCES, identities.sequences());
+        sections.put(Part.CONTENTS, identities.contents());
+        sections.put(Part.REQUESTS, requests);
+        sections.put(Part.SUSPENSE, suspense);
+        return sections;
+    }
+}

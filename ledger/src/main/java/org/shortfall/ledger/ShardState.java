@@ -1,0 +1,91 @@
+package org.shortfall.ledger;
+
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import org.shortfall.ledger.snapshot.Chunk;
+import org.shortfall.ledger.snapshot.FrozenSections;
+import org.shortfall.ledger.snapshot.SnapshotReader;
+import org.shortfall.margin.Market;
+import org.shortfall.model.Tag;
+import org.shortfall.protocol.Body;
+import org.shortfall.protocol.Epoch;
+import org.shortfall.protocol.Postings;
+import org.shortfall.protocol.Records;
+
+/**
+ * Gives the journal its meaning: turns bodies into {@link Effects}, on one thread and with no clock. A live ledger and
+ * an offline replay both run this.
+ */
+public final class ShardState {
+    final Sections sections;
+    private final Effects effects;
+    private final PostingsApplier postingsApplier;
+    private final RecordsApplier recordsApplier;
+    private final SnapshotReader snapshotReader;
+
+    public ShardState(int shard, Effects effects) {
+        this.effects = effects;
+        sections = new Sections(shard, effects);
+        Bookings bookings = new Bookings(sections, effects);
+        postingsApplier = new PostingsApplier(sections, bookings);
+        recordsApplier = new RecordsApplier(sections, bookings);
+        snapshotReader = new SnapshotReader(sections.byPart(), (bytes, account) -> effects.restored(account, bytes));
+    }
+
+    public Tag tag() {
+        return sections.progress.tag();
+    }
+
+    public NameTables names() {
+        return sections.names;
+    }
+
+    /** The terms and marks in force. It holds only until the next input. */
+    public Market presentMarket() {
+        return sections.instruments.presentMarket();
+    }
+
+    public FrozenMarket frozenMarket() {
+        return sections.instruments.frozenMarket();
+    }
+
+    public void apply(ByteBuffer body) {
+        judge(body);
+    }
+
+    /** A body that can't be read takes no position. Every replica fails on it alike, so stopping would stop them all. */
+    Verdicts judge(ByteBuffer bytes) {
+        Body body;
+        try {
+            body = Body.decode(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
+        } catch (RuntimeException e) {
+            return Verdicts.ofUnreadableBody("the batch can't be read: " + e.getMessage());
+        }
+        Verdicts verdicts = new Verdicts(body.inputCount());
+        switch (body) {
+            case Postings postings -> postingsApplier.apply(postings, verdicts);
+            case Records records -> recordsApplier.apply(records, verdicts);
+            case Epoch epoch -> {
+                sections.progress.nextEpoch();
+                sections.instruments.apply(epoch);
+                effects.epoch(tag(), epoch);
+                verdicts.set(0, Verdict.SAVED, Names.UNKNOWN);
+            }
+        }
+        return verdicts;
+    }
+
+    FrozenSections freeze(Consumer<Chunk> chunks) {
+        return new FrozenSections(sections.byPart(), chunks);
+    }
+
+    /** Takes a snapshot's next chunk, before any body is applied. */
+    public void restore(byte[] chunk) {
+        snapshotReader.read(chunk);
+    }
+
+    /** Throws unless the chunks made a whole snapshot. */
+    public void finishRestore() {
+        snapshotReader.finish();
+    }
+}

@@ -1,0 +1,153 @@
+package org.shortfall.ledger;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.margin.Book;
+import org.shortfall.model.Margin;
+import org.shortfall.model.Tag;
+
+/**
+ * Starts each epoch's sweep, delivers the results in order and keeps the latest for subscribers who resume. It lives on
+ * the front's executor. None of this is replicated state: it follows from the epochs that this replica has valued.
+ */
+final class ShortfallStream {
+    /** The history holds this many crossings, in whole epochs. */
+    static final int REMEMBERED_CROSSINGS = 262_144;
+
+    private static final long NOT_KNOWN = Long.MAX_VALUE;
+
+    /** Something to deliver in its turn, once the partitions have finished it. */
+    private static final class Turn {
+        @Nullable
+        Runnable delivery;
+    }
+
+    private final Executor front;
+    private final Partitions partitions;
+    private final Names accounts;
+    private final LedgerListener listener;
+    private final Queue<Turn> turns = new ArrayDeque<>();
+    private final Deque<Crossings> history = new ArrayDeque<>();
+    private List<Consumer<Census>> awaitingEpoch = new ArrayList<>();
+    private int crossingsInHistory;
+    private long knownAfterEpoch;
+    private int inShortfall;
+    private volatile int unswept;
+
+    ShortfallStream(Executor front, Partitions partitions, Names accounts, LedgerListener listener) {
+        this.front = front;
+        this.partitions = partitions;
+        this.accounts = accounts;
+        this.listener = listener;
+    }
+
+    /** May be called from any thread. */
+    int unsweptEpochs() {
+        return unswept;
+    }
+
+    int inShortfall() {
+        return inShortfall;
+    }
+
+    void listAtNextEpoch(Consumer<Census> done) {
+        awaitingEpoch.add(done);
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the front writes it.
+    void sweep(Tag tag) {
+        unswept++;
+        Consumer<List<Valuation>> swept = inTurn(crossed -> {
+            unswept--;
+            deliver(tag, crossed);
+        });
+        partitions.collect(accounts, tag, Book::sweep, _ -> true, Partitions.BY_ID, swept);
+        if (!awaitingEpoch.isEmpty()) {
+            List<Consumer<Census>> waiting = awaitingEpoch;
+            awaitingEpoch = new ArrayList<>();
+            Consumer<List<Valuation>> listed =
+                    inTurn(list -> waiting.forEach(done -> done.accept(new Census(tag, list))));
+            partitions.collect(accounts, tag, Book::valueEveryone, Margin::inShortfall, Partitions.WORST_FIRST, listed);
+        }
+    }
+
+    /** An epoch goes by without a sweep, or the state comes from a snapshot. */
+    void skip() {
+        Turn turn = new Turn();
+        turn.delivery = this::forget;
+        turns.add(turn);
+        deliverFinished();
+    }
+
+    @Nullable
+    List<Crossings> after(long epoch) {
+        if (knownAfterEpoch == NOT_KNOWN || epoch < knownAfterEpoch) {
+            return null;
+        }
+        List<Crossings> latestFirst = new ArrayList<>();
+        for (Iterator<Crossings> older = history.descendingIterator(); older.hasNext(); ) {
+            Crossings crossings = older.next();
+            if (crossings.tag().epoch() <= epoch) {
+                break;
+            }
+            latestFirst.add(crossings);
+        }
+        return latestFirst.reversed();
+    }
+
+    private Consumer<List<Valuation>> inTurn(Consumer<List<Valuation>> delivery) {
+        Turn turn = new Turn();
+        turns.add(turn);
+        return result -> front.execute(() -> {
+            turn.delivery = () -> delivery.accept(result);
+            deliverFinished();
+        });
+    }
+
+    private void deliverFinished() {
+        for (Turn turn = turns.peek(); turn != null && turn.delivery != null; turn = turns.peek()) {
+            Runnable delivery = turn.delivery;
+            turns.remove();
+            delivery.run();
+        }
+    }
+
+    /** The first sweep after a break compares with an unknown past, so it only sets the baseline. */
+    private void deliver(Tag tag, List<Valuation> crossed) {
+        crossed.forEach(account -> inShortfall += account.margin().inShortfall() ? 1 : -1);
+        boolean isBaseline = knownAfterEpoch == NOT_KNOWN;
+        Crossings crossings = new Crossings(tag, isBaseline ? List.of() : crossed);
+        if (isBaseline) {
+            knownAfterEpoch = tag.epoch();
+        } else if (!crossed.isEmpty()) {
+            remember(crossings);
+        }
+        listener.swept(crossings);
+    }
+
+    private void remember(Crossings crossings) {
+        history.add(crossings);
+        crossingsInHistory += crossings.accounts().size();
+        while (crossingsInHistory > REMEMBERED_CROSSINGS) {
+            Crossings dropped = history.remove();
+            crossingsInHistory -= dropped.accounts().size();
+            knownAfterEpoch = dropped.tag().epoch();
+        }
+    }
+
+    private void forget() {
+        if (knownAfterEpoch != NOT_KNOWN) {
+            knownAfterEpoch = NOT_KNOWN;
+            history.clear();
+            crossingsInHistory = 0;
+            listener.streamBroken();
+        }
+    }
+}

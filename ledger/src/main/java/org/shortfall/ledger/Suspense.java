@@ -1,0 +1,143 @@
+package org.shortfall.ledger;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import org.agrona.collections.Int2IntCounterMap;
+import org.shortfall.ledger.snapshot.Items;
+import org.shortfall.ledger.snapshot.Section;
+import org.shortfall.model.Input;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.Scenarios;
+import org.shortfall.protocol.ByteReader;
+import org.shortfall.protocol.NameSpace;
+import org.shortfall.protocol.Smile;
+
+/** Saved inputs that name something undefined. Each is filed under one need at a time. */
+final class Suspense implements Section {
+    static final int LIMIT = 1_000_000;
+    static final Verdict FULL = Verdict.refused(
+            "it names something undefined, and suspense already holds its limit of " + LIMIT + " inputs");
+
+    record Waiting(long position, Input input, Need need) {}
+
+    /** What an input without an identity sets. Only one input waits for each. */
+    private record Subject(Class<?> kind, List<String> names) {}
+
+    private final NameTables names;
+    private final Effects effects;
+    private final NavigableMap<Long, Waiting> byPosition = new TreeMap<>();
+    private final Map<Need, NavigableMap<Long, Waiting>> byNeed = new HashMap<>();
+    private final Map<Subject, Waiting> bySubject = new HashMap<>();
+    private final Int2IntCounterMap countByAccount = new Int2IntCounterMap(0);
+
+    Suspense(NameTables names, Effects effects) {
+        this.names = names;
+        this.effects = effects;
+    }
+
+    int size() {
+        return byPosition.size();
+    }
+
+    boolean isFull() {
+        return size() >= LIMIT;
+    }
+
+    void add(long position, Input input, Need need) {
+        file(new Waiting(position, input, need));
+        if (input instanceof Input.ForAccount posting && countByAccount.incrementAndGet(accountOf(posting)) == 1) {
+            effects.incomplete(accountOf(posting), true);
+        }
+    }
+
+    private void file(Waiting waiting) {
+        byPosition.put(waiting.position, waiting);
+        byNeed.computeIfAbsent(waiting.need, _ -> new TreeMap<>()).put(waiting.position, waiting);
+        subjectOf(waiting.input).ifPresent(subject -> bySubject.put(subject, waiting));
+    }
+
+    boolean holdsLike(Input input) {
+        return subjectOf(input).filter(bySubject::containsKey).isPresent();
+    }
+
+    /** Drops any waiting input that sets the same terms as this later one. */
+    void supersede(Input input) {
+        subjectOf(input).map(bySubject::get).ifPresent(this::remove);
+    }
+
+    /** Takes out what waits for this, oldest first. */
+    List<Waiting> release(Need need) {
+        NavigableMap<Long, Waiting> waiting = byNeed.get(need);
+        List<Waiting> released = waiting == null ? List.of() : List.copyOf(waiting.values());
+        released.forEach(this::remove);
+        return released;
+    }
+
+    private void remove(Waiting waiting) {
+        byPosition.remove(waiting.position);
+        byNeed.computeIfPresent(waiting.need, (_, others) -> {
+            others.remove(waiting.position);
+            return others.isEmpty() ? null : others;
+        });
+        subjectOf(waiting.input).ifPresent(bySubject::remove);
+        if (waiting.input instanceof Input.ForAccount posting
+                && countByAccount.decrementAndGet(accountOf(posting)) == 0) {
+            effects.incomplete(accountOf(posting), false);
+        }
+    }
+
+    private int accountOf(Input.ForAccount posting) {
+        return names.accounts().id(posting.account());
+    }
+
+    private static Optional<Subject> subjectOf(Input input) {
+        return switch (input) {
+            case Instrument terms -> Optional.of(new Subject(Instrument.class, List.of(terms.instrument())));
+            case Scenarios scenarios -> Optional.of(new Subject(Scenarios.class, List.of(scenarios.instrument())));
+            case OpeningPosition opening ->
+                Optional.of(new Subject(
+                        OpeningPosition.class, List.of(opening.account(), opening.book(), opening.instrument())));
+            default -> Optional.empty();
+        };
+    }
+
+    /** {@code isListed} tells an instrument that is missing from one whose terms don't suit the input. */
+    List<Suspended> oldest(int limit, IntPredicate isListed) {
+        return byPosition.values().stream()
+                .limit(limit)
+                .map(waiting -> new Suspended(waiting.position, waiting.input, describe(waiting.need, isListed)))
+                .toList();
+    }
+
+    private String describe(Need need, IntPredicate isListed) {
+        String name = need.space().label() + " " + names.of(need.space()).name(need.id());
+        return need.space() == NameSpace.INSTRUMENT && isListed.test(need.id()) ? "other terms for " + name : name;
+    }
+
+    @Override
+    public Items freeze() {
+        return Items.of(
+                List.copyOf(byPosition.values()),
+                (waiting, out) -> out.varint(waiting.position)
+                        .bool(waiting.need.space() == NameSpace.ACCOUNT)
+                        .varint(waiting.need.id())
+                        .bytes(Smile.encode(waiting.input)));
+    }
+
+    @Override
+    public void restore(ByteReader item) {
+        long position = item.varint();
+        Need need = new Need(item.bool() ? NameSpace.ACCOUNT : NameSpace.INSTRUMENT, (int) item.varint());
+        Input input = Smile.decode(item.bytes(), Input.class);
+        file(new Waiting(position, input, need));
+        if (input instanceof Input.ForAccount posting) {
+            countByAccount.incrementAndGet(accountOf(posting));
+        }
+    }
+}

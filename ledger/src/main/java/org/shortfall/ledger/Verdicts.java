@@ -1,0 +1,49 @@
+package org.shortfall.ledger;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Outcome;
+import org.shortfall.model.Tag;
+
+/** What each input of one body did, and which account it named. */
+final class Verdicts {
+    private final Outcome[] outcomes;
+    private final int[] accounts;
+    private final Map<Integer, String> reasons = new TreeMap<>();
+
+    Verdicts(int inputs) {
+        outcomes = new Outcome[inputs];
+        accounts = new int[inputs];
+    }
+
+    static Verdicts ofUnreadableBody(String reason) {
+        Verdicts verdicts = new Verdicts(0);
+        verdicts.reasons.put(0, reason);
+        return verdicts;
+    }
+
+    void set(int input, Verdict verdict, int account) {
+        outcomes[input] = verdict.outcome();
+        accounts[input] = account;
+        if (verdict.outcome() == Outcome.REFUSED) {
+            reasons.put(input, verdict.reason());
+        }
+    }
+
+    /** Called by the account's partition, after the front has finished with the body. */
+    void setRepeatedOpening(int input) {
+        outcomes[input] = Outcome.DUPLICATE;
+    }
+
+    /** {@link Names#UNKNOWN} for an input that names none. */
+    int[] accounts() {
+        return accounts;
+    }
+
+    Receipt receipt(Tag tag, List<@Nullable Valuation> answers) {
+        return new Receipt(tag, Arrays.asList(outcomes), reasons, answers);
+    }
+}

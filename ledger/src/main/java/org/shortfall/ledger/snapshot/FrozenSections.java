@@ -1,0 +1,41 @@
+package org.shortfall.ledger.snapshot;
+
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.shortfall.protocol.ByteWriter;
+
+/** The front's sections at one position, written out an item at a time. */
+public final class FrozenSections {
+    private record Frozen(Part part, Items items, ChunkWriter chunks) {}
+
+    private final Queue<Frozen> unwritten = new ArrayDeque<>();
+    private final ByteWriter item = new ByteWriter();
+    private int index;
+
+    public FrozenSections(Map<Part, Section> sections, Consumer<Chunk> chunks) {
+        sections.forEach(
+                (part, section) -> unwritten.add(new Frozen(part, section.freeze(), new ChunkWriter(part, chunks))));
+    }
+
+    public boolean isWritten() {
+        return unwritten.isEmpty();
+    }
+
+    /** Takes one step, and returns how many bytes it wrote. */
+    public int writeNext() {
+        Frozen section = unwritten.element();
+        if (index == section.items.count()) {
+            section.chunks.flush();
+            unwritten.remove();
+            index = 0;
+            return 0;
+        }
+        section.items.writer().accept(item.clear(), index++);
+        if (item.size() > 0) {
+            section.chunks.add(item);
+        }
+        return item.size();
+    }
+}

@@ -1,0 +1,13 @@
+package org.shortfall.ledger.snapshot;
+
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.ObjIntConsumer;
+import org.shortfall.protocol.ByteWriter;
+
+/** A frozen section: {@code writer} writes the item with a given index. It may write nothing, to leave one out. */
+public record Items(int count, ObjIntConsumer<ByteWriter> writer) {
+    public static <T> Items of(List<T> frozen, BiConsumer<T, ByteWriter> writer) {
+        return new Items(frozen.size(), (out, index) -> writer.accept(frozen.get(index), out));
+    }
+}

@@ -1,0 +1,60 @@
+package org.shortfall.ledger.snapshot;
+
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.protocol.ByteReader;
+import org.shortfall.protocol.ByteWriter;
+
+/**
+ * What a chunk holds. A chunk is the format's version, one of these codes, and whole items. Parts are written in the
+ * order given here, so each may rely on those above it. The codes are stored: never reuse one.
+ */
+public enum Part {
+    PROGRESS(1),
+    ACCOUNT_NAMES(2),
+    INSTRUMENT_NAMES(3),
+    BOOK_NAMES(4),
+    SOURCE_NAMES(5),
+    FEED_NAMES(6),
+    INSTRUMENTS(7),
+    ACCOUNTS(8),
+    SEQUENCES(9),
+    CONTENTS(10),
+    REQUESTS(11),
+    SUSPENSE(12),
+    /** Cash and positions. These come from the partitions, with the accounts in no particular order. */
+    HOLDINGS(100),
+    /** The state hash. */
+    END(101);
+
+    private static final int VERSION = 1;
+
+    private final int code;
+
+    Part(int code) {
+        this.code = code;
+    }
+
+    int code() {
+        return code;
+    }
+
+    ByteWriter startChunk(ByteWriter out) {
+        return out.clear().u8(VERSION).u8(code);
+    }
+
+    /** Reads a chunk's header, and leaves the reader at its first item. */
+    static Part ofChunk(ByteReader chunk) {
+        int version = chunk.u8();
+        if (version != VERSION) {
+            throw new InvalidInputException(
+                    "the snapshot has format version " + version + ", and this program reads " + VERSION);
+        }
+        int code = chunk.u8();
+        for (Part part : values()) {
+            if (part.code == code) {
+                return part;
+            }
+        }
+        throw new InvalidInputException("the snapshot has a part with the unknown code " + code);
+    }
+}
