@@ -28,7 +28,7 @@ public interface FeedPublisher extends AutoCloseable {
     /** Why some node is not taking the feed at present, if one is not. */
     Optional<String> problem();
 
-    /** Sends what is left, without waiting for replies. */
+    /** Sends what the nodes have room for, without waiting for replies, and stops. */
     @Override
     void close();
 }

@@ -37,6 +37,20 @@ final class Gathered {
         return future;
     }
 
+    static <T> Handler<T> into(CompletableFuture<T> future) {
+        return new Handler<>() {
+            @Override
+            public void onResult(int index, T result) {
+                future.complete(result);
+            }
+
+            @Override
+            public void onFailure(int index, ShortfallException failure) {
+                future.completeExceptionally(failure);
+            }
+        };
+    }
+
     static <R> CompletableFuture<Seen<List<R>>> fromEveryShard(
             ClusterConfig cluster, IntFunction<CompletableFuture<Seen<R>>> ask) {
         return all(IntStream.rangeClosed(1, cluster.shardCount()).mapToObj(ask).toList())

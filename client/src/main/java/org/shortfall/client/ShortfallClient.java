@@ -22,9 +22,8 @@ import org.shortfall.protocol.service.Query;
  */
 public interface ShortfallClient extends AutoCloseable {
     /** Returns at once. Calls wait for their connections. */
-    @SuppressWarnings("DoNotCallSuggester")
     static ShortfallClient open(ClientOptions options) {
-        throw new UnsupportedOperationException();
+        return new ClusterClient(options);
     }
 
     ClusterConfig cluster();

@@ -35,6 +35,14 @@ public final class ShortfallException extends RuntimeException {
         return new ShortfallException(Reason.UNAVAILABLE, message);
     }
 
+    static ShortfallException closed() {
+        return unavailable("the client is closed");
+    }
+
+    static ShortfallException invalid(RuntimeException cause) {
+        return new ShortfallException(Reason.INVALID, String.valueOf(cause.getMessage()));
+    }
+
     static ShortfallException of(Failure failure) {
         Reason reason = switch (failure.cause()) {
             case UNAVAILABLE -> Reason.UNAVAILABLE;

@@ -6,6 +6,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Method;
+import org.shortfall.model.Tag;
 
 /**
  * What an account's answer is made of. Amounts are in the currency named beside them.
@@ -20,7 +21,18 @@ public record AccountDetail(
         List<BookTotal> books,
         int positionCount,
         List<Position> positions,
-        List<Charge> charges) {
+        List<Charge> charges)
+        implements Valued {
+    @Override
+    public Tag tag() {
+        return answer.tag();
+    }
+
+    @Override
+    public AccountDetail agedBy(long elapsedMs) {
+        return new AccountDetail(answer.agedBy(elapsedMs), method, cash, books, positionCount, positions, charges);
+    }
+
     /** A book's count of positions, and their value in USD. */
     public record BookTotal(String book, int positions, BigDecimal value) {}
 

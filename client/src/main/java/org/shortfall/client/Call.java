@@ -1,0 +1,65 @@
+package org.shortfall.client;
+
+import org.jspecify.annotations.Nullable;
+import org.shortfall.cluster.ClusterConfig;
+import org.shortfall.protocol.wire.Response;
+
+/** A request that waits for its answer. Its {@link Lane} decides when and where it is sent, and keeps the fields. */
+abstract class Call {
+    /** If set, the call goes to this link only, and at most once. */
+    final @Nullable Link only;
+
+    final long[] sentNs = new long[ClusterConfig.REPLICAS];
+    long id;
+    long startedNs;
+
+    /** The links whose present connection has the call, as a mask. TCP needs no second copy on those. */
+    int holders;
+
+    /** The links that have just said that they can't serve it, as a mask. */
+    int declined;
+
+    long declinedNs;
+
+    @Nullable
+    String declineReason;
+
+    Call(@Nullable Link only) {
+        this.only = only;
+    }
+
+    abstract void sendOn(Link link);
+
+    abstract void onResponse(Link from, Response response);
+
+    abstract void fail(ShortfallException failure);
+
+    /** Whether it is sent again ahead of later calls whenever they change site, which keeps their order. */
+    boolean keepsOrder() {
+        return false;
+    }
+
+    /** Whether its first response is its last. */
+    boolean endsWith(Response response) {
+        return true;
+    }
+
+    /** Whether it may outlast the timeout for as long as a node that answers pings is working on it. */
+    boolean mayRunLong() {
+        return false;
+    }
+
+    /** No answer that it brings, and that must keep the client's order, is older than this position. */
+    long oldestAnswerPosition() {
+        return Long.MAX_VALUE;
+    }
+
+    final long sinceSentNs(Link link) {
+        return System.nanoTime() - sentNs[link.member()];
+    }
+
+    /** Rounded up, as it is added to an upper bound. */
+    static long toMs(long elapsedNs) {
+        return Math.ceilDiv(elapsedNs, 1_000_000);
+    }
+}

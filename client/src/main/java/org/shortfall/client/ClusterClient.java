@@ -1,0 +1,156 @@
+package org.shortfall.client;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.shortfall.cluster.ClusterConfig;
+import org.shortfall.cluster.NodeConfig;
+import org.shortfall.model.Answer;
+import org.shortfall.model.Input;
+import org.shortfall.model.Limits;
+import org.shortfall.model.Tick;
+import org.shortfall.model.Token;
+import org.shortfall.protocol.FeedMessage;
+import org.shortfall.protocol.FeedOutcome;
+import org.shortfall.protocol.NameSpace;
+import org.shortfall.protocol.service.Gate;
+import org.shortfall.protocol.service.Query;
+
+/** The callers' side of a client: it checks arguments, applies push-back, and hands the work to the loop. */
+final class ClusterClient implements ShortfallClient {
+    private final Context context;
+    private final Dispatcher dispatcher;
+    private final Inbox inbox;
+    private final Window inputs;
+    private final Window reads;
+    private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+
+    ClusterClient(ClientOptions options) {
+        context = new Context(options);
+        dispatcher = new Dispatcher(context);
+        inbox = new Inbox(context.loop(), dispatcher::flush);
+        inputs = new Window(context, inbox, "inputs");
+        reads = new Window(context, inbox, "reads");
+        inbox.offer(dispatcher::flush);
+    }
+
+    @Override
+    public ClusterConfig cluster() {
+        return context.cluster();
+    }
+
+    @Override
+    public Token token() {
+        return context.token();
+    }
+
+    @Override
+    public void observe(Token token) {
+        context.observe(token);
+    }
+
+    @Override
+    public void submitAll(List<? extends Input> all, boolean withAnswers, Handler<Ack> handler) {
+        inputs.admit(List.<Input>copyOf(all), handler, (run, acks) -> dispatcher.submit(run, withAnswers, acks));
+    }
+
+    @Override
+    public void readAll(List<String> accounts, Handler<Optional<Answer>> handler) {
+        List<String> copy = List.copyOf(accounts);
+        copy.forEach(NameSpace.ACCOUNT::check);
+        reads.admit(copy, handler, dispatcher::read);
+    }
+
+    @Override
+    public CompletableFuture<Seen<Optional<Answer>>> read(String account, Consistency consistency) {
+        Token floor = context.floor(consistency);
+        Gate gate = consistency.gate(floor.position(cluster().shardOf(NameSpace.ACCOUNT.check(account))));
+        CompletableFuture<Optional<Answer>> answer = call(reads, handler -> {
+            if (consistency.isSession() && gate.mode() != Gate.Mode.STALE_OK) {
+                dispatcher.batcherOf(account).readInSession(account, handler, 0);
+            } else {
+                dispatcher.batcherOf(account).read(account, gate, handler);
+            }
+        });
+        return answer.thenApply(found ->
+                new Seen<>(found, found.map(it -> floor.including(it.tag())).orElse(floor)));
+    }
+
+    @Override
+    public <R> CompletableFuture<Seen<R>> query(int shard, Query<R> query, Consistency consistency) {
+        Limits.whole("shard", shard, 1, cluster().shardCount());
+        Token floor = context.floor(consistency);
+        Gate gate = consistency.gate(floor.position(shard));
+        return call(
+                reads,
+                handler -> dispatcher.lane(shard).start(new QueryCall<>(context, null, query, floor, gate, handler)));
+    }
+
+    @Override
+    public <R> CompletableFuture<R> queryNode(String name, Query<R> query) {
+        NodeConfig node = cluster().node(name);
+        int member = cluster().memberNumber(node);
+        Token floor = token();
+        Gate gate = Consistency.SESSION.gate(floor.position(node.shard()));
+        CompletableFuture<Seen<R>> result = call(reads, handler -> {
+            Lane lane = dispatcher.lane(node.shard());
+            lane.start(new QueryCall<>(context, lane.link(member), query, floor, gate, handler));
+        });
+        return result.thenApply(Seen::value);
+    }
+
+    @Override
+    public Subscription subscribe(StreamCursor from, Consistency consistency, StreamListener listener) {
+        ClusterStream stream = new ClusterStream(context, dispatcher, from.requireOf(cluster()), consistency, listener);
+        onLoop(stream::start);
+        return () -> inbox.offer(stream::stop);
+    }
+
+    @Override
+    public FeedPublisher feed(String name, Duration flushInterval) {
+        Limits.whole("the flush interval in milliseconds", flushInterval.toMillis(), 0, Limits.FRESH_MS);
+        Feed feed = new Feed(context, dispatcher, inbox, Limits.name("feed", name), flushInterval.toNanos());
+        onLoop(() -> dispatcher.add(feed));
+        return feed;
+    }
+
+    @Override
+    public CompletableFuture<FeedOutcome> publish(
+            String feed, long sequence, boolean image, long watermarkNs, List<Tick> ticks) {
+        RawFeedMessage message = new RawFeedMessage(
+                FeedMessage.whole(feed, sequence, image, watermarkNs, FeedMessage.Ticks.NONE), ticks);
+        CompletableFuture<FeedOutcome> outcome = new CompletableFuture<>();
+        inputs.admitAsOne(ticks.size(), Gathered.into(outcome), handler -> message.send(dispatcher.lanes(), handler));
+        return outcome;
+    }
+
+    @Override
+    public void close() {
+        inbox.closeWith(() -> {
+            try {
+                dispatcher.close();
+            } finally {
+                ended.complete(true);
+                context.loop().close();
+            }
+        });
+        if (!context.loop().inLoop()) {
+            ended.join();
+            context.loop().close();
+        }
+    }
+
+    private static <T> CompletableFuture<T> call(Window window, Consumer<Handler<T>> start) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        window.admitAsOne(1, Gathered.into(result), start);
+        return result;
+    }
+
+    private void onLoop(Runnable task) {
+        if (!inbox.offer(task)) {
+            throw ShortfallException.closed();
+        }
+    }
+}

@@ -1,0 +1,77 @@
+package org.shortfall.client;
+
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import org.shortfall.cluster.ClusterConfig;
+import org.shortfall.model.Token;
+import org.shortfall.protocol.service.Gate;
+import org.shortfall.transport.Dialer;
+import org.shortfall.transport.NetworkLoop;
+
+/** What the parts of one client share. This is safe on any thread; unless they say otherwise, they run on its loop. */
+final class Context {
+    private final ClientOptions options;
+    private final long timeoutNs;
+    private final Dialer dialer;
+    private final NetworkLoop loop;
+    private final Token emptyToken;
+    private final AtomicReference<Token> token;
+
+    Context(ClientOptions options) {
+        ClusterConfig cluster = options.folder().config();
+        this.options = options;
+        timeoutNs = options.timeout().toNanos();
+        dialer = new Dialer(options.folder(), options.site());
+        loop = new NetworkLoop("shortfall-client-" + options.site());
+        emptyToken = Token.empty(cluster.id().toString(), cluster.shardCount());
+        token = new AtomicReference<>(emptyToken);
+    }
+
+    ClientOptions options() {
+        return options;
+    }
+
+    ClusterConfig cluster() {
+        return options.folder().config();
+    }
+
+    long timeoutNs() {
+        return timeoutNs;
+    }
+
+    Dialer dialer() {
+        return dialer;
+    }
+
+    NetworkLoop loop() {
+        return loop;
+    }
+
+    Token emptyToken() {
+        return emptyToken;
+    }
+
+    Token token() {
+        return Objects.requireNonNull(token.get());
+    }
+
+    void observe(Token other) {
+        token.accumulateAndGet(other, Token::merge);
+    }
+
+    void saw(int shard, long position) {
+        token.updateAndGet(own -> own.including(shard, position));
+    }
+
+    /** A read that gave up ordering must not spare the next one its check with the leader. */
+    void saw(int shard, Gate gate, long position) {
+        if (gate.mode() != Gate.Mode.STALE_OK) {
+            saw(shard, position);
+        }
+    }
+
+    /** The token that a read must follow. Refuses one of another cluster. */
+    Token floor(Consistency consistency) {
+        return consistency.floor(token(), emptyToken);
+    }
+}

@@ -1,0 +1,146 @@
+package org.shortfall.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.shortfall.model.Answer;
+import org.shortfall.model.Input;
+import org.shortfall.model.SettledRange;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The loop's side of a client: it deals work out to the shards, and keeps time for everything. */
+final class Dispatcher {
+    private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
+
+    private static final long BUSY_TICK_NS = MILLISECONDS.toNanos(5);
+    private static final long IDLE_TICK_NS = SECONDS.toNanos(1);
+    private static final long IDLE_AFTER_NS = MILLISECONDS.toNanos(250);
+    private static final long SETTLE_EVERY_NS = SECONDS.toNanos(1);
+
+    /** A later tick means that this process was held up, which says nothing about a node's silence. */
+    private static final long MAX_LISTENED_NS = 2 * BUSY_TICK_NS;
+
+    /** Something that lives as long as its user wants, such as a feed or a subscription. */
+    interface Standing {
+        void tick(long nowNs);
+
+        void onClientClosed();
+    }
+
+    private final Context context;
+    private final List<Lane> lanes = new ArrayList<>();
+    private final List<Batcher> batchers = new ArrayList<>();
+    private final SettledRanges settled;
+    private final Set<Standing> standing = new LinkedHashSet<>();
+    private Future<?> nextTick = CompletableFuture.completedFuture(null);
+    private boolean idle = true;
+    private boolean closed;
+    private long tickedNs = System.nanoTime();
+    private long busyNs = tickedNs;
+    private long settledNs = tickedNs;
+
+    Dispatcher(Context context) {
+        this.context = context;
+        settled = new SettledRanges(context.cluster().shardCount());
+        for (int shard = 1; shard <= context.cluster().shardCount(); shard++) {
+            lanes.add(new Lane(context, shard));
+            batchers.add(new Batcher(context, lanes.getLast(), settled));
+        }
+    }
+
+    List<Lane> lanes() {
+        return lanes;
+    }
+
+    Lane lane(int shard) {
+        return lanes.get(shard - 1);
+    }
+
+    Batcher batcherOf(String account) {
+        return batchers.get(context.cluster().shardOf(account) - 1);
+    }
+
+    void add(Standing one) {
+        standing.add(one);
+    }
+
+    void remove(Standing one) {
+        standing.remove(one);
+    }
+
+    void submit(List<? extends Input> inputs, boolean withAnswers, Handler<Ack> handler) {
+        for (int index = 0; index < inputs.size(); index++) {
+            Input input = inputs.get(index);
+            if (input instanceof Input.ForAccount owned) {
+                batcherOf(owned.account()).submit(input, withAnswers, handler, index);
+            } else {
+                Handler<Ack> every = new EveryShard<>(batchers.size(), Ack::and, handler);
+                for (Batcher batcher : batchers) {
+                    batcher.submit(input, withAnswers, every, index);
+                }
+            }
+        }
+        batchers.forEach(Batcher::endOfCaller);
+    }
+
+    void read(List<String> accounts, Handler<Optional<Answer>> handler) {
+        for (int index = 0; index < accounts.size(); index++) {
+            batcherOf(accounts.get(index)).readInSession(accounts.get(index), handler, index);
+        }
+    }
+
+    /** Sends the open batches, and watches the links closely from now on. */
+    void flush() {
+        batchers.forEach(Batcher::sendAll);
+        busyNs = System.nanoTime();
+        if (idle && !closed) {
+            nextTick.cancel(false);
+            tick();
+        }
+    }
+
+    void close() {
+        flush();
+        closed = true;
+        nextTick.cancel(false);
+        List.copyOf(standing).forEach(Standing::onClientClosed);
+        lanes.forEach(lane -> lane.close(ShortfallException.closed()));
+    }
+
+    private void tick() {
+        long nowNs = System.nanoTime();
+        if (!standing.isEmpty() || lanes.stream().anyMatch(Lane::isBusy)) {
+            busyNs = nowNs;
+        }
+        idle = nowNs - busyNs > IDLE_AFTER_NS;
+        nextTick = context.loop().schedule(this::tick, idle ? IDLE_TICK_NS : BUSY_TICK_NS);
+        long listenedNs = Math.min(nowNs - tickedNs, MAX_LISTENED_NS);
+        tickedNs = nowNs;
+        lanes.forEach(lane -> lane.tick(nowNs, listenedNs));
+        List.copyOf(standing).forEach(one -> one.tick(nowNs));
+        if (nowNs - settledNs >= SETTLE_EVERY_NS) {
+            settledNs = nowNs;
+            announce(settled.take());
+        }
+    }
+
+    private void announce(List<SettledRange> ranges) {
+        submit(ranges, false, new Handler<>() {
+            @Override
+            public void onResult(int index, Ack ack) {}
+
+            @Override
+            public void onFailure(int index, ShortfallException failure) {
+                LOG.debug("The shards were not told of {}: {}", ranges.get(index), failure.getMessage());
+            }
+        });
+    }
+}

@@ -1,0 +1,107 @@
+package org.shortfall.client;
+
+import java.util.List;
+import java.util.Optional;
+import org.shortfall.model.Clock;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Limits;
+import org.shortfall.model.Times;
+
+/** Takes a feed's ticks on its callers' threads, and has the loop pass on what changed at most once an interval. */
+final class Feed implements FeedPublisher, Dispatcher.Standing {
+    /** No more than a node allows. A future tick that was kept here would hide all later ones. */
+    private static final long MAX_AHEAD_NS = 50_000_000;
+
+    private final Context context;
+    private final Dispatcher dispatcher;
+    private final Inbox inbox;
+    private final long flushIntervalNs;
+    private final TickTable table = new TickTable();
+    private final List<FeedTarget> targets;
+
+    // Guarded by the table's lock.
+    private long latestAllowedNs;
+    private boolean flushDue;
+    private boolean closed;
+
+    private long flushedNs;
+
+    Feed(Context context, Dispatcher dispatcher, Inbox inbox, String name, long flushIntervalNs) {
+        this.context = context;
+        this.dispatcher = dispatcher;
+        this.inbox = inbox;
+        this.flushIntervalNs = flushIntervalNs;
+        flushedNs = System.nanoTime() - flushIntervalNs;
+        targets = dispatcher.lanes().stream()
+                .map(lane -> new FeedTarget(name, table, lane))
+                .toList();
+    }
+
+    @Override
+    public void tick(String instrument, long price, long timeNs) {
+        Limits.price("price", price);
+        synchronized (table) {
+            admit("a tick's time", timeNs);
+            table.put(instrument, price, timeNs);
+        }
+    }
+
+    @Override
+    public void completeTo(long watermarkNs) {
+        synchronized (table) {
+            admit("a feed's time", watermarkNs);
+            table.completeTo(watermarkNs);
+        }
+    }
+
+    @Override
+    public Optional<String> problem() {
+        return targets.stream().flatMap(target -> target.problem().stream()).findFirst();
+    }
+
+    @Override
+    public void close() {
+        inbox.offer(this::onClientClosed);
+    }
+
+    @Override
+    public void tick(long nowNs) {
+        targets.forEach(FeedTarget::send);
+    }
+
+    @Override
+    public void onClientClosed() {
+        flush();
+        synchronized (table) {
+            closed = true;
+        }
+        targets.forEach(FeedTarget::stop);
+        dispatcher.remove(this);
+    }
+
+    private void admit(String what, long timeNs) {
+        if (closed) {
+            throw ShortfallException.unavailable("the feed's publisher is closed");
+        }
+        if (Limits.whole(what, timeNs, 0, Long.MAX_VALUE) > latestAllowedNs) {
+            latestAllowedNs = Clock.SYSTEM.wallNs() + MAX_AHEAD_NS;
+            if (timeNs > latestAllowedNs) {
+                throw new InvalidInputException(what + " " + Times.toInstant(timeNs) + " is in the future");
+            }
+        }
+        if (!flushDue) {
+            flushDue = true;
+            var _ = context.loop().schedule(this::flush, flushedNs + flushIntervalNs - System.nanoTime());
+        }
+    }
+
+    private void flush() {
+        synchronized (table) {
+            flushDue = false;
+            flushedNs = System.nanoTime();
+            targets.forEach(target -> target.owe(table.changed(), table.watermarkNs()));
+            table.changed().clear();
+        }
+        targets.forEach(FeedTarget::send);
+    }
+}

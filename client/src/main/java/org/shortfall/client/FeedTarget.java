@@ -1,0 +1,187 @@
+package org.shortfall.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.protocol.FeedMessage;
+import org.shortfall.protocol.FeedOutcome;
+import org.shortfall.protocol.NameSpace;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a feed owes one node: a set of slots, whose latest ticks are read as they are sent. So a slow node gets fewer
+ * ticks, never a backlog, and an image is the set of all slots.
+ */
+final class FeedTarget {
+    private static final Logger LOG = LoggerFactory.getLogger(FeedTarget.class);
+
+    private static final int MAX_PARTS_IN_FLIGHT = 8;
+    private static final long IMAGE_AFTER_REFUSAL_NS = MILLISECONDS.toNanos(100);
+
+    private final String feed;
+    private final TickTable table;
+    private final Lane lane;
+    private final BitSet owed = new BitSet();
+    private long owedWatermarkNs = TickTable.NO_WATERMARK;
+    private boolean owesMessage;
+    private boolean owesImage = true;
+    private long imageSequence;
+    private long resumeNs = System.nanoTime();
+    private int partsInFlight;
+    private boolean stopped;
+    private volatile @Nullable String problem;
+
+    /** The lane's reference for each of the table's first {@code mappedSlots} slots. */
+    private int[] refs = new int[0];
+
+    private int mappedSlots;
+
+    /** The part sent last. Unless it ended its message, the next goes on from {@code nextSlot}. */
+    private FeedMessage sent;
+
+    private int nextSlot;
+
+    FeedTarget(String feed, TickTable table, Lane lane) {
+        this.feed = feed;
+        this.table = table;
+        this.lane = lane;
+        sent = FeedMessage.whole(feed, 0, false, TickTable.NO_WATERMARK, FeedMessage.Ticks.NONE);
+    }
+
+    /** Any thread. */
+    Optional<String> problem() {
+        return Optional.ofNullable(problem);
+    }
+
+    /** The slots must include every change that the watermark covers. */
+    void owe(BitSet slots, long watermarkNs) {
+        owesMessage |= !slots.isEmpty() || watermarkNs > owedWatermarkNs;
+        owed.or(slots);
+        owedWatermarkNs = watermarkNs;
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    void send() {
+        Link home = lane.choice().home();
+        if (!home.isOpen() && !home.isOpeningForTheFirstTime()) {
+            startOver(home.describe(), 0);
+            return;
+        }
+        while (!stopped
+                && home.isOpen()
+                && (owesMessage || !sent.last())
+                && partsInFlight < MAX_PARTS_IN_FLIGHT
+                && System.nanoTime() - resumeNs >= 0) {
+            sent = owesImage || sent.last() ? firstPart() : part(sent, sent.part() + 1);
+            partsInFlight++;
+            lane.start(new PublishCall(lane, sent, new Reply(sent.sequence(), sent.last())));
+        }
+    }
+
+    private FeedMessage firstPart() {
+        FeedMessage header =
+                FeedMessage.whole(feed, sent.sequence() + 1, owesImage, owedWatermarkNs, FeedMessage.Ticks.NONE);
+        if (owesImage) {
+            imageSequence = header.sequence();
+            synchronized (table) {
+                owed.set(0, table.size());
+            }
+        }
+        owesImage = false;
+        owesMessage = false;
+        nextSlot = 0;
+        return part(header, 0);
+    }
+
+    private FeedMessage part(FeedMessage header, int part) {
+        int[] slots = takeSlots();
+        boolean last = owed.nextSetBit(nextSlot) < 0;
+        return new FeedMessage(
+                feed, header.sequence(), header.image(), part, last, header.watermarkNs(), readTicks(slots));
+    }
+
+    private int[] takeSlots() {
+        int[] slots = new int[Math.min(PublishCall.MAX_TICKS, owed.cardinality())];
+        int count = 0;
+        int from = nextSlot;
+        for (int slot = owed.nextSetBit(from); slot >= 0 && count < slots.length; slot = owed.nextSetBit(slot + 1)) {
+            slots[count++] = slot;
+            nextSlot = slot + 1;
+        }
+        owed.clear(from, nextSlot);
+        return count == slots.length ? slots : Arrays.copyOf(slots, count);
+    }
+
+    private FeedMessage.Ticks readTicks(int[] slots) {
+        int[] rowRefs = new int[slots.length];
+        long[] prices = new long[slots.length];
+        long[] timesNs = new long[slots.length];
+        synchronized (table) {
+            for (int row = 0; row < slots.length; row++) {
+                rowRefs[row] = ref(slots[row]);
+                prices[row] = table.price(slots[row]);
+                timesNs[row] = table.timeNs(slots[row]);
+            }
+            return PublishCall.ticks(rowRefs, row -> table.instrument(slots[row]), prices, timesNs);
+        }
+    }
+
+    private int ref(int slot) {
+        if (slot >= refs.length) {
+            refs = Arrays.copyOf(refs, 2 * slot + 16);
+        }
+        for (; mappedSlots <= slot; mappedSlots++) {
+            refs[mappedSlots] = lane.dictionary().ref(NameSpace.INSTRUMENT, table.instrument(mappedSlots));
+        }
+        return refs[slot];
+    }
+
+    private void startOver(String cause, long delayNs) {
+        if (problem == null && !stopped) {
+            LOG.warn("Feed {} will send shard {} an image: {}", feed, lane.shard(), cause);
+        }
+        problem = cause;
+        owesImage = true;
+        owesMessage |= sent.sequence() > 0;
+        // What was sent before now will be turned down too, which calls for no second image.
+        imageSequence = sent.sequence() + 1;
+        resumeNs = System.nanoTime() + delayNs;
+    }
+
+    private final class Reply implements Handler<FeedOutcome> {
+        private final long sequence;
+        private final boolean last;
+
+        Reply(long sequence, boolean last) {
+            this.sequence = sequence;
+            this.last = last;
+        }
+
+        @Override
+        public void onResult(int index, FeedOutcome outcome) {
+            partsInFlight--;
+            if (sequence >= imageSequence && outcome.status() != FeedOutcome.Status.ACCEPTED) {
+                boolean imageWillDo = outcome.status() == FeedOutcome.Status.GAP && sequence > imageSequence;
+                startOver(outcome.cause(), imageWillDo ? 0 : IMAGE_AFTER_REFUSAL_NS);
+            } else if (sequence >= imageSequence && last) {
+                problem = null;
+            }
+            send();
+        }
+
+        @Override
+        public void onFailure(int index, ShortfallException failure) {
+            partsInFlight--;
+            if (sequence >= imageSequence) {
+                startOver(String.valueOf(failure.getMessage()), IMAGE_AFTER_REFUSAL_NS);
+            }
+        }
+    }
+}

@@ -1,0 +1,84 @@
+package org.shortfall.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import org.shortfall.protocol.wire.Response;
+
+/** What pings have shown about one connection: whether its node is there and serving, and how its clock reads. */
+final class Health {
+    /** Beyond the round trip. With the wait for the next ping, a dark node is left after 30 to 45 ms. */
+    private static final long SILENCE_NS = MILLISECONDS.toNanos(30);
+
+    /** By now TCP's own retries are so far apart that a new connection recovers sooner. */
+    private static final long DEAD_NS = SECONDS.toNanos(3);
+
+    /** Two monotonic clocks drift apart by at most one part in this many. */
+    private static final long DRIFT_DIVISOR = 1000;
+
+    private boolean serving;
+    private boolean awaitingPong;
+    private long silentNs;
+    private long roundTripNs = Long.MAX_VALUE / 2;
+    private long clockOffsetNs;
+    private long clockSampledNs;
+
+    Health(Response.Pong first, long nowNs) {
+        clockOffsetNs = first.clientNs() - first.nodeNs();
+        clockSampledNs = first.clientNs();
+        onPong(first, nowNs);
+    }
+
+    void onPing() {
+        awaitingPong = true;
+    }
+
+    /** Any frame shows that the node is there. */
+    void onFrame() {
+        awaitingPong = false;
+        silentNs = 0;
+    }
+
+    void onPong(Response.Pong pong, long nowNs) {
+        serving = pong.serving();
+        roundTripNs = Math.min(roundTripNs, nowNs - pong.clientNs());
+        // The node read its clock after the ping left, so each pong gives a lower bound on the offset.
+        long offsetNs = pong.clientNs() - pong.nodeNs();
+        if (offsetNs - offsetAt(pong.clientNs()) > 0) {
+            clockOffsetNs = offsetNs;
+            clockSampledNs = pong.clientNs();
+        }
+    }
+
+    /** Counts time in which this client was listening. */
+    void listened(long elapsedNs) {
+        if (awaitingPong) {
+            silentNs += elapsedNs;
+        }
+    }
+
+    boolean isServing() {
+        return serving;
+    }
+
+    boolean isSilent() {
+        return silentNs >= roundTripNs + SILENCE_NS;
+    }
+
+    boolean isDead() {
+        return silentNs >= DEAD_NS;
+    }
+
+    long roundTripNs() {
+        return roundTripNs;
+    }
+
+    /** No less than the time since the node's monotonic clock read {@code nodeNs}. */
+    long sinceNs(long nodeNs, long nowNs) {
+        return Math.max(0, nowNs - (nodeNs + offsetAt(nowNs)));
+    }
+
+    private long offsetAt(long nowNs) {
+        return clockOffsetNs - (nowNs - clockSampledNs) / DRIFT_DIVISOR;
+    }
+}

@@ -1,0 +1,218 @@
+package org.shortfall.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.shortfall.cluster.NodeConfig;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.protocol.service.Failure;
+import org.shortfall.protocol.wire.Response;
+import org.shortfall.protocol.wire.Wire;
+
+/** One shard's links and its calls in flight. Each call is sent, and sent again elsewhere, until it ends or times out. */
+final class Lane {
+    /** How long a call that every site has turned down rests before it goes round again. */
+    static final long RETRY_NS = MILLISECONDS.toNanos(20);
+
+    private static final long WATCHED_PING_NS = MILLISECONDS.toNanos(9);
+    private static final long STANDBY_PING_NS = MILLISECONDS.toNanos(200);
+
+    private final Context context;
+    private final int shard;
+    private final List<Link> links = new ArrayList<>();
+    private final SiteChoice choice;
+    private final Dictionary dictionary = new Dictionary(Wire.MAX_NAMES);
+    private final LatestAnswers latest = new LatestAnswers();
+    private final Map<Long, Call> calls = new LinkedHashMap<>();
+    private long lastId;
+
+    /** The links that a call is waiting to write to, as a mask. Later calls must not pass it. */
+    private int backedUp;
+
+    Lane(Context context, int shard) {
+        this.context = context;
+        this.shard = shard;
+        for (NodeConfig node : context.cluster().members(shard)) {
+            links.add(new Link(context, this, node, links.size()));
+        }
+        Link home = links.stream()
+                .filter(link -> link.node().site().equals(context.options().site()))
+                .findFirst()
+                .orElseThrow(() -> new InvalidInputException(
+                        "site " + context.options().site() + " has no node of shard " + shard));
+        choice = new SiteChoice(home, context.options().pinned() ? List.of(home) : links);
+    }
+
+    int shard() {
+        return shard;
+    }
+
+    Link link(int member) {
+        return links.get(member);
+    }
+
+    SiteChoice choice() {
+        return choice;
+    }
+
+    Dictionary dictionary() {
+        return dictionary;
+    }
+
+    LatestAnswers latest() {
+        return latest;
+    }
+
+    boolean isBusy() {
+        return !calls.isEmpty();
+    }
+
+    void start(Call call) {
+        call.id = ++lastId;
+        call.startedNs = System.nanoTime();
+        calls.put(call.id, call);
+        dispatch(call, call.startedNs);
+    }
+
+    /** Forgets a call without telling it. */
+    void cancel(Call call) {
+        calls.remove(call.id);
+    }
+
+    void tick(long nowNs, long listenedNs) {
+        for (Link link : links) {
+            link.tick(nowNs, listenedNs, choice.watches(link) ? WATCHED_PING_NS : STANDBY_PING_NS);
+        }
+        review();
+        latest.forgetUpTo(calls.values().stream()
+                .mapToLong(Call::oldestAnswerPosition)
+                .min()
+                .orElse(Long.MAX_VALUE));
+    }
+
+    /** Chooses a site afresh, and moves or ends the calls that need it, oldest first. */
+    void review() {
+        long nowNs = System.nanoTime();
+        choice.review(nowNs);
+        backedUp = 0;
+        for (Call call : calls.values().toArray(Call[]::new)) {
+            if (calls.containsKey(call.id)) {
+                dispatch(call, nowNs);
+            }
+        }
+    }
+
+    void onResponse(Link from, Response response) {
+        Call call = calls.get(response.id());
+        if (call == null) {
+            return;
+        }
+        if (response instanceof Response.Failed(long _, Failure failure)) {
+            onFailure(call, from, failure);
+            return;
+        }
+        if (call.endsWith(response)) {
+            calls.remove(call.id);
+        }
+        call.onResponse(from, response);
+    }
+
+    void onLost(Link link) {
+        choice.review(System.nanoTime());
+        ShortfallException failure =
+                Objects.requireNonNullElseGet(link.refusal(), () -> ShortfallException.unavailable(link.describe()));
+        for (Call call : List.copyOf(calls.values())) {
+            call.holders &= ~link.bit();
+            if (call.only == link) {
+                fail(call, failure);
+            }
+        }
+        review();
+    }
+
+    void close(ShortfallException failure) {
+        List.copyOf(calls.values()).forEach(call -> fail(call, failure));
+        links.forEach(Link::close);
+    }
+
+    private void onFailure(Call call, Link from, Failure failure) {
+        if (failure.cause() != Failure.Cause.UNAVAILABLE || call.only != null) {
+            fail(call, ShortfallException.of(failure));
+            return;
+        }
+        call.holders &= ~from.bit();
+        call.declined |= from.bit();
+        call.declinedNs = System.nanoTime();
+        call.declineReason = from.node().name() + " said: " + failure.message();
+        dispatch(call, call.declinedNs);
+    }
+
+    private void dispatch(Call call, long nowNs) {
+        if (isOverdue(call, nowNs)) {
+            fail(call, timedOut(call));
+            return;
+        }
+        if (call.declined != 0 && !isHeld(call, Link::isWell) && nowNs - call.declinedNs >= RETRY_NS) {
+            call.declined = 0;
+        }
+        Link link = call.only != null ? call.only : choice.avoiding(call.declined);
+        if (link == null) {
+            ShortfallException refusal = choice.refusal();
+            if (refusal != null) {
+                fail(call, refusal);
+            }
+        } else if (needsCopyOn(link, call)) {
+            send(call, link);
+        }
+    }
+
+    private boolean needsCopyOn(Link link, Call call) {
+        if ((call.holders & link.bit()) != 0) {
+            return false;
+        }
+        return call.holders == 0 || (call.keepsOrder() && call.declined == 0) || !isHeld(call, Link::isWell);
+    }
+
+    private void send(Call call, Link link) {
+        if ((backedUp & link.bit()) != 0 || !link.isWritable()) {
+            backedUp |= link.bit();
+            return;
+        }
+        call.holders |= link.bit();
+        call.sentNs[link.member()] = System.nanoTime();
+        try {
+            call.sendOn(link);
+        } catch (InvalidInputException | UncheckedIOException unencodable) {
+            fail(call, ShortfallException.invalid(unencodable));
+        }
+    }
+
+    private boolean isOverdue(Call call, long nowNs) {
+        return nowNs - call.startedNs > context.timeoutNs() && !(call.mayRunLong() && isHeld(call, Link::isOpen));
+    }
+
+    private boolean isHeld(Call call, Predicate<Link> by) {
+        return links.stream().anyMatch(link -> (call.holders & link.bit()) != 0 && by.test(link));
+    }
+
+    private ShortfallException timedOut(Call call) {
+        Link only = call.only;
+        String state = only != null ? only.describe() : choice.describe();
+        return ShortfallException.unavailable("shard " + shard + " did not answer within "
+                + context.options().timeout().toMillis() + " ms"
+                + (call.keepsOrder() ? ", so the outcome is unknown: " : ": ")
+                + (call.declineReason == null ? state : call.declineReason + "; " + state));
+    }
+
+    private void fail(Call call, ShortfallException failure) {
+        if (calls.remove(call.id) != null) {
+            call.fail(failure);
+        }
+    }
+}

@@ -1,0 +1,44 @@
+package org.shortfall.client;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.shortfall.model.Answer;
+
+/**
+ * Keeps one shard's answers from going back. The token orders a call after all that was seen before it began, but calls
+ * in flight together can overtake each other. So an account's latest answer is kept while such a call remains, and is
+ * given in place of an older one.
+ */
+final class LatestAnswers {
+    private record Given(Answer answer, long atNs) {}
+
+    private Map<String, Given> latest = new HashMap<>();
+
+    Answer inOrder(Answer answer, long nowNs) {
+        Given given = new Given(answer, nowNs);
+        Given earlier = latest.put(answer.account(), given);
+        if (earlier == null || earlier.answer.tag().position() <= answer.tag().position()) {
+            return answer;
+        }
+        latest.put(answer.account(), earlier);
+        return earlier.answer.agedBy(Call.toMs(nowNs - earlier.atNs));
+    }
+
+    /** No call in flight can bring an answer older than {@code position}. */
+    void forgetUpTo(long position) {
+        if (!latest.isEmpty()) {
+            // A new map, because one that a stall has grown would stay slow to scan.
+            Map<String, Given> kept = HashMap.newHashMap(latest.size());
+            latest.forEach((account, given) -> {
+                if (given.answer.tag().position() > position) {
+                    kept.put(account, given);
+                }
+            });
+            latest = kept;
+        }
+    }
+
+    int size() {
+        return latest.size();
+    }
+}

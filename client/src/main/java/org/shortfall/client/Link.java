@@ -1,0 +1,259 @@
+package org.shortfall.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.cluster.NodeConfig;
+import org.shortfall.protocol.ByteReader;
+import org.shortfall.protocol.ByteWriter;
+import org.shortfall.protocol.NameSpace;
+import org.shortfall.protocol.wire.Request;
+import org.shortfall.protocol.wire.RequestCodec;
+import org.shortfall.protocol.wire.Response;
+import org.shortfall.protocol.wire.ResponseCodec;
+import org.shortfall.protocol.wire.Wire;
+import org.shortfall.transport.Connection;
+
+/** Keeps a connection to one node open, and knows its health. */
+final class Link {
+    private static final long REDIAL_NS = MILLISECONDS.toNanos(100);
+    private static final long REDIAL_IF_REFUSED_NS = SECONDS.toNanos(1);
+    private static final long WELCOME_TIMEOUT_NS = SECONDS.toNanos(3);
+
+    private final Context context;
+    private final Lane lane;
+    private final NodeConfig node;
+    private final int member;
+    private @Nullable Attempt attempt;
+    private @Nullable ShortfallException refusal;
+    private String problem;
+    private boolean everLost;
+    private long redialAtNs = System.nanoTime();
+    private long pingedNs;
+
+    Link(Context context, Lane lane, NodeConfig node, int member) {
+        this.context = context;
+        this.lane = lane;
+        this.node = node;
+        this.member = member;
+        this.problem = node.name() + " has not answered yet";
+    }
+
+    NodeConfig node() {
+        return node;
+    }
+
+    /** Its place among the shard's links. */
+    int member() {
+        return member;
+    }
+
+    int bit() {
+        return 1 << member;
+    }
+
+    boolean isOpen() {
+        return attempt != null && attempt.health != null;
+    }
+
+    boolean isOpeningForTheFirstTime() {
+        return !everLost && !isOpen();
+    }
+
+    boolean isAnswering() {
+        return isOpen() && !health().isSilent();
+    }
+
+    boolean isWell() {
+        return isAnswering() && health().isServing();
+    }
+
+    boolean isWritable() {
+        return isOpen() && connection().isWritable();
+    }
+
+    /** Only while it is open. */
+    Health health() {
+        return Objects.requireNonNull(Objects.requireNonNull(attempt).health);
+    }
+
+    /** Why the node turned this client away, if it did. */
+    @Nullable
+    ShortfallException refusal() {
+        return refusal;
+    }
+
+    /** Its state, for a message about a call that got no answer. */
+    String describe() {
+        if (!isOpen()) {
+            return problem;
+        }
+        if (!isAnswering()) {
+            return node.name() + " is silent";
+        }
+        return node.name() + (isWell() ? " is serving" : " is catching up or has no leader");
+    }
+
+    void tick(long nowNs, long listenedNs, long pingIntervalNs) {
+        if (attempt == null) {
+            if (nowNs - redialAtNs >= 0) {
+                attempt = new Attempt(nowNs);
+                attempt.dial();
+            }
+        } else if (isOpen()) {
+            health().listened(listenedNs);
+            if (health().isDead()) {
+                attempt.lose(node.name() + " has stopped answering");
+            } else if (nowNs - pingedNs >= pingIntervalNs) {
+                pingedNs = nowNs;
+                health().onPing();
+                send(new Request.Ping(nowNs));
+            }
+        } else if (nowNs - attempt.startedNs > WELCOME_TIMEOUT_NS) {
+            attempt.lose(node.name() + " does not answer");
+        }
+    }
+
+    void send(Request request) {
+        connection().send(RequestCodec.encode(request));
+    }
+
+    /** Tells the node the names behind those of {@code count} references that this connection has not carried yet. */
+    void introduce(NameSpace space, int count, IntUnaryOperator refAt) {
+        BitSet known = Objects.requireNonNull(attempt).introduced.get(space.index());
+        List<Integer> unknown = new ArrayList<>();
+        for (int i = 0; i < count; i++) {
+            int ref = refAt.applyAsInt(i);
+            if (ref >= 0 && !known.get(ref)) {
+                known.set(ref);
+                unknown.add(ref);
+            }
+        }
+        for (int from = 0; from < unknown.size(); from += Wire.MAX_NAMES_IN_FRAME) {
+            List<Integer> refs = unknown.subList(from, Math.min(unknown.size(), from + Wire.MAX_NAMES_IN_FRAME));
+            List<String> names =
+                    refs.stream().map(ref -> lane.dictionary().name(space, ref)).toList();
+            send(new Request.Define(space, refs, names));
+        }
+    }
+
+    void close() {
+        if (attempt != null) {
+            attempt.end();
+        }
+    }
+
+    private Connection connection() {
+        return Objects.requireNonNull(Objects.requireNonNull(attempt).connection);
+    }
+
+    /** One connection, from dialling to its end. What it hears after that is ignored. */
+    private final class Attempt implements Connection.Listener {
+        private final long startedNs;
+        private final List<BitSet> introduced =
+                NameSpace.ALL.stream().map(_ -> new BitSet()).toList();
+        private @Nullable CompletableFuture<Connection> dialling;
+        private @Nullable Connection connection;
+        private @Nullable Health health;
+        private ByteWriter parts = new ByteWriter(0);
+
+        Attempt(long startedNs) {
+            this.startedNs = startedNs;
+        }
+
+        void dial() {
+            dialling = context.dialer().dial(node, context.loop(), _ -> this);
+            var _ = dialling.whenComplete((opened, failure) -> {
+                if (failure != null) {
+                    lose(String.valueOf(failure.getMessage()));
+                } else {
+                    connection = opened;
+                    send(new Request.Hello(context.options().apiToken(), System.nanoTime()));
+                }
+            });
+        }
+
+        @Override
+        public void onMessage(byte[] message) {
+            if (attempt == this) {
+                if (health != null) {
+                    health.onFrame();
+                }
+                receive(new ByteReader(message));
+            }
+        }
+
+        @Override
+        public void onWritable() {
+            lane.review();
+        }
+
+        @Override
+        public void onClosed(String reason) {
+            lose("the connection to " + node.name() + " ended: " + reason);
+        }
+
+        private void receive(ByteReader frame) {
+            switch (ResponseCodec.read(node.shard(), frame)) {
+                case Response.Pong pong -> onPong(pong);
+                case Response.Part part -> onPart(part);
+                case Response.Failed(long id, var failure)
+                when id == Wire.CONNECTION -> {
+                    refusal = health == null ? ShortfallException.of(failure) : null;
+                    lose(node.name() + " refused: " + failure.message());
+                }
+                case Response response -> lane.onResponse(Link.this, response);
+            }
+        }
+
+        private void onPong(Response.Pong pong) {
+            if (health == null) {
+                health = new Health(pong, System.nanoTime());
+                pingedNs = pong.clientNs();
+                refusal = null;
+                lane.review();
+            } else {
+                boolean changed = health.isServing() != pong.serving();
+                health.onPong(pong, System.nanoTime());
+                if (changed) {
+                    lane.review();
+                }
+            }
+        }
+
+        private void onPart(Response.Part part) {
+            parts.raw(part.bytes(), 0, part.bytes().length);
+            if (part.last()) {
+                ByteReader whole = new ByteReader(parts.array(), 0, parts.size());
+                parts = new ByteWriter(0);
+                receive(whole);
+            }
+        }
+
+        void lose(String why) {
+            if (attempt == this) {
+                end();
+                problem = why;
+                everLost = true;
+                redialAtNs = System.nanoTime() + (refusal == null ? REDIAL_NS : REDIAL_IF_REFUSED_NS);
+                lane.onLost(Link.this);
+            }
+        }
+
+        void end() {
+            attempt = null;
+            if (connection != null) {
+                connection.close();
+            } else if (dialling != null) {
+                dialling.cancel(false);
+            }
+        }
+    }
+}

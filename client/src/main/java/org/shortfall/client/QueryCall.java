@@ -1,0 +1,74 @@
+package org.shortfall.client;
+
+import org.jspecify.annotations.Nullable;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Token;
+import org.shortfall.protocol.Smile;
+import org.shortfall.protocol.service.Gate;
+import org.shortfall.protocol.service.Query;
+import org.shortfall.protocol.service.Valued;
+import org.shortfall.protocol.wire.Request;
+import org.shortfall.protocol.wire.Response;
+
+/** A rare call, with a result that may be long. */
+final class QueryCall<R> extends Call {
+    private final Context context;
+    private final Query<R> query;
+    private final Token floor;
+    private final Gate gate;
+    private final Handler<Seen<R>> handler;
+
+    QueryCall(Context context, @Nullable Link only, Query<R> query, Token floor, Gate gate, Handler<Seen<R>> handler) {
+        super(only);
+        this.context = context;
+        this.query = query;
+        this.floor = floor;
+        this.gate = gate;
+        this.handler = handler;
+    }
+
+    @Override
+    void sendOn(Link link) {
+        link.send(new Request.Ask(id, gate, query));
+    }
+
+    @Override
+    void onResponse(Link from, Response response) {
+        long sentAtNs = sentNs[from.member()];
+        // Decoding a long result on the loop would hold up acknowledgements.
+        Thread.startVirtualThread(() -> {
+            try {
+                handler.onResult(0, seen(decode(response), sentAtNs));
+            } catch (InvalidInputException e) {
+                fail(ShortfallException.invalid(e));
+            }
+        });
+    }
+
+    private R decode(Response response) {
+        return response instanceof Response.Listed listed
+                ? query.resultType().cast(listed.listing())
+                : Smile.decode(((Response.Result) response).smile(), query.resultType());
+    }
+
+    private Seen<R> seen(R result, long sentAtNs) {
+        if (!(result instanceof Valued valued)) {
+            return new Seen<>(result, floor);
+        }
+        if (!(query instanceof Query.AsOf)) {
+            context.saw(valued.tag().shard(), gate, valued.tag().position());
+        }
+        Valued aged = valued.agedBy(toMs(System.nanoTime() - sentAtNs));
+        return new Seen<>(query.resultType().cast(aged), floor.including(valued.tag()));
+    }
+
+    @Override
+    void fail(ShortfallException failure) {
+        handler.onFailure(0, failure);
+    }
+
+    @Override
+    boolean mayRunLong() {
+        return !(query instanceof Query.Status);
+    }
+}

@@ -1,0 +1,107 @@
+package org.shortfall.client;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.shortfall.model.CashMovement;
+import org.shortfall.model.Outcome;
+import org.shortfall.model.SettledRange;
+import org.shortfall.protocol.Body;
+import org.shortfall.protocol.NameSpace;
+import org.shortfall.protocol.Postings;
+import org.shortfall.protocol.Records;
+
+/**
+ * Finds the runs of a source's numbers that have been acknowledged. A shard sees only a scattering of them, and can
+ * store a run in their place. This only saves the shards memory, so a number that does not fit is left out.
+ */
+final class SettledRanges {
+    static final int PAGE_NUMBERS = 1024;
+    static final int MAX_PAGES = 16_384;
+
+    /** A page that is not full waits this many rounds for its stragglers. */
+    static final int IDLE_ROUNDS = 3;
+
+    /** A shorter run would cost more in the journal than it saves. */
+    static final int MIN_RUN = 32;
+
+    private record Key(String source, long page) {}
+
+    private static final class Page {
+        final BitSet numbers = new BitSet(PAGE_NUMBERS);
+        long touchedInRound;
+    }
+
+    private final boolean useful;
+    private final Map<Key, Page> pages = new HashMap<>();
+    private long round;
+
+    /** A lone shard sees every number itself. */
+    SettledRanges(int shardCount) {
+        useful = shardCount > 1;
+    }
+
+    /** A refused input leaves its number free. */
+    void add(Body body, Outcome[] outcomes, Dictionary dictionary) {
+        for (int row = 0; useful && row < outcomes.length; row++) {
+            if (outcomes[row] == Outcome.REFUSED) {
+                continue;
+            }
+            if (body instanceof Postings fills && fills.type() == Postings.Type.FILLS) {
+                int ref = fills.ref(NameSpace.SOURCE, row);
+                add(ref < 0 ? fills.literal(ref) : dictionary.name(NameSpace.SOURCE, ref), fills.sequence(row));
+            } else if (body instanceof Records records && records.inputs().get(row) instanceof CashMovement cash) {
+                add(cash.source(), cash.sequence());
+            }
+        }
+    }
+
+    void add(String source, long sequence) {
+        Key key = new Key(source, sequence / PAGE_NUMBERS);
+        Page page = pages.get(key);
+        if (page == null) {
+            if (pages.size() == MAX_PAGES) {
+                return;
+            }
+            page = new Page();
+            pages.put(key, page);
+        }
+        page.numbers.set((int) (sequence % PAGE_NUMBERS));
+        page.touchedInRound = round;
+    }
+
+    /** Ends a round, and gives up the runs in the pages that are full or idle. */
+    List<SettledRange> take() {
+        round++;
+        List<SettledRange> runs = new ArrayList<>();
+        pages.entrySet().stream()
+                .filter(entry -> isFinished(entry.getValue()))
+                .map(Map.Entry::getKey)
+                .sorted(Comparator.comparing(Key::source).thenComparingLong(Key::page))
+                .toList()
+                .forEach(key -> appendRuns(key, Objects.requireNonNull(pages.remove(key)).numbers, runs));
+        runs.removeIf(run -> run.last() - run.first() + 1 < MIN_RUN);
+        return runs;
+    }
+
+    private boolean isFinished(Page page) {
+        return page.numbers.cardinality() == PAGE_NUMBERS || round - page.touchedInRound > IDLE_ROUNDS;
+    }
+
+    private static void appendRuns(Key key, BitSet numbers, List<SettledRange> runs) {
+        long base = key.page * PAGE_NUMBERS;
+        for (int from = numbers.nextSetBit(0); from >= 0; ) {
+            int end = numbers.nextClearBit(from);
+            boolean continues = !runs.isEmpty()
+                    && runs.getLast().source().equals(key.source)
+                    && runs.getLast().last() + 1 == base + from;
+            long first = continues ? runs.removeLast().first() : base + from;
+            runs.add(new SettledRange(key.source, first, base + end - 1));
+            from = numbers.nextSetBit(end);
+        }
+    }
+}

@@ -1,0 +1,137 @@
+package org.shortfall.client;
+
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Answer;
+import org.shortfall.protocol.service.Listing;
+import org.shortfall.protocol.wire.Request;
+import org.shortfall.protocol.wire.Response;
+
+/** One shard's part of a subscription. It follows the lane from site to site, each time from the cursor. */
+final class ShardStream {
+    private final ClusterStream whole;
+    private final Lane lane;
+    private @Nullable Leg leg;
+    private boolean stopped;
+
+    /** The links that have just turned the stream down, as a mask. */
+    private int declined;
+
+    private long declinedNs;
+    private int heardAgeMs = Answer.UNKNOWN_AGE;
+    private boolean saidStale = true;
+    private long heardNs = System.nanoTime();
+
+    ShardStream(ClusterStream whole, Lane lane) {
+        this.whole = whole;
+        this.lane = lane;
+    }
+
+    void follow(long nowNs) {
+        if (declined != 0 && (leg == null || !leg.link.isWell()) && nowNs - declinedNs >= Lane.RETRY_NS) {
+            declined = 0;
+        }
+        Link wanted = lane.choice().avoiding(declined);
+        ShortfallException refusal = lane.choice().refusal();
+        if (stopped) {
+            return;
+        }
+        if (refusal != null) {
+            whole.end(refusal);
+        } else if (wanted != null && (leg == null || leg.link != wanted)) {
+            leave();
+            leg = new Leg(wanted);
+            lane.start(leg);
+        }
+    }
+
+    void stop() {
+        stopped = true;
+        leave();
+    }
+
+    boolean heardSince(long timeNs) {
+        return heardNs - timeNs > 0;
+    }
+
+    boolean saidStale() {
+        return saidStale;
+    }
+
+    int priceAgeMs(long nowNs) {
+        return (int) Math.min(Answer.UNKNOWN_AGE, heardAgeMs + Call.toMs(nowNs - heardNs));
+    }
+
+    private void leave() {
+        if (leg != null) {
+            lane.cancel(leg);
+            if (leg.holders != 0) {
+                leg.link.send(new Request.Unsubscribe(leg.id));
+            }
+            leg = null;
+        }
+    }
+
+    private void onEvent(Response.Event event, Listing listing) {
+        OptionalLong lastEpoch = whole.cursor().lastEpoch(lane.shard());
+        if (event == Response.Event.LIST) {
+            whole.onList(listing);
+        } else if (event == Response.Event.HEARTBEAT && lastEpoch.isPresent()) {
+            heardAgeMs = listing.priceAgeMs();
+            saidStale = listing.stale();
+            heardNs = System.nanoTime();
+            whole.onHeartbeat(listing.tag());
+        } else if (event == Response.Event.CHANGES && listing.tag().epoch() > lastEpoch.orElse(Long.MAX_VALUE)) {
+            whole.onChanges(listing);
+        }
+    }
+
+    /** The stream as one connection carries it. */
+    private final class Leg extends Call {
+        private final Link link;
+
+        Leg(Link link) {
+            super(link);
+            this.link = link;
+        }
+
+        @Override
+        void sendOn(Link to) {
+            to.send(new Request.Subscribe(
+                    id, whole.gate(lane.shard()), whole.cursor().lastEpoch(lane.shard())));
+        }
+
+        @Override
+        void onResponse(Link from, Response response) {
+            if (response instanceof Response.Streamed streamed) {
+                long transitNs = from.health().sinceNs(streamed.agedAtNs(), System.nanoTime());
+                onEvent(streamed.event(), streamed.listing().agedBy(toMs(transitNs)));
+            } else {
+                leg = null;
+                saidStale = true;
+                whole.onGap(lane.shard(), ((Response.StreamGap) response).reason());
+            }
+        }
+
+        @Override
+        void fail(ShortfallException failure) {
+            leg = null;
+            if (failure.reason() == ShortfallException.Reason.UNAVAILABLE) {
+                declined |= link.bit();
+                declinedNs = System.nanoTime();
+            } else {
+                whole.end(failure);
+            }
+        }
+
+        @Override
+        boolean endsWith(Response response) {
+            return response instanceof Response.StreamGap;
+        }
+
+        @Override
+        boolean mayRunLong() {
+            return true;
+        }
+    }
+}

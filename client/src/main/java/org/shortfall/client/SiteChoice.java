@@ -1,0 +1,94 @@
+package org.shortfall.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Picks which of a shard's nodes to use: home while it is well, and otherwise the nearest that is. */
+final class SiteChoice {
+    /** How long home must have been well before calls return to it, so that a flapping node is left alone. */
+    private static final long RETURN_AFTER_NS = MILLISECONDS.toNanos(200);
+
+    /** How long a new client waits for home before it turns to a site that connected sooner. */
+    private static final long HEAD_START_NS = SECONDS.toNanos(1);
+
+    private final Link home;
+    private final List<Link> candidates;
+    private final Comparator<Link> bestFirst;
+    private final long startedNs = System.nanoTime();
+    private @Nullable Link current;
+    private long homeUnwellNs = startedNs;
+
+    SiteChoice(Link home, List<Link> candidates) {
+        this.home = home;
+        this.candidates = candidates;
+        bestFirst = Comparator.comparing((Link link) -> !link.isWell())
+                .thenComparing(link -> !link.isAnswering())
+                .thenComparing(link -> link != home)
+                .thenComparingLong(link -> link.health().roundTripNs());
+    }
+
+    Link home() {
+        return home;
+    }
+
+    @Nullable
+    Link current() {
+        return current;
+    }
+
+    /** Whether this link's health decides the next choice, and so should be known to within a few milliseconds. */
+    boolean watches(Link link) {
+        return link == current || link == home || (candidates.contains(link) && (current == null || !current.isWell()));
+    }
+
+    void review(long nowNs) {
+        if (!home.isWell()) {
+            homeUnwellNs = nowNs;
+        }
+        if (home.isOpeningForTheFirstTime() && nowNs - startedNs < HEAD_START_NS) {
+            return;
+        }
+        if (current == null || !current.isWell()) {
+            current = best(0);
+        } else if (nowNs - homeUnwellNs >= RETURN_AFTER_NS) {
+            current = home;
+        }
+    }
+
+    /** The link for a call that the links in the mask {@code declined} have just turned down. */
+    @Nullable
+    Link avoiding(int declined) {
+        if (declined == 0) {
+            return current;
+        }
+        Link other = best(declined);
+        return other != null && other.isWell() ? other : null;
+    }
+
+    /** Why a node turned this client away, if none has let it in. */
+    @Nullable
+    ShortfallException refusal() {
+        for (Link link : candidates) {
+            if (current == null && link.refusal() != null) {
+                return link.refusal();
+            }
+        }
+        return null;
+    }
+
+    String describe() {
+        return candidates.stream().map(Link::describe).collect(Collectors.joining("; "));
+    }
+
+    private @Nullable Link best(int excluded) {
+        return candidates.stream()
+                .filter(link -> link.isOpen() && (link.bit() & excluded) == 0)
+                .min(bestFirst)
+                .orElse(null);
+    }
+}

@@ -1,0 +1,87 @@
+package org.shortfall.client;
+
+import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Answer;
+import org.shortfall.model.Outcome;
+import org.shortfall.model.Token;
+import org.shortfall.protocol.Body;
+import org.shortfall.protocol.NameSpace;
+import org.shortfall.protocol.Postings;
+import org.shortfall.protocol.service.Receipt;
+import org.shortfall.protocol.wire.Request;
+import org.shortfall.protocol.wire.Response;
+
+/** A batch of inputs on its way to one shard. */
+final class SubmitCall extends Call {
+    private final Context context;
+    private final Lane lane;
+    private final SettledRanges settled;
+    private final Body body;
+    private final boolean withAnswers;
+    private final Waiters<Ack> waiters;
+    private final long seenPosition;
+
+    SubmitCall(
+            Context context, Lane lane, SettledRanges settled, Body body, boolean withAnswers, Waiters<Ack> waiters) {
+        super(null);
+        this.context = context;
+        this.lane = lane;
+        this.settled = settled;
+        this.body = body;
+        this.withAnswers = withAnswers;
+        this.waiters = waiters;
+        seenPosition = context.token().position(lane.shard());
+    }
+
+    @Override
+    void sendOn(Link link) {
+        if (body instanceof Postings postings) {
+            for (NameSpace space : postings.type().spaces()) {
+                link.introduce(space, postings.size(), row -> postings.ref(space, row));
+            }
+        }
+        link.send(new Request.Submit(id, withAnswers, body));
+    }
+
+    @Override
+    void onResponse(Link from, Response response) {
+        Receipt receipt = ((Response.Acked) response).receipt();
+        var answers = receipt.answers();
+        long position = Math.max(receipt.position(), answers == null ? 0 : ReadCall.newestPosition(answers));
+        context.saw(lane.shard(), position);
+        settled.add(body, receipt.outcomes(), lane.dictionary());
+        Ack plain = new Ack(Outcome.SAVED, "", context.emptyToken().including(lane.shard(), position), null);
+        long nowNs = System.nanoTime();
+        // The answers were valued after the commit, so only their way back makes them older.
+        long elapsedMs = toMs(Math.min(sinceSentNs(from), from.health().sinceNs(receipt.agedAtNs(), nowNs)));
+        for (int row = 0; row < waiters.size(); row++) {
+            Answer answer = answers == null ? null : answers[row];
+            if (answer != null) {
+                answer = lane.latest().inOrder(waiters.named(row, answer, elapsedMs), nowNs);
+            }
+            boolean isPlain = answer == null && receipt.outcomes()[row] == Outcome.SAVED;
+            waiters.deliver(row, isPlain ? plain : ack(receipt, row, plain.token(), answer));
+        }
+    }
+
+    private static Ack ack(Receipt receipt, int row, Token token, @Nullable Answer answer) {
+        Outcome outcome = receipt.outcomes()[row];
+        String reason = outcome == Outcome.REFUSED ? receipt.refusals().getOrDefault(row, "") : "";
+        return new Ack(outcome, reason, answer == null ? token : token.including(answer.tag()), answer);
+    }
+
+    @Override
+    void fail(ShortfallException failure) {
+        waiters.failAll(failure);
+    }
+
+    @Override
+    boolean keepsOrder() {
+        return true;
+    }
+
+    @Override
+    long oldestAnswerPosition() {
+        return withAnswers ? seenPosition : Long.MAX_VALUE;
+    }
+}

@@ -1,0 +1,206 @@
+package org.shortfall.node.session;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Answer;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.protocol.Body;
+import org.shortfall.protocol.FeedMessage;
+import org.shortfall.protocol.FeedOutcome;
+import org.shortfall.protocol.NameSpace;
+import org.shortfall.protocol.Smile;
+import org.shortfall.protocol.service.Failure;
+import org.shortfall.protocol.service.Listing;
+import org.shortfall.protocol.service.Query;
+import org.shortfall.protocol.service.Reply;
+import org.shortfall.protocol.service.ShardService;
+import org.shortfall.protocol.wire.Request;
+import org.shortfall.protocol.wire.Response;
+import org.shortfall.transport.Connection;
+
+/** Passes one connection's calls to the replica, and bounds how many are in flight. Replies may come on any thread. */
+final class Calls {
+    /** Of inputs, reads and ticks. A Java client's own bounds keep it below this, so its pings are always read. */
+    static final int MAX_ITEMS = 600_000;
+
+    static final int MAX_QUERIES = 64;
+    static final int MAX_SUBSCRIPTIONS = 1024;
+
+    private final Connection connection;
+    private final Outbox outbox;
+    private final ShardService service;
+    private final Permissions permissions;
+    private final Translator translator;
+    private final Executor streamEncoder;
+    private final AtomicInteger items = new AtomicInteger();
+    private final AtomicInteger queries = new AtomicInteger();
+    private final Map<Long, Subscriber> subscribers = new HashMap<>();
+
+    Calls(
+            Connection connection,
+            Outbox outbox,
+            ShardService service,
+            Permissions permissions,
+            Translator translator,
+            Executor streamEncoder) {
+        this.connection = connection;
+        this.outbox = outbox;
+        this.service = service;
+        this.permissions = permissions;
+        this.translator = translator;
+        this.streamEncoder = streamEncoder;
+    }
+
+    /** Throws {@link InvalidInputException} for a call that is wrong, before it has changed anything. */
+    void start(Request request) {
+        Failure refusal = permissions.refusalOf(request);
+        if (refusal != null) {
+            outbox.send(new Response.Failed(request.id(), refusal));
+            return;
+        }
+        switch (request) {
+            case Request.Submit submit -> submit(submit);
+            case Request.Read read -> read(read);
+            case Request.Publish publish -> publish(publish);
+            case Request.Ask ask -> ask(ask, ask.query());
+            case Request.Subscribe subscribe -> subscribe(subscribe);
+            default -> throw new IllegalArgumentException(request + " is not a call");
+        }
+    }
+
+    void unsubscribe(long id) {
+        Subscriber subscriber = subscribers.remove(id);
+        if (subscriber != null) {
+            subscriber.cancel();
+        }
+    }
+
+    boolean isPushingBack() {
+        return items.get() >= MAX_ITEMS;
+    }
+
+    void close() {
+        List.copyOf(subscribers.keySet()).forEach(this::unsubscribe);
+    }
+
+    private void submit(Request.Submit submit) {
+        long id = submit.id();
+        Body body = translator.translate(submit.body());
+        service.submit(
+                body, submit.withAnswers(), new Counted<>(id, body.inputCount(), it -> new Response.Acked(id, it)));
+    }
+
+    private void read(Request.Read read) {
+        long id = read.id();
+        String[] accounts = read.accounts().toArray(String[]::new);
+        int[] ids = new int[accounts.length];
+        for (int i = 0; i < ids.length; i++) {
+            ids[i] = service.names().idOf(NameSpace.ACCOUNT, accounts[i]);
+        }
+        Reply<@Nullable Answer[]> reply = new Counted<>(id, ids.length, it -> new Response.Answered(id, it));
+        service.read(accounts, ids, read.gate(), reply);
+    }
+
+    private void publish(Request.Publish publish) {
+        long id = publish.id();
+        FeedMessage message = translator.translate(publish.message());
+        Reply<FeedOutcome> reply = new Counted<>(id, message.ticks().size(), it -> new Response.Published(id, it));
+        service.publish(message, reply::succeed);
+    }
+
+    private <R> void ask(Request.Ask ask, Query<R> query) {
+        if (queries.get() >= MAX_QUERIES) {
+            refuseAsBusy(ask.id(), MAX_QUERIES + " queries");
+            return;
+        }
+        queries.incrementAndGet();
+        service.query(query, ask.gate(), new QueryReply<>(ask.id()));
+    }
+
+    private void subscribe(Request.Subscribe subscribe) {
+        long id = subscribe.id();
+        if (subscribers.containsKey(id)) {
+            throw new InvalidInputException("subscription " + id + " exists already");
+        }
+        if (subscribers.size() >= MAX_SUBSCRIPTIONS) {
+            refuseAsBusy(id, MAX_SUBSCRIPTIONS + " subscriptions");
+            return;
+        }
+        Subscriber subscriber = new Subscriber(
+                subscribe, permissions, outbox, streamEncoder, () -> outbox.onLoop(() -> unsubscribe(id)));
+        subscribers.put(id, subscriber);
+        subscriber.start(service);
+    }
+
+    private void refuseAsBusy(long id, String limit) {
+        outbox.send(new Response.Failed(id, Failure.unavailable("this connection is at its limit of " + limit)));
+    }
+
+    /** Reading stops and starts on the loop, from the count at that moment, so the two can't cross. */
+    private void count(int change) {
+        int after = items.addAndGet(change);
+        if ((after >= MAX_ITEMS) != (after - change >= MAX_ITEMS)) {
+            outbox.onLoop(() -> connection.setReading(!isPushingBack()));
+        }
+    }
+
+    /** Holds a call's share of the bound until its reply is sent. */
+    private final class Counted<T> implements Reply<T> {
+        private final long id;
+        private final int weight;
+        private final Function<T, Response> response;
+
+        Counted(long id, int size, Function<T, Response> response) {
+            this.id = id;
+            this.weight = Math.max(1, size);
+            this.response = response;
+            count(weight);
+        }
+
+        @Override
+        public void succeed(T result) {
+            outbox.send(response.apply(result));
+            count(-weight);
+        }
+
+        @Override
+        public void fail(Failure failure) {
+            outbox.send(new Response.Failed(id, failure));
+            count(-weight);
+        }
+    }
+
+    private final class QueryReply<R> implements Reply<R> {
+        private final long id;
+
+        QueryReply(long id) {
+            this.id = id;
+        }
+
+        /** A long result is encoded on a thread of its own, which holds up neither the replica nor the loop. */
+        @Override
+        public void succeed(R result) {
+            Thread.startVirtualThread(() -> {
+                try {
+                    outbox.sendLong(
+                            result instanceof Listing listing
+                                    ? new Response.Listed(id, listing)
+                                    : new Response.Result(id, Smile.encode(result)));
+                } finally {
+                    queries.decrementAndGet();
+                }
+            });
+        }
+
+        @Override
+        public void fail(Failure failure) {
+            outbox.send(new Response.Failed(id, failure));
+            queries.decrementAndGet();
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package org.shortfall.node.session;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.protocol.ByteReader;
+import org.shortfall.protocol.service.Failure;
+import org.shortfall.protocol.service.ShardService;
+import org.shortfall.protocol.wire.Request;
+import org.shortfall.protocol.wire.RequestCodec;
+import org.shortfall.protocol.wire.Response;
+import org.shortfall.protocol.wire.Wire;
+import org.shortfall.transport.Connection;
+
+/** One client connection, on its loop: the greeting, heartbeats, and the decoding of calls. */
+final class Session implements Connection.Listener {
+    /** Even an idle client pings every second, so one that says nothing for this long is gone. */
+    private static final long SILENCE_NS = SECONDS.toNanos(15);
+
+    /** Nothing longer is parsed for a caller that has shown no token. */
+    private static final int MAX_HELLO_BYTES = 1024;
+
+    private final Connection connection;
+    private final ShardService service;
+    private final Access access;
+    private final Translator translator;
+    private final Executor streamEncoder;
+    private final Outbox outbox;
+    private final Future<?> watchdog;
+    private @Nullable Calls calls;
+    private boolean heard;
+
+    Session(Connection connection, ShardService service, Access access, Translator translator, Executor streamEncoder) {
+        this.connection = connection;
+        this.service = service;
+        this.access = access;
+        this.translator = translator;
+        this.streamEncoder = streamEncoder;
+        outbox = new Outbox(connection);
+        watchdog = connection.loop().every(SILENCE_NS, this::closeIfSilent);
+    }
+
+    @Override
+    public void onMessage(byte[] message) {
+        heard = true;
+        ByteReader in = new ByteReader(message);
+        long id = Wire.CONNECTION;
+        try {
+            if (calls == null) {
+                greet(in);
+            } else {
+                id = RequestCodec.readId(in);
+                handle(RequestCodec.read(id, in), calls);
+            }
+        } catch (InvalidInputException e) {
+            refuse(id, Failure.invalid(String.valueOf(e.getMessage())));
+        }
+    }
+
+    @Override
+    public void onWritable() {
+        outbox.sendParts();
+    }
+
+    @Override
+    public void onClosed(String reason) {
+        watchdog.cancel(false);
+        if (calls != null) {
+            calls.close();
+        }
+    }
+
+    private void greet(ByteReader in) {
+        if (in.remaining() > MAX_HELLO_BYTES
+                || !(RequestCodec.read(RequestCodec.readId(in), in) instanceof Request.Hello hello)) {
+            throw new InvalidInputException("the first frame must be a hello of at most " + MAX_HELLO_BYTES + " bytes");
+        }
+        Permissions permissions = new Permissions(access.rolesOf(hello.apiToken()));
+        if (permissions.roles().get().isEmpty()) {
+            refuse(Wire.CONNECTION, Permissions.UNKNOWN_TOKEN);
+            return;
+        }
+        calls = new Calls(connection, outbox, service, permissions, translator, streamEncoder);
+        pong(hello.clientNs());
+    }
+
+    private void handle(Request request, Calls open) {
+        switch (request) {
+            case Request.Hello _ -> throw new InvalidInputException("a connection takes only one hello");
+            case Request.Ping ping -> pong(ping.clientNs());
+            case Request.Define define -> translator.define(define);
+            case Request.Unsubscribe unsubscribe -> open.unsubscribe(unsubscribe.id());
+            default -> open.start(request);
+        }
+    }
+
+    private void pong(long clientNs) {
+        outbox.send(new Response.Pong(clientNs, System.nanoTime(), service.isServing()));
+    }
+
+    /** A bad call is refused alone. After any other bad frame the two ends may disagree, so the connection ends. */
+    private void refuse(long id, Failure failure) {
+        outbox.send(new Response.Failed(id, failure));
+        if (id == Wire.CONNECTION) {
+            connection.close();
+        }
+    }
+
+    private void closeIfSilent() {
+        if (!heard && (calls == null || !calls.isPushingBack())) {
+            connection.close();
+        }
+        heard = false;
+    }
+}

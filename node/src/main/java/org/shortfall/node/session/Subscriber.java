@@ -1,0 +1,118 @@
+package org.shortfall.node.session;
+
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.shortfall.model.Answer;
+import org.shortfall.model.Tag;
+import org.shortfall.protocol.service.Failure;
+import org.shortfall.protocol.service.Listing;
+import org.shortfall.protocol.service.ShardService;
+import org.shortfall.protocol.service.StreamSink;
+import org.shortfall.protocol.wire.Request;
+import org.shortfall.protocol.wire.Response;
+
+/**
+ * Carries one subscription's events to its client. They are encoded off the replica's threads, as a crash can put tens
+ * of thousands of accounts in one. A subscriber that falls behind is cut off, and resumes from its cursor.
+ */
+final class Subscriber implements StreamSink {
+    private static final long MAX_UNENCODED_ANSWERS = 1_000_000;
+    private static final Failure BEHIND = Failure.unavailable("the node can't keep up with this subscription");
+
+    private final Request.Subscribe request;
+    private final Permissions permissions;
+    private final Outbox outbox;
+    private final Executor encoder;
+    private final Runnable onEnded;
+    private final AtomicLong unencodedAnswers = new AtomicLong();
+    private final AtomicBoolean ended = new AtomicBoolean();
+    private Runnable cancellation = () -> {};
+
+    Subscriber(Request.Subscribe request, Permissions permissions, Outbox outbox, Executor encoder, Runnable onEnded) {
+        this.request = request;
+        this.permissions = permissions;
+        this.outbox = outbox;
+        this.encoder = encoder;
+        this.onEnded = onEnded;
+    }
+
+    /** On the loop. */
+    void start(ShardService service) {
+        cancellation = service.subscribe(request.afterEpoch(), request.gate(), this);
+    }
+
+    /** On the loop. */
+    void cancel() {
+        ended.set(true);
+        cancellation.run();
+    }
+
+    @Override
+    public void onList(Tag tag, List<Answer> accounts, long agedAtNs) {
+        queue(Response.Event.LIST, ageless(tag, accounts), agedAtNs);
+    }
+
+    @Override
+    public void onChanges(Tag tag, List<Answer> changes, long agedAtNs) {
+        queue(Response.Event.CHANGES, ageless(tag, changes), agedAtNs);
+    }
+
+    @Override
+    public void onHeartbeat(Tag tag, int priceAgeMs, boolean stale, long agedAtNs) {
+        queue(Response.Event.HEARTBEAT, new Listing(tag, List.of(), 0, priceAgeMs, stale), agedAtNs);
+    }
+
+    @Override
+    public void onGap(String reason) {
+        encoder.execute(() -> {
+            if (end()) {
+                outbox.sendLong(new Response.StreamGap(request.id(), reason));
+            }
+        });
+    }
+
+    /** This may pass events that still wait. The client never sees those, and resumes from before them. */
+    @Override
+    public void onFailure(Failure failure) {
+        if (end()) {
+            outbox.send(new Response.Failed(request.id(), failure));
+        }
+    }
+
+    private static Listing ageless(Tag tag, List<Answer> answers) {
+        return new Listing(tag, answers, answers.size(), Answer.UNKNOWN_AGE, true);
+    }
+
+    private void queue(Response.Event event, Listing listing, long agedAtNs) {
+        if (unencodedAnswers.get() > MAX_UNENCODED_ANSWERS) {
+            onFailure(BEHIND);
+            return;
+        }
+        long weight = listing.answers().size() + 1L;
+        unencodedAnswers.addAndGet(weight);
+        encoder.execute(() -> {
+            unencodedAnswers.addAndGet(-weight);
+            send(new Response.Streamed(request.id(), event, listing, agedAtNs));
+        });
+    }
+
+    private void send(Response event) {
+        Failure refusal = permissions.refusalOf(request);
+        if (refusal != null) {
+            onFailure(refusal);
+        } else if (!ended.get() && !outbox.sendLong(event)) {
+            end();
+        }
+    }
+
+    /** True the first time. */
+    private boolean end() {
+        boolean first = ended.compareAndSet(false, true);
+        if (first) {
+            onEnded.run();
+        }
+        return first;
+    }
+}

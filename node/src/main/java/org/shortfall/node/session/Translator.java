@@ -1,0 +1,152 @@
+package org.shortfall.node.session;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.cluster.ClusterConfig;
+import org.shortfall.model.Fill;
+import org.shortfall.model.Input;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Limits;
+import org.shortfall.model.OpeningPosition;
+import org.shortfall.protocol.Body;
+import org.shortfall.protocol.FeedMessage;
+import org.shortfall.protocol.NameSpace;
+import org.shortfall.protocol.Postings;
+import org.shortfall.protocol.Records;
+import org.shortfall.protocol.service.NameIds;
+import org.shortfall.protocol.service.ShardService;
+import org.shortfall.protocol.wire.Request;
+import org.shortfall.protocol.wire.Wire;
+
+/**
+ * Turns references to one connection's dictionary into the shard's own ids, or into literals for names that the shard
+ * has not seen. It also keeps out what belongs to another shard.
+ */
+final class Translator {
+    private final ClusterConfig cluster;
+    private final ShardService service;
+    private final List<Table> tables = NameSpace.ALL.stream().map(Table::new).toList();
+    private long chars;
+
+    Translator(ClusterConfig cluster, ShardService service) {
+        this.cluster = cluster;
+        this.service = service;
+    }
+
+    void define(Request.Define define) {
+        for (int i = 0; i < define.names().size(); i++) {
+            String name = define.names().get(i);
+            chars = Limits.whole("the length of a connection's names", chars + name.length(), 0, Wire.MAX_NAME_CHARS);
+            if (define.space() == NameSpace.ACCOUNT) {
+                requireOwn(name);
+            }
+            tables.get(define.space().index()).define(define.refs().get(i), name);
+        }
+    }
+
+    /** Changes postings in place. */
+    Body translate(Body body) {
+        switch (body) {
+            case Postings postings -> postings.type().spaces().forEach(space -> translate(postings, space));
+            case Records records -> records.inputs().forEach(this::check);
+            default -> throw new InvalidInputException("only a leader may cut an epoch");
+        }
+        return body;
+    }
+
+    FeedMessage translate(FeedMessage message) {
+        FeedMessage.Ticks ticks = message.ticks();
+        Table table = tables.get(NameSpace.INSTRUMENT.index());
+        int[] refs = new int[ticks.size()];
+        List<String> literals = new ArrayList<>();
+        for (int row = 0; row < refs.length; row++) {
+            int ref = ticks.ref(row);
+            refs[row] = ref < 0 ? service.names().idOf(NameSpace.INSTRUMENT, ticks.literal(ref)) : table.id(ref);
+            if (refs[row] == NameIds.UNKNOWN) {
+                refs[row] = ~literals.size();
+                literals.add(ref < 0 ? ticks.literal(ref) : table.unknownName(ref));
+            }
+        }
+        return message.withInstruments(refs, literals);
+    }
+
+    private void translate(Postings postings, NameSpace space) {
+        Table table = tables.get(space.index());
+        Map<String, Integer> literals = new HashMap<>();
+        for (int row = 0; row < postings.size(); row++) {
+            int ref = postings.ref(space, row);
+            if (ref >= 0) {
+                int id = table.id(ref);
+                if (id == NameIds.UNKNOWN) {
+                    id = literals.computeIfAbsent(table.unknownName(ref), postings::addLiteral);
+                }
+                postings.setRef(space, row, id);
+            } else if (space == NameSpace.ACCOUNT) {
+                requireOwn(postings.literal(ref));
+            }
+        }
+    }
+
+    private void check(Input input) {
+        if (input instanceof Fill || input instanceof OpeningPosition) {
+            throw new InvalidInputException("fills and opening positions travel as postings, not as records");
+        }
+        if (input instanceof Input.ForAccount owned) {
+            requireOwn(owned.account());
+        }
+    }
+
+    private void requireOwn(String account) {
+        int shard = cluster.shardOf(account);
+        if (shard != service.shard()) {
+            throw new InvalidInputException(
+                    "account " + account + " belongs to shard " + shard + ", not " + service.shard());
+        }
+    }
+
+    /** One kind of name. A name is dropped once its id is known. */
+    private final class Table {
+        private final NameSpace space;
+        private int[] ids = new int[0];
+        private @Nullable String[] unknownNames = new String[0];
+
+        Table(NameSpace space) {
+            this.space = space;
+        }
+
+        void define(int ref, String name) {
+            if (ref >= ids.length) {
+                int oldLength = ids.length;
+                ids = Arrays.copyOf(ids, Math.min(Wire.MAX_NAMES, 2 * ref + 16));
+                Arrays.fill(ids, oldLength, ids.length, NameIds.UNKNOWN);
+                unknownNames = Arrays.copyOf(unknownNames, ids.length);
+            }
+            ids[ref] = NameIds.UNKNOWN;
+            unknownNames[ref] = name;
+        }
+
+        int id(int ref) {
+            return ref < ids.length && ids[ref] != NameIds.UNKNOWN ? ids[ref] : lookUp(ref);
+        }
+
+        String unknownName(int ref) {
+            return Objects.requireNonNull(unknownNames[ref]);
+        }
+
+        private int lookUp(int ref) {
+            if (ref >= ids.length || unknownNames[ref] == null) {
+                throw new InvalidInputException(space.label() + " " + ref + " is not in the connection's dictionary");
+            }
+            ids[ref] = service.names().idOf(space, unknownName(ref));
+            if (ids[ref] != NameIds.UNKNOWN) {
+                unknownNames[ref] = null;
+            }
+            return ids[ref];
+        }
+    }
+}

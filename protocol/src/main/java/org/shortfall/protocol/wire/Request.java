@@ -1,0 +1,36 @@
+package org.shortfall.protocol.wire;
+
+import java.util.List;
+import java.util.OptionalLong;
+import org.shortfall.protocol.Body;
+import org.shortfall.protocol.FeedMessage;
+import org.shortfall.protocol.NameSpace;
+import org.shortfall.protocol.service.Gate;
+import org.shortfall.protocol.service.Query;
+
+/** A frame from a client. A call's id is the client's choice, and comes back in each {@link Response} to it. */
+public sealed interface Request {
+    default long id() {
+        return Wire.CONNECTION;
+    }
+
+    /** The first frame. The node answers it like a ping, or refuses the connection. */
+    record Hello(String apiToken, long clientNs) implements Request {}
+
+    record Ping(long clientNs) implements Request {}
+
+    /** Adds to the connection's dictionary, to which the references in later frames point. */
+    record Define(NameSpace space, List<Integer> refs, List<String> names) implements Request {}
+
+    record Submit(long id, boolean withAnswers, Body body) implements Request {}
+
+    record Read(long id, Gate gate, List<String> accounts) implements Request {}
+
+    record Publish(long id, FeedMessage message) implements Request {}
+
+    record Ask(long id, Gate gate, Query<?> query) implements Request {}
+
+    record Subscribe(long id, Gate gate, OptionalLong afterEpoch) implements Request {}
+
+    record Unsubscribe(long id) implements Request {}
+}

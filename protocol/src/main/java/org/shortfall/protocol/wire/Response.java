@@ -1,0 +1,52 @@
+package org.shortfall.protocol.wire;
+
+import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Answer;
+import org.shortfall.protocol.FeedOutcome;
+import org.shortfall.protocol.service.Failure;
+import org.shortfall.protocol.service.Listing;
+import org.shortfall.protocol.service.Receipt;
+
+/**
+ * A frame from a node. In {@link Acked} and {@link Answered} the client knows each account by its index, so the name is
+ * not sent, and is read as empty.
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public sealed interface Response {
+    default long id() {
+        return Wire.CONNECTION;
+    }
+
+    /** The node's heartbeat. The two monotonic times let the client bound how long any later frame took. */
+    record Pong(long clientNs, long nodeNs, boolean serving) implements Response {}
+
+    /** A piece of a long frame, so that short ones can pass it. Long frames are sent one after another. */
+    record Part(boolean last, byte[] bytes) implements Response {}
+
+    record Failed(long id, Failure failure) implements Response {}
+
+    record Acked(long id, Receipt receipt) implements Response {}
+
+    record Answered(long id, @Nullable Answer[] answers) implements Response {}
+
+    record Published(long id, FeedOutcome outcome) implements Response {}
+
+    /** A query's result, as Smile. */
+    record Result(long id, byte[] smile) implements Response {}
+
+    /** A query's result that is a listing, which can be long enough to need a faster coding. */
+    record Listed(long id, Listing listing) implements Response {}
+
+    /** A subscription's list, changes or heartbeat. Only a heartbeat's listing has an age of its own. */
+    record Streamed(long id, Event event, Listing listing, long agedAtNs) implements Response {}
+
+    /** Ends a subscription whose changes are no longer known. */
+    record StreamGap(long id, String reason) implements Response {}
+
+    /** What a {@link Streamed} frame holds. */
+    enum Event {
+        LIST,
+        CHANGES,
+        HEARTBEAT
+    }
+}

@@ -1,0 +1,112 @@
+package org.shortfall.protocol.wire;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Outcome;
+import org.shortfall.protocol.ByteReader;
+import org.shortfall.protocol.ByteWriter;
+import org.shortfall.protocol.FeedOutcome;
+import org.shortfall.protocol.Postings;
+import org.shortfall.protocol.service.Failure;
+import org.shortfall.protocol.service.Receipt;
+
+/** A response is its id, a code and its fields. */
+@SuppressWarnings("EnumOrdinal")
+public final class ResponseCodec {
+    private static final int FAILED = 1;
+    private static final int PONG = 2;
+    private static final int PART = 3;
+    private static final int ACKED = 4;
+    private static final int ANSWERED = 5;
+    private static final int PUBLISHED = 6;
+    private static final int RESULT = 7;
+    private static final int LISTED = 8;
+    private static final int STREAMED = 9;
+    private static final int STREAM_GAP = 10;
+
+    private static final Outcome[] OUTCOMES = Outcome.values();
+    private static final Failure.Cause[] CAUSES = Failure.Cause.values();
+    private static final FeedOutcome.Status[] STATUSES = FeedOutcome.Status.values();
+    private static final Response.Event[] EVENTS = Response.Event.values();
+
+    private ResponseCodec() {}
+
+    public static byte[] encode(Response response) {
+        ByteWriter out = new ByteWriter().varint(response.id());
+        switch (response) {
+            case Response.Failed(long _, Failure failure) ->
+                out.u8(FAILED).u8(failure.cause().ordinal()).string(failure.message());
+            case Response.Pong pong ->
+                out.u8(PONG).i64(pong.clientNs()).i64(pong.nodeNs()).bool(pong.serving());
+            case Response.Part part -> out.u8(PART).bool(part.last()).bytes(part.bytes());
+            case Response.Acked acked -> writeReceipt(acked.receipt(), out.u8(ACKED));
+            case Response.Answered answered -> AnswersCodec.writeUnnamed(answered.answers(), out.u8(ANSWERED));
+            case Response.Published(long _, FeedOutcome outcome) ->
+                out.u8(PUBLISHED).u8(outcome.status().ordinal()).string(outcome.cause());
+            case Response.Result result -> out.u8(RESULT).bytes(result.smile());
+            case Response.Listed listed -> AnswersCodec.writeListing(listed.listing(), out.u8(LISTED));
+            case Response.Streamed streamed -> {
+                AnswersCodec.writeListing(
+                        streamed.listing(), out.u8(STREAMED).u8(streamed.event().ordinal()));
+                out.i64(streamed.agedAtNs());
+            }
+            case Response.StreamGap gap -> out.u8(STREAM_GAP).string(gap.reason());
+        }
+        return out.toArray();
+    }
+
+    /** {@code shard} is the sending node's, which tags leave out. */
+    public static Response read(int shard, ByteReader in) {
+        long id = in.varint();
+        int code = in.u8();
+        Response response = switch (code) {
+            case FAILED -> new Response.Failed(id, new Failure(in.choice("a failure's cause", CAUSES), in.string()));
+            case PONG -> new Response.Pong(in.i64(), in.i64(), in.bool());
+            case PART -> new Response.Part(in.bool(), in.bytes());
+            case ACKED -> new Response.Acked(id, readReceipt(shard, in));
+            case ANSWERED -> new Response.Answered(id, AnswersCodec.readUnnamed(shard, in));
+            case PUBLISHED ->
+                new Response.Published(id, new FeedOutcome(in.choice("a feed's status", STATUSES), in.string()));
+            case RESULT -> new Response.Result(id, in.bytes());
+            case LISTED -> new Response.Listed(id, AnswersCodec.readListing(shard, in));
+            case STREAMED ->
+                new Response.Streamed(id, in.choice("an event", EVENTS), AnswersCodec.readListing(shard, in), in.i64());
+            case STREAM_GAP -> new Response.StreamGap(id, in.string());
+            default -> throw new InvalidInputException("a response has the unknown code " + code);
+        };
+        in.expectEnd();
+        return response;
+    }
+
+    private static void writeReceipt(Receipt receipt, ByteWriter out) {
+        long[] outcomes = new long[receipt.outcomes().length];
+        Arrays.setAll(outcomes, row -> receipt.outcomes()[row].ordinal());
+        out.varint(receipt.position()).varint(outcomes.length).column(outcomes, outcomes.length);
+        out.varint(receipt.refusals().size());
+        new TreeMap<>(receipt.refusals())
+                .forEach((row, reason) -> out.varint(row).string(reason));
+        var answers = receipt.answers();
+        out.bool(answers != null);
+        if (answers != null) {
+            AnswersCodec.writeUnnamed(answers, out);
+        }
+        out.i64(receipt.agedAtNs());
+    }
+
+    private static Receipt readReceipt(int shard, ByteReader in) {
+        long position = in.varint();
+        long[] codes = new long[in.count("the number of outcomes", Postings.MAX_ROWS)];
+        in.column(codes, codes.length);
+        Outcome[] outcomes = new Outcome[codes.length];
+        Arrays.setAll(outcomes, row -> OUTCOMES[(int) codes[row]]);
+        Map<Integer, String> refusals = new HashMap<>();
+        for (int left = in.count("the number of refusals", codes.length); left > 0; left--) {
+            refusals.put(in.count("a refused row", codes.length), in.string());
+        }
+        return new Receipt(
+                position, outcomes, refusals, in.bool() ? AnswersCodec.readUnnamed(shard, in) : null, in.i64());
+    }
+}

@@ -1,0 +1,19 @@
+package org.shortfall.protocol.wire;
+
+/** The version and the limits that both ends of a client connection keep to. */
+public final class Wire {
+    public static final int VERSION = 1;
+
+    /** The id of a failure that concerns the whole connection, which the node then closes. Calls count from 1. */
+    public static final long CONNECTION = 0;
+
+    /** Of each kind, in a connection's dictionary. Further names travel as literals. */
+    public static final int MAX_NAMES = 1 << 21;
+
+    /** The total length of a dictionary's names. */
+    public static final int MAX_NAME_CHARS = 1 << 26;
+
+    public static final int MAX_NAMES_IN_FRAME = 1024;
+
+    private Wire() {}
+}
