@@ -11,6 +11,11 @@
   <dependencies>
     <dependency>
       <groupId>org.shortfall</groupId>
+      <artifactId>shortfall-prices</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.shortfall</groupId>
       <artifactId>shortfall-client</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -133,7 +133,7 @@ final class DeskState {
             pacer.committed(epoch.cutAtNs());
         }
         time.localise(epoch.leaderBoot(), epoch.watermarks(), nowNs).forEach(each -> journaled.offer(each, nowNs));
-        freshness.record(number, limitedByOwnTicks(journaled.all(), nowNs));
+        freshness.record(number, table.latestTimeNs(), limitedByOwnTicks(journaled.all(), nowNs));
     }
 
     PriceStatus status() {

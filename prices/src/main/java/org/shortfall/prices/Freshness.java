@@ -16,9 +16,11 @@ public final class Freshness {
 
     private static final class AsOf {
         final long epoch;
+        final long latestMarkNs;
         final @Nullable Watermark[] byFeed;
 
-        AsOf(long epoch, List<Watermark> watermarks) {
+        AsOf(long epoch, long latestMarkNs, List<Watermark> watermarks) {
+            this.latestMarkNs = latestMarkNs;
             this.epoch = epoch;
             byFeed = new Watermark
                     [watermarks.isEmpty() ? 0 : watermarks.getLast().feed() + 1];
@@ -30,7 +32,7 @@ public final class Freshness {
     private final Timekeeper time;
     private final Rosters rosters;
     private final AtomicReferenceArray<AsOf> recent = new AtomicReferenceArray<>(EPOCHS_KEPT);
-    private volatile AsOf latest = new AsOf(-1, List.of());
+    private volatile AsOf latest = new AsOf(-1, 0, List.of());
 
     /** The rosters must change before any answer can reflect the change. */
     Freshness(Clock clock, Timekeeper time, Rosters rosters) {
@@ -69,8 +71,8 @@ public final class Freshness {
     }
 
     /** The watermarks are in order of feed, with local stamps. */
-    void record(long epoch, List<Watermark> watermarks) {
-        AsOf asOf = new AsOf(epoch, watermarks);
+    void record(long epoch, long latestMarkNs, List<Watermark> watermarks) {
+        AsOf asOf = new AsOf(epoch, latestMarkNs, watermarks);
         recent.set(slot(epoch), asOf);
         latest = asOf;
     }
@@ -85,6 +87,9 @@ public final class Freshness {
         TimeBounds bounds = time.bounds();
         long nowNs = clock.monotonicNs();
         long wallNs = clock.wallNs();
+        if (asOf.latestMarkNs > bounds.clearlyFutureNs(nowNs)) {
+            return Answer.UNKNOWN_AGE;
+        }
         long ageNs = 0;
         for (long rest = feedMask; rest != 0; rest &= rest - 1) {
             int feed = Long.numberOfTrailingZeros(rest);

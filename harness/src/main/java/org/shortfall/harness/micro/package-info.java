@@ -1,0 +1,5 @@
+/** Measurements of one stage alone. */
+@NullMarked
+package org.shortfall.harness.micro;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,121 @@
+package org.shortfall.prices;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.shortfall.model.Clock;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.PriceStatus;
+import org.shortfall.model.Tick;
+import org.shortfall.protocol.Body;
+import org.shortfall.protocol.Epoch;
+import org.shortfall.protocol.FeedMessage;
+import org.shortfall.protocol.FeedOutcome;
+import org.shortfall.protocol.Marks;
+
+/** A real desk, with a clock that can be stepped and a ledger that keeps only marks. */
+final class FakeSite implements Clock, PriceDesk.Output {
+    record Definition(int id, Instrument terms, int feed) {}
+
+    record Mark(long price, long timeNs) {}
+
+    final int number;
+    final Map<Integer, Mark> marks = new HashMap<>();
+    final Map<Integer, Integer> feedOf = new HashMap<>();
+    private final FakeShard shard;
+    private long monotonicOriginNs;
+    PriceDesk desk;
+    long wallErrorNs;
+    boolean dark;
+    int unsweptEpochs;
+    int applied;
+    long epoch;
+
+    FakeSite(int number, FakeShard shard) {
+        this.number = number;
+        this.shard = shard;
+        boot();
+    }
+
+    /** A new process, which replays the journal from its start. */
+    void boot() {
+        monotonicOriginNs = shard.random.nextLong(1L << 61);
+        marks.clear();
+        feedOf.clear();
+        applied = 0;
+        epoch = 0;
+        desk = new PriceDesk(
+                new PriceDesk.Options(number, 3, shard.random.nextLong()),
+                Runnable::run,
+                this,
+                () -> unsweptEpochs,
+                this);
+    }
+
+    @Override
+    public long monotonicNs() {
+        return shard.time.nowNs - monotonicOriginNs;
+    }
+
+    @Override
+    public long wallNs() {
+        return shard.time.nowNs + wallErrorNs;
+    }
+
+    @Override
+    public void propose(long term, Epoch proposed) {
+        shard.propose(this, term, Body.decode(proposed.encode()));
+    }
+
+    @Override
+    public void send(int peer, byte[] message) {
+        shard.send(this, shard.site(peer), message);
+    }
+
+    FeedOutcome publish(FeedMessage message) {
+        List<FeedOutcome> outcome = new ArrayList<>();
+        desk.publish(message, outcome::add);
+        return outcome.getFirst();
+    }
+
+    PriceStatus status() {
+        List<PriceStatus> status = new ArrayList<>();
+        desk.status(status::add);
+        return status.getFirst();
+    }
+
+    int ageMs(int feed) {
+        return desk.freshness().ageMs(epoch, 1L << feed);
+    }
+
+    void applyUpTo(int length) {
+        while (applied < length) {
+            switch (shard.journal.get(applied++)) {
+                case Epoch next -> apply(next);
+                case Definition(int id, Instrument terms, int feed) -> {
+                    Mark mark = marks.getOrDefault(id, new Mark(terms.price(), Long.MIN_VALUE));
+                    marks.put(id, mark);
+                    feedOf.put(id, feed);
+                    desk.listed(id, terms, feed, mark.price, mark.timeNs);
+                    desk.inputsJournaled();
+                }
+                default -> desk.inputsJournaled();
+            }
+        }
+    }
+
+    private void apply(Epoch next) {
+        if (next.undateAfterNs() != Epoch.KEEP_DATES) {
+            marks.replaceAll((id, mark) -> mark.timeNs > next.undateAfterNs() ? new Mark(mark.price, 0) : mark);
+        }
+        Marks changed = next.marks();
+        for (int row = 0; row < changed.size(); row++) {
+            Mark old = marks.get(changed.instrument(row));
+            if (Tick.supersedes(changed.timeNs(row), changed.price(row), old.timeNs, old.price)) {
+                marks.put(changed.instrument(row), new Mark(changed.price(row), changed.timeNs(row)));
+            }
+        }
+        desk.committed(++epoch, next);
+    }
+}

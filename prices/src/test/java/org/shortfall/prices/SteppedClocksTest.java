@@ -1,0 +1,108 @@
+package org.shortfall.prices;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.prices.Durations.MS;
+import static org.shortfall.prices.Durations.SECOND;
+import static org.shortfall.prices.FakeShard.A;
+import static org.shortfall.prices.FakeShard.B;
+
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.shortfall.model.Limits;
+import org.shortfall.protocol.FeedMessage;
+import org.shortfall.protocol.FeedOutcome;
+
+/** Throughout each test, {@link FakeFeed} also fails any age that is less than the truth. */
+class SteppedClocksTest {
+    private static final long HOUR = 3_600 * SECOND;
+
+    private final FakeShard shard = new FakeShard(2);
+    private final FakeFeed feed = new FakeFeed(shard, 0);
+
+    @ParameterizedTest
+    @CsvSource({"0,-2000", "0,2000", "1,-300", "2,-2000", "2,2000", "012,-2000", "012,2000", "012,-40", "01,-2000"})
+    void aStepNeverHidesAFeedThatLagsByAsMuchAndHealsWhenUndone(String sites, long stepMs) {
+        shard.time.runMs(300);
+        sites.chars().forEach(site -> shard.site(site - '0').wallErrorNs = stepMs * MS);
+        feed.lines.forEach(line -> line.lagNs = Math.abs(stepMs) * MS);
+        shard.time.runMs(12_000);
+        shard.sites.forEach(site -> site.wallErrorNs = 0);
+        feed.lines.forEach(line -> line.lagNs = 0);
+        shard.time.runMs(11_000);
+        assertAllFresh();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0,-2000", "1,-2000", "2,-2000", "0,-100"})
+    void peersOutvoteAClockThatWasSlowBeforeItsProcessStarted(int slow, long errorMs) {
+        shard.site(slow).wallErrorNs = errorMs * MS;
+        shard.restart(shard.site(slow));
+        shard.elect(A, 0);
+        feed.lines.forEach(line -> line.lagNs = -errorMs * MS);
+        shard.time.runMs(3_000);
+        assertThat(shard.site(slow).status().clockErrorMs()).isBetween(errorMs - 25, errorMs);
+        feed.lines.forEach(line -> line.lagNs = 0);
+        shard.time.runMs(100);
+        assertAllFresh();
+    }
+
+    @Test
+    void oneFastClockIsStaleItselfAndAdmitsNoFutureTick() {
+        shard.site(A).wallErrorNs = HOUR;
+        shard.restart(shard.site(A));
+        shard.elect(A, 0);
+        shard.time.runMs(300);
+        assertThat(publishFutureTick().status()).isEqualTo(FeedOutcome.Status.REFUSED);
+        assertThat(shard.site(A).ageMs(0)).isGreaterThan(Limits.FRESH_MS);
+        assertThat(shard.site(B).ageMs(0)).isLessThan(50);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-3_600_000, -200, 200, 3_600_000})
+    void clocksThatWereAllWrongFromTheStartHealOnceCorrected(long errorMs) {
+        feed.lines.forEach(line -> line.dead = errorMs < 0);
+        startAllWithError(errorMs * MS);
+        shard.sites.forEach(site -> site.wallErrorNs = 0);
+        feed.lines.forEach(line -> line.dead = false);
+        shard.time.runMs(10_500);
+        assertAllFresh();
+    }
+
+    @Test
+    void aFutureTickThatWrongClocksLetInBlocksNothingForGood() {
+        startAllWithError(HOUR);
+        assertThat(publishFutureTick()).isEqualTo(FeedOutcome.ACCEPTED);
+        shard.time.runMs(100);
+        assertThat(shard.site(B).marks.get(1).price()).isEqualTo(99);
+        shard.sites.forEach(site -> site.wallErrorNs = 0);
+        shard.time.every(
+                MS,
+                () -> assertThat(shard.site(B).marks.get(1).price() == 99
+                                && shard.site(B).ageMs(0) <= 250)
+                        .isFalse());
+        shard.time.runMs(12_000);
+        assertThat(shard.site(B).marks.get(1).timeNs()).isBetween(shard.time.nowNs - SECOND, shard.time.nowNs);
+        assertAllFresh();
+    }
+
+    private FeedOutcome publishFutureTick() {
+        long[] timesNs = {shard.time.nowNs + HOUR / 2};
+        FeedMessage.Ticks tick = new FeedMessage.Ticks(new int[] {1}, List.of(), new long[] {99}, timesNs);
+        return shard.site(A).publish(FeedMessage.whole("other", 1, true, shard.time.nowNs, tick));
+    }
+
+    private void startAllWithError(long errorNs) {
+        shard.sites.forEach(site -> site.wallErrorNs = errorNs);
+        shard.sites.forEach(shard::restart);
+        shard.elect(A, 0);
+        shard.time.runMs(500);
+    }
+
+    private void assertAllFresh() {
+        assertThat(Arrays.stream(feed.worstAgesOverMs(300)).max().orElseThrow()).isLessThan(80);
+    }
+}
