@@ -9,8 +9,14 @@ final class Balance {
     private final Int128 narrow = new Int128();
     private BigInteger spilled = BigInteger.ZERO;
 
-    void addProduct(long a, long b) {
-        narrow.addProduct(a, b);
+    /** Takes out the cost of a trade. */
+    void pay(long quantity, Terms terms, long price) {
+        long units = quantity * terms.multiplier();
+        if (Math.multiplyHigh(quantity, terms.multiplier()) != units >> 63) {
+            add(Rules.units(terms, BigInteger.valueOf(quantity)).multiply(BigInteger.valueOf(-price)));
+            return;
+        }
+        narrow.addProduct(units, -price);
         if (!narrow.fits(NARROW_BITS)) {
             add(BigInteger.ZERO);
         }
@@ -23,8 +29,7 @@ final class Balance {
             spilled = total;
         } else {
             spilled = BigInteger.ZERO;
-            narrow.addProduct(total.shiftRight(62).longValueExact(), 1L << 62);
-            narrow.add(total.longValue() & ((1L << 62) - 1));
+            narrow.add(total);
         }
     }
 

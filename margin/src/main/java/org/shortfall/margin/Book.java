@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Decimals;
@@ -21,12 +22,22 @@ import org.shortfall.model.Method;
  * A change of terms or marks first finishes any {@link Pass} that values accounts.
  */
 public final class Book {
+    /** What reaching an account costs, and what building its exposure costs for each lot, in {@link Pass}'s units. */
+    private static final int ACCOUNT_WORK = 100;
+
+    private static final int BUILD_WORK = 25;
+
+    private final Shared shared = Shared.create();
+    private final Instruments instruments = shared.instruments();
     private final List<Pass> passes = new ArrayList<>();
     private final BitSet defined = new BitSet();
+    /** Defined accounts that have no exposure. */
+    private final BitSet unwatched = new BitSet();
+
     private final BitSet inShortfall = new BitSet();
     private final AccountCodec codec = new AccountCodec();
     private @Nullable AccountState[] accounts = new AccountState[0];
-    private @Nullable Listing[] listings = new Listing[0];
+    private @Nullable Exposure[] exposures = new Exposure[0];
 
     /** Hears of accounts during a {@link Pass}. It may read the book, but not change it. */
     @FunctionalInterface
@@ -39,52 +50,51 @@ public final class Book {
 
     /** Defines an instrument at {@code openingMark}, or changes its terms and keeps its mark. */
     public void defineInstrument(int instrument, Terms terms, long openingMark) {
-        beforeMarketChange();
-        if (instrument >= listings.length) {
-            listings = Arrays.copyOf(listings, 2 * instrument + 1);
+        if (!instruments.isDefined(instrument)) {
+            define(instrument, terms, openingMark);
+        } else if (!terms.equals(instruments.terms(instrument))) {
+            relist(instrument, () -> define(instrument, terms, instruments.mark(instrument)));
         }
-        Listing old = listings[instrument];
-        listings[instrument] = old == null
-                ? new Listing(terms, openingMark, List.of(), false)
-                : new Listing(terms, old.mark(), old.scenarios(), old.overridden());
     }
 
     /** Sets the ten gains of an option's vector, or removes the vector if there are none. */
     public void setScenarios(int instrument, List<Long> gains) {
-        beforeMarketChange();
-        Listing old = listing(instrument);
-        listings[instrument] = new Listing(old.terms(), old.mark(), gains, old.overridden());
-    }
-
-    public void setMark(int instrument, long mark) {
-        beforeMarketChange();
-        listings[instrument] = listing(instrument).withMark(mark);
-    }
-
-    /** Sets the first {@code count} marks, as for an epoch. The arrays are only read, and not kept. */
-    public void setMarks(int[] instruments, long[] marks, int count) {
-        for (int i = 0; i < count; i++) {
-            setMark(instruments[i], marks[i]);
+        if (!gains.equals(instruments.listing(instrument).scenarios())) {
+            relist(instrument, () -> instruments.setScenarios(instrument, gains));
         }
     }
 
     public void setOverridden(int instrument, boolean overridden) {
+        if (overridden != instruments.listing(instrument).overridden()) {
+            relist(instrument, () -> instruments.setOverridden(instrument, overridden));
+        }
+    }
+
+    public void setMark(int instrument, long mark) {
         beforeMarketChange();
-        Listing old = listing(instrument);
-        listings[instrument] = new Listing(old.terms(), old.mark(), old.scenarios(), overridden);
+        move(instrument, mark);
+    }
+
+    /** Sets the first {@code count} marks, as for an epoch. The arrays are only read, and not kept. */
+    public void setMarks(int[] changed, long[] marks, int count) {
+        beforeMarketChange();
+        for (int i = 0; i < count; i++) {
+            move(changed[i], marks[i]);
+        }
     }
 
     /** A live view, for {@link Reference} on this book's thread. */
     public Market market() {
-        return this::listing;
+        return instruments;
     }
 
     /** Defines an empty account, or changes its method. */
     public void defineAccount(int account, Method method) {
-        if (hasAccount(account)) {
-            toChange(account).method = method;
-        } else {
+        if (!hasAccount(account)) {
             put(account, new AccountState(method));
+        } else if (method != account(account).method) {
+            toChange(account).method = method;
+            unwatch(account);
         }
     }
 
@@ -99,19 +109,30 @@ public final class Book {
     /** {@code currency} is {@link Terms#USD} or an instrument. The amount has any size, and at most 8 decimals. */
     public void addCash(int account, int currency, BigDecimal amount) {
         toChange(account).cash(currency).add(amount.setScale(Decimals.PLACES).unscaledValue());
+        Exposure exposure = exposures[account];
+        if (exposure != null) {
+            exposure.cashMoved(currency);
+        }
     }
 
     public void fill(int account, int book, int instrument, long quantity, long price) {
-        Terms terms = listing(instrument).terms();
+        Terms terms = instruments.terms(instrument);
         AccountState state = toChange(account);
         state.lots.add(instrument, book, quantity);
-        BigInteger units = Rules.units(terms, BigInteger.valueOf(quantity));
-        state.cash(terms.currency()).add(units.multiply(BigInteger.valueOf(-price)));
+        state.cash(terms.currency()).pay(quantity, terms, price);
+        Exposure exposure = exposures[account];
+        if (exposure != null && !exposure.fill(instrument, terms, quantity, price)) {
+            unwatch(account);
+        }
     }
 
     /** Adds an opening position. Returns false, having changed nothing, if this lot has had one before. */
     public boolean open(int account, int book, int instrument, long quantity) {
-        return toChange(account).lots.open(instrument, book, quantity);
+        boolean isFirst = toChange(account).lots.open(instrument, book, quantity);
+        if (isFirst) {
+            expose(account, instrument, BigInteger.valueOf(quantity));
+        }
+        return isFirst;
     }
 
     /** Every lot of an instrument that is not zero, by account and then book. It searches each account. */
@@ -130,12 +151,21 @@ public final class Book {
 
     /** Replaces a lot's quantity and leaves cash alone, as for a split or an expiry. */
     public void setQuantity(int account, int book, int instrument, BigInteger quantity) {
-        toChange(account).lots.set(instrument, book, false, quantity);
+        Lots lots = toChange(account).lots;
+        BigInteger change = quantity.subtract(lots.quantity(instrument, book));
+        lots.set(instrument, book, false, quantity);
+        expose(account, instrument, change);
     }
 
     /** The account's exact value now. */
     public Valuation value(int account) {
-        return Reference.value(holdings(account), market());
+        Exposure exposure = exposure(account);
+        if (exposure == null) {
+            return Reference.value(holdings(account), instruments);
+        }
+        Valuation valuation = exposure.value();
+        exposure.arm(inShortfall.get(account));
+        return valuation;
     }
 
     /** A copy of the account, for {@link Reference}. */
@@ -156,19 +186,26 @@ public final class Book {
         put(account, AccountCodec.read(bytes));
     }
 
+    /** The plain form of what {@link #write} gave. It needs no book, so any thread may call it. */
+    public static Holdings decode(ByteBuffer bytes) {
+        return AccountCodec.read(bytes).holdings();
+    }
+
     /**
      * Starts to find the accounts that are now on the other side of zero than at the last sweep, which it finishes
      * first. Before its first sweep an account counts as not in shortfall, also after {@link #read}.
      */
     public Pass sweep(Listener crossed) {
         beforeMarketChange();
-        return begin(true, account -> {
-            Valuation valuation = value(account);
-            if (valuation.margin().inShortfall() != inShortfall.get(account)) {
+        BitSet due = (BitSet) unwatched.clone();
+        shared.bounds().addDueAccountsTo(due);
+        return begin(due, true, account -> {
+            int work = work(account);
+            if (value(account).margin().inShortfall() != inShortfall.get(account)) {
                 inShortfall.flip(account);
-                crossed.valued(account, valuation);
+                crossed.valued(account, value(account));
             }
-            return work(account);
+            return work;
         });
     }
 
@@ -179,27 +216,30 @@ public final class Book {
 
     /** Starts to value every account as of now. It has no effect on what sweeps report. */
     public Pass valueEveryone(Listener listener) {
-        return begin(true, account -> {
+        return begin((BitSet) defined.clone(), true, account -> {
+            int work = work(account);
             listener.valued(account, value(account));
-            return work(account);
+            return work;
         });
     }
 
     /** Starts to visit every account before it next changes, as for a snapshot. Marks may change meanwhile. */
     public Pass visitEveryone(IntConsumer visitor) {
-        return begin(false, account -> {
+        return begin((BitSet) defined.clone(), false, account -> {
             visitor.accept(account);
-            return work(account);
+            return ACCOUNT_WORK + 2 * account(account).lots.size();
         });
     }
 
     private int work(int account) {
-        return 50 + account(account).lots.size();
+        Exposure exposure = exposures[account];
+        return ACCOUNT_WORK
+                + (exposure == null ? BUILD_WORK * account(account).lots.size() : exposure.size());
     }
 
-    private Pass begin(boolean usesMarket, Pass.Visit visit) {
+    private Pass begin(BitSet toVisit, boolean usesMarket, Pass.Visit visit) {
         passes.removeIf(Pass::isDone);
-        Pass pass = new Pass((BitSet) defined.clone(), usesMarket, visit);
+        Pass pass = new Pass(toVisit, usesMarket, visit);
         passes.add(pass);
         return pass;
     }
@@ -219,12 +259,69 @@ public final class Book {
         return account(account);
     }
 
+    private void define(int instrument, Terms terms, long mark) {
+        instruments.define(instrument, terms, mark);
+        shared.bounds().define(instrument, terms, mark);
+    }
+
+    private void move(int instrument, long mark) {
+        instruments.setMark(instrument, mark);
+        shared.bounds().moved(instrument, instruments.terms(instrument), mark);
+    }
+
+    /** Changes anything but a mark: takes out the positions that depend on the instrument, and puts them back after. */
+    private void relist(int instrument, Runnable change) {
+        beforeMarketChange();
+        List<Holder> withdrawn = new ArrayList<>();
+        for (int account : shared.bounds().accountsUsing(instrument)) {
+            for (Lot lot : Objects.requireNonNull(exposures[account]).withdraw(instrument)) {
+                withdrawn.add(new Holder(account, lot));
+            }
+        }
+        change.run();
+        if (withdrawn.isEmpty() || instruments.isResolved(instrument)) {
+            withdrawn.forEach(held ->
+                    expose(held.account(), held.lot().instrument(), held.lot().quantity()));
+        } else {
+            withdrawn.forEach(held -> unwatch(held.account()));
+        }
+    }
+
+    private void expose(int account, int instrument, BigInteger quantity) {
+        Exposure exposure = exposures[account];
+        if (exposure != null
+                && (quantity.bitLength() >= Long.SIZE || !exposure.add(instrument, quantity.longValue()))) {
+            unwatch(account);
+        }
+    }
+
+    /** Built when first needed. Null for an account so large that only the reference can value it. */
+    private @Nullable Exposure exposure(int account) {
+        if (account >= exposures.length || exposures[account] == null) {
+            AccountState state = account(account);
+            exposures[account] = Exposure.build(shared, account, state);
+            unwatched.set(account, exposures[account] == null);
+        }
+        return exposures[account];
+    }
+
+    private void unwatch(int account) {
+        Exposure exposure = exposures[account];
+        if (exposure != null) {
+            exposure.close();
+            exposures[account] = null;
+            unwatched.set(account);
+        }
+    }
+
     private void put(int account, AccountState state) {
         if (account >= accounts.length) {
             accounts = Arrays.copyOf(accounts, 2 * account + 1);
+            exposures = Arrays.copyOf(exposures, accounts.length);
         }
         accounts[account] = state;
         defined.set(account);
+        unwatched.set(account);
     }
 
     private AccountState account(int account) {
@@ -233,13 +330,5 @@ public final class Book {
             throw new IllegalArgumentException("account " + account + " is not defined");
         }
         return state;
-    }
-
-    private Listing listing(int instrument) {
-        Listing listing = instrument < listings.length ? listings[instrument] : null;
-        if (listing == null) {
-            throw new IllegalArgumentException("instrument " + instrument + " is not defined");
-        }
-        return listing;
     }
 }

@@ -1,6 +1,8 @@
 package org.shortfall.margin;
 
+import java.math.BigDecimal;
 import java.math.BigInteger;
+import org.shortfall.model.Decimals;
 
 /** A mutable signed 128-bit sum. It does not check for overflow: its users bound what they add. */
 final class Int128 {
@@ -20,6 +22,10 @@ final class Int128 {
 
     void add(Int128 other) {
         add(other.high, other.low);
+    }
+
+    void add(BigInteger amount) {
+        add(amount.shiftRight(64).longValueExact(), amount.longValue());
     }
 
     void addProduct(long a, long b) {
@@ -47,6 +53,11 @@ final class Int128 {
         long upper = high << 32 | low >>> 32;
         long lower = Math.floorMod(upper, divisor) << 32 | (low & WORD);
         return (Math.floorDiv(upper, divisor) << 32) + lower / divisor;
+    }
+
+    /** The sum as a count of hundred-millionths. */
+    BigDecimal toDecimal() {
+        return high == low >> 63 ? Decimals.toBigDecimal(low) : new BigDecimal(toBigInteger(), Decimals.PLACES);
     }
 
     BigInteger toBigInteger() {

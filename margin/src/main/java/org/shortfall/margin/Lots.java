@@ -33,6 +33,11 @@ final class Lots {
         void lot(int instrument, int book, boolean opened, long quantity);
     }
 
+    @FunctionalInterface
+    interface NetVisitor {
+        boolean position(int instrument, long quantity);
+    }
+
     int size() {
         return size;
     }
@@ -42,11 +47,10 @@ final class Lots {
         int page = pageOf(key);
         int at = find(pages[page], key);
         long old = at < 0 ? 0 : pages[page][at + 1];
-        long sum = old + quantity;
-        if (old == WIDE || sum == WIDE || ((old ^ sum) & (quantity ^ sum)) < 0) {
+        if (isWideSum(old, quantity)) {
             set(instrument, book, false, exact(instrument, book, old).add(BigInteger.valueOf(quantity)));
         } else {
-            store(page, at, key, sum);
+            store(page, at, key, old + quantity);
         }
     }
 
@@ -87,6 +91,13 @@ final class Lots {
         store(page, ~end(pages[page]), key(instrument, book) | (opened ? OPENED : 0), quantity);
     }
 
+    BigInteger quantity(int instrument, int book) {
+        long key = key(instrument, book);
+        long[] page = pages[pageOf(key)];
+        int at = find(page, key);
+        return exact(instrument, book, at < 0 ? 0 : page[at + 1]);
+    }
+
     BigInteger exact(int instrument, int book, long quantity) {
         return quantity == WIDE
                 ? Objects.requireNonNull(Objects.requireNonNull(wideQuantities).get(key(instrument, book)))
@@ -95,6 +106,36 @@ final class Lots {
 
     void forEach(Visitor visitor) {
         visit(0, Long.MAX_VALUE, visitor);
+    }
+
+    /** How many instruments the lots are in. */
+    int instruments() {
+        int[] count = {0};
+        forEachNet((_, _) -> ++count[0] > 0);
+        return count[0];
+    }
+
+    /** Nets the books. Returns false, perhaps early, if a net quantity is too wide or the visitor refuses one. */
+    boolean forEachNet(NetVisitor visitor) {
+        int instrument = 0;
+        long net = 0;
+        for (int page = 0; page < pageCount; page++) {
+            long[] lots = pages[page];
+            for (int at = 1; at < end(lots); at += 2) {
+                if (lots[at] >>> 32 != instrument) {
+                    if (net != 0 && !visitor.position(instrument, net)) {
+                        return false;
+                    }
+                    instrument = (int) (lots[at] >>> 32);
+                    net = 0;
+                }
+                if (isWideSum(net, lots[at + 1])) {
+                    return false;
+                }
+                net += lots[at + 1];
+            }
+        }
+        return net == 0 || visitor.position(instrument, net);
     }
 
     void forEachOf(int instrument, Visitor visitor) {
@@ -114,6 +155,11 @@ final class Lots {
                 visitor.lot((int) (key >>> 32), (int) key >>> 1, (key & OPENED) != 0, lots[at + 1]);
             }
         }
+    }
+
+    private static boolean isWideSum(long a, long b) {
+        long sum = a + b;
+        return a == WIDE || b == WIDE || sum == WIDE || ((a ^ sum) & (b ^ sum)) < 0;
     }
 
     private static long key(int instrument, int book) {

@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -20,10 +21,13 @@ public final class Reference {
     private final Holdings holdings;
     private final Market market;
     private final List<Breakdown.Position> positions = new ArrayList<>();
-    private final SortedMap<Integer, ClassTotals> classes = new TreeMap<>();
+    private final SortedMap<ClassKey, ClassTotals> classes =
+            new TreeMap<>(Comparator.comparingInt(ClassKey::underlying).thenComparingInt(ClassKey::currency));
     private final SortedMap<Integer, CurrencyTotals> currencies = new TreeMap<>();
     private long feedMask;
     private boolean overridden;
+
+    private record ClassKey(int underlying, int currency) {}
 
     private static final class ClassTotals {
         final List<BigDecimal> gains = new ArrayList<>(Collections.nCopies(Scenarios.POINTS, ZERO));
@@ -62,7 +66,7 @@ public final class Reference {
         lotsByInstrument().forEach(this::addPosition);
 
         List<Breakdown.RiskClass> chargedClasses = new ArrayList<>();
-        classes.forEach((underlying, totals) -> chargedClasses.add(chargeClass(underlying, totals)));
+        classes.forEach((key, totals) -> chargedClasses.add(chargeClass(key, totals)));
         List<Breakdown.Currency> converted = new ArrayList<>();
         currencies.forEach((currency, totals) -> converted.add(convert(currency, totals)));
 
@@ -92,7 +96,7 @@ public final class Reference {
         Terms terms = listing.terms();
         BigInteger units = Rules.units(terms, quantity);
         BigDecimal value = Rules.worth(units, listing.mark());
-        boolean inClass = holdings.method() == Method.PORTFOLIO && addToClass(instrument, listing, units);
+        boolean inClass = addToClass(instrument, listing, units);
         BigDecimal charge = inClass ? ZERO : chargeByRules(listing, quantity);
         BigDecimal concentration = concentration(listing, units);
 
@@ -129,19 +133,17 @@ public final class Reference {
     /** Returns false, having added nothing, if the instrument belongs to no class. */
     private boolean addToClass(int instrument, Listing listing, BigInteger units) {
         Terms terms = listing.terms();
-        if (terms.kind() == Kind.STOCK) {
-            ClassTotals totals = classes.computeIfAbsent(instrument, _ -> new ClassTotals());
+        if (terms.kind() == Kind.STOCK && holdings.method() == Method.PORTFOLIO) {
+            ClassTotals totals = classOf(instrument, terms.currency());
             for (int point = 0; point < Scenarios.POINTS; point++) {
                 totals.gain(point, Rules.worth(units, Rules.stockGain(terms.rates(), listing.mark(), point)));
             }
             return true;
         }
         if (terms.kind().isOption()
-                && Rules.joinsClass(
-                        terms,
-                        !listing.scenarios().isEmpty(),
-                        use(terms.underlying()).terms())) {
-            ClassTotals totals = classes.computeIfAbsent(terms.underlying(), _ -> new ClassTotals());
+                && Rules.joinsClass(holdings.method(), !listing.scenarios().isEmpty())) {
+            use(terms.underlying());
+            ClassTotals totals = classOf(terms.underlying(), terms.currency());
             for (int point = 0; point < Scenarios.POINTS; point++) {
                 totals.gain(point, Rules.worth(units, listing.scenarios().get(point)));
             }
@@ -152,14 +154,18 @@ public final class Reference {
         return false;
     }
 
-    private Breakdown.RiskClass chargeClass(int underlying, ClassTotals totals) {
+    private Breakdown.RiskClass chargeClass(ClassKey key, ClassTotals totals) {
         BigDecimal leastGain = Collections.min(totals.gains);
         BigDecimal charge = leastGain.negate().max(totals.minimum);
-        int currency = market.listing(underlying).terms().currency();
-        CurrencyTotals inCurrency = totalsIn(currency);
+        CurrencyTotals inCurrency = totalsIn(key.currency());
         inCurrency.requirement = inCurrency.requirement.add(charge);
         return new Breakdown.RiskClass(
-                underlying, currency, totals.gains, totals.gains.indexOf(leastGain), totals.minimum, charge);
+                key.underlying(),
+                key.currency(),
+                totals.gains,
+                totals.gains.indexOf(leastGain),
+                totals.minimum,
+                charge);
     }
 
     private Breakdown.Currency convert(int currency, CurrencyTotals totals) {
@@ -175,6 +181,10 @@ public final class Reference {
                 totals.requirement,
                 fx.mark(),
                 fx.terms().rates().longRate());
+    }
+
+    private ClassTotals classOf(int underlying, int currency) {
+        return classes.computeIfAbsent(new ClassKey(underlying, currency), _ -> new ClassTotals());
     }
 
     private CurrencyTotals totalsIn(int currency) {

@@ -9,6 +9,7 @@ import java.util.List;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Margin;
+import org.shortfall.model.Method;
 import org.shortfall.model.Rates;
 import org.shortfall.model.Scenarios;
 
@@ -76,9 +77,9 @@ final class Rules {
         return terms.kind() == Kind.STOCK ? share(terms.rates().addonRate(), mark) : 0;
     }
 
-    /** Whether the portfolio method puts an option in its underlying's class. A class has one currency. */
-    static boolean joinsClass(Terms option, boolean hasScenarios, Terms underlying) {
-        return hasScenarios && option.currency() == underlying.currency();
+    /** Whether an option is charged with its underlying's class. */
+    static boolean joinsClass(Method method, boolean hasScenarios) {
+        return method == Method.PORTFOLIO && hasScenarios;
     }
 
     /** What a unit of stock gains at a point, from 0 (down5) to 9 (up5), rounded half to even. */
@@ -93,6 +94,20 @@ final class Rules {
     /** What a unit of an option adds to its class's minimum. */
     static long classMinimum(boolean isShort, long mark) {
         return isShort ? CLASS_MINIMUM : Math.clamp(mark, 0, CLASS_MINIMUM);
+    }
+
+    /**
+     * Rounding aside, the most that an excess moves per unit held, of the instrument or of a short option on it, when
+     * the instrument's mark moves by one and stays at or above {@code lowestMark}.
+     */
+    static double sensitivity(Terms terms, long lowestMark) {
+        Rates rates = terms.rates();
+        long steepest = Math.max(Math.max(rates.longRate(), rates.shortRate()), rates.optionRate());
+        steepest = Math.max(steepest, Math.max(rates.moveDown(), rates.moveUp()));
+        if (terms.kind() == Kind.STOCK && lowestMark < LOW_PRICE) {
+            steepest = Math.max(steepest, ONE);
+        }
+        return 1 + (double) (steepest + rates.addonRate()) / ONE;
     }
 
     /** Converts each currency's exact totals, then rounds equity down and the requirement up. */

@@ -1,0 +1,29 @@
+package org.shortfall.margin;
+
+import java.util.Arrays;
+
+/** Counts a sleeve's uses of each feed and of overridden marks, so that closing a position needs no search. */
+final class Dependencies {
+    private int[] usesByFeed = new int[0];
+    private long feedMask;
+    private int overriddenUses;
+
+    long feedMask() {
+        return feedMask;
+    }
+
+    boolean overridden() {
+        return overriddenUses > 0;
+    }
+
+    /** {@code uses} is 1 or -1. */
+    void count(Instruments instruments, int instrument, int uses) {
+        int feed = instruments.terms(instrument).feed();
+        if (feed >= usesByFeed.length) {
+            usesByFeed = Arrays.copyOf(usesByFeed, feed + 1);
+        }
+        usesByFeed[feed] += uses;
+        feedMask = usesByFeed[feed] > 0 ? feedMask | 1L << feed : feedMask & ~(1L << feed);
+        overriddenUses += instruments.isOverridden(instrument) ? uses : 0;
+    }
+}

@@ -1,0 +1,41 @@
+package org.shortfall.margin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.api.Test;
+
+/** Values, feed masks, flags, stored bytes and each sweep's crossings all equal those found by brute force. */
+class BookEqualsReferenceTest {
+    @Property(tries = 300, seed = "1", shrinking = ShrinkingMode.OFF)
+    void smallAccounts(@ForAll long seed) {
+        new RandomDay(seed, 6, 12, 8, 0).run(600);
+    }
+
+    @Property(tries = 300, seed = "2", shrinking = ShrinkingMode.OFF)
+    void accountsOfFewInstrumentsWhoseBoundsAreTight(@ForAll long seed) {
+        new RandomDay(seed, 10, 3, 2, 0).run(600);
+    }
+
+    @Property(tries = 30, seed = "3", shrinking = ShrinkingMode.OFF)
+    void largeAccountsThatFollowTheChangedMarks(@ForAll long seed) {
+        new RandomDay(seed, 3, 200, 500, 0).run(600);
+    }
+
+    @Property(tries = 200, seed = "4", shrinking = ShrinkingMode.OFF)
+    void aFewValuesAtTheLimits(@ForAll long seed) {
+        new RandomDay(seed, 4, 40, 60, 0.03).run(300);
+    }
+
+    @Property(tries = 200, seed = "5", shrinking = ShrinkingMode.OFF)
+    void manyValuesAtTheLimits(@ForAll long seed) {
+        new RandomDay(seed, 6, 6, 4, 0.4).run(300);
+    }
+
+    @Test
+    void theseDaysHaveCrossingsToFind() {
+        assertThat(new RandomDay(1, 6, 12, 8, 0).run(2_000)).isGreaterThan(50);
+    }
+}

@@ -1,0 +1,106 @@
+package org.shortfall.margin;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Method;
+
+/** The state that a {@link Book} should have, kept in ordinary collections. */
+final class PlainBook implements Market {
+    private final Map<Integer, Listing> listings = new HashMap<>();
+    private final Map<Integer, PlainAccount> accounts = new TreeMap<>();
+
+    private record Key(int instrument, int book) {}
+
+    static final class PlainAccount {
+        Method method = Method.RULES;
+        boolean incomplete;
+
+        private final Map<Integer, BigDecimal> cash = new TreeMap<>();
+        private final Map<Key, BigInteger> lots =
+                new TreeMap<>(Comparator.comparingInt(Key::instrument).thenComparingInt(Key::book));
+        private final Set<Key> opened = new HashSet<>();
+
+        void addCash(int currency, BigDecimal amount) {
+            cash.merge(currency, amount.setScale(Decimals.PLACES), BigDecimal::add);
+            cash.values().removeIf(balance -> balance.signum() == 0);
+        }
+
+        boolean open(int book, int instrument, long quantity) {
+            boolean isFirst = opened.add(new Key(instrument, book));
+            if (isFirst) {
+                add(book, instrument, quantity);
+            }
+            return isFirst;
+        }
+
+        void fill(int book, int instrument, Terms terms, long quantity, long price) {
+            add(book, instrument, quantity);
+            BigDecimal units = BigDecimal.valueOf(quantity).multiply(BigDecimal.valueOf(terms.multiplier()));
+            addCash(terms.currency(), units.multiply(Decimals.toBigDecimal(-price)));
+        }
+
+        void setQuantity(int book, int instrument, BigInteger quantity) {
+            lots.put(new Key(instrument, book), quantity);
+        }
+
+        private void add(int book, int instrument, long quantity) {
+            lots.merge(new Key(instrument, book), BigInteger.valueOf(quantity), BigInteger::add);
+        }
+
+        Holdings holdings() {
+            List<Lot> held = new ArrayList<>();
+            lots.forEach((key, quantity) -> held.add(new Lot(key.instrument(), key.book(), quantity)));
+            held.removeIf(lot -> lot.quantity().signum() == 0);
+            return new Holdings(method, incomplete, cash, held);
+        }
+    }
+
+    @Override
+    public Listing listing(int instrument) {
+        return listings.get(instrument);
+    }
+
+    PlainAccount account(int account) {
+        return accounts.computeIfAbsent(account, _ -> new PlainAccount());
+    }
+
+    Valuation value(int account) {
+        return Reference.value(account(account).holdings(), this);
+    }
+
+    List<Book.Holder> holders(int instrument) {
+        return accounts.keySet().stream()
+                .flatMap(account -> account(account).holdings().lots().stream()
+                        .filter(lot -> lot.instrument() == instrument)
+                        .map(lot -> new Book.Holder(account, lot)))
+                .toList();
+    }
+
+    void defineInstrument(int instrument, Terms terms, long mark) {
+        Listing old = listings.getOrDefault(instrument, new Listing(terms, mark, List.of(), false));
+        listings.put(instrument, new Listing(terms, old.mark(), old.scenarios(), old.overridden()));
+    }
+
+    void setScenarios(int instrument, List<Long> gains) {
+        Listing old = listing(instrument);
+        listings.put(instrument, new Listing(old.terms(), old.mark(), gains, old.overridden()));
+    }
+
+    void setOverridden(int instrument, boolean overridden) {
+        Listing old = listing(instrument);
+        listings.put(instrument, new Listing(old.terms(), old.mark(), old.scenarios(), overridden));
+    }
+
+    void setMark(int instrument, long mark) {
+        listings.put(instrument, listing(instrument).withMark(mark));
+    }
+}

@@ -1,0 +1,219 @@
+package org.shortfall.margin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.model.Decimals.ONE;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Method;
+
+/** Runs seeded operations on a {@link Book} and a {@link PlainBook}, and holds the two equal. */
+final class RandomDay {
+    private final Random random;
+    private final RandomInputs inputs;
+    private final int accounts;
+    private final int instruments;
+    private final Book book = new Book();
+    private final PlainBook plain = new PlainBook();
+    private final Map<Integer, Boolean> sides = new HashMap<>();
+    private final Map<Integer, Valuation> expectedCrossings = new HashMap<>();
+    private final Map<Integer, Valuation> crossings = new HashMap<>();
+    private Pass sweep = book.sweep(crossings::put);
+    private int crossingsSeen;
+
+    /** {@code extremes} is the chance that any one number is drawn from the limits. */
+    RandomDay(long seed, int accounts, int instruments, int lotsEach, double extremes) {
+        random = new Random(seed);
+        inputs = new RandomInputs(random, instruments, extremes);
+        this.accounts = accounts;
+        this.instruments = instruments;
+        for (int instrument = 0; instrument < instruments; instrument++) {
+            define(instrument);
+            scenarios(instrument);
+        }
+        for (int account = 0; account < accounts; account++) {
+            method(account);
+            for (int lot = random.nextInt(lotsEach + 1); lot > 0; lot--) {
+                open(account);
+            }
+            nearZero(account);
+        }
+    }
+
+    /** Returns the number of crossings that the sweeps reported. */
+    int run(int steps) {
+        for (int step = 0; step < steps; step++) {
+            step(random.nextInt(accounts));
+        }
+        finishSweep();
+        IntStream.range(0, accounts).forEach(this::checkValue);
+        IntStream.range(0, accounts).forEach(this::checkBytes);
+        return crossingsSeen;
+    }
+
+    private void step(int account) {
+        int choice = random.nextInt(100);
+        if (choice < 35) {
+            fill(account);
+        } else if (choice < 55) {
+            epoch();
+        } else if (choice < 70) {
+            // Reads arm the bounds afresh, so half the accounts are never read.
+            checkValue(account / 2);
+        } else if (choice < 78) {
+            sweep.advance(1);
+        } else if (choice < 86) {
+            close(account);
+        } else if (choice < 92) {
+            nearZero(account);
+        } else {
+            rareStep(account, random.nextInt(instruments));
+        }
+    }
+
+    private void rareStep(int account, int instrument) {
+        switch (random.nextInt(8)) {
+            case 0 -> define(instrument);
+            case 1 -> scenarios(instrument);
+            case 2 -> method(account);
+            case 3 -> open(account);
+            case 4 -> cash(account, inputs.currency(), inputs.amount());
+            case 5 -> split(instrument);
+            case 6 -> {
+                boolean overridden = random.nextBoolean();
+                book.setOverridden(instrument, overridden);
+                plain.setOverridden(instrument, overridden);
+            }
+            default -> {
+                boolean incomplete = random.nextBoolean();
+                book.setIncomplete(account, incomplete);
+                plain.account(account).incomplete = incomplete;
+            }
+        }
+    }
+
+    private void define(int instrument) {
+        Terms terms = inputs.terms();
+        long mark = inputs.price(terms.kind());
+        book.defineInstrument(instrument, terms, mark);
+        plain.defineInstrument(instrument, terms, mark);
+    }
+
+    private void scenarios(int instrument) {
+        List<Long> gains = inputs.scenarios();
+        book.setScenarios(instrument, gains);
+        plain.setScenarios(instrument, gains);
+    }
+
+    private void method(int account) {
+        Method method = random.nextBoolean() ? Method.RULES : Method.PORTFOLIO;
+        book.defineAccount(account, method);
+        plain.account(account).method = method;
+    }
+
+    private void open(int account) {
+        int desk = random.nextInt(3);
+        int instrument = random.nextInt(instruments);
+        long quantity = inputs.quantity();
+        assertThat(book.open(account, desk, instrument, quantity))
+                .isEqualTo(plain.account(account).open(desk, instrument, quantity));
+    }
+
+    private void fill(int account) {
+        fill(account, random.nextInt(3), random.nextInt(instruments), inputs.quantity());
+    }
+
+    private void close(int account) {
+        List<Lot> lots = plain.account(account).holdings().lots();
+        if (!lots.isEmpty()) {
+            Lot lot = lots.get(random.nextInt(lots.size()));
+            if (lot.quantity().bitLength() < 40) {
+                fill(account, lot.book(), lot.instrument(), -lot.quantity().longValue());
+            }
+        }
+    }
+
+    private void fill(int account, int desk, int instrument, long quantity) {
+        Listing listing = plain.listing(instrument);
+        long price = inputs.nextMark(listing);
+        book.fill(account, desk, instrument, quantity, price);
+        plain.account(account).fill(desk, instrument, listing.terms(), quantity, price);
+    }
+
+    private void cash(int account, int currency, BigDecimal amount) {
+        book.addCash(account, currency, amount);
+        plain.account(account).addCash(currency, amount);
+    }
+
+    /** Leaves the excess anywhere from a cent to a tenth of the requirement from zero, where bounds are tested. */
+    private void nearZero(int account) {
+        var margin = plain.value(account).margin();
+        long share = random.nextLong(-ONE / 10, ONE / 10) >> random.nextInt(12);
+        BigDecimal target = margin.requirement().multiply(Decimals.toBigDecimal(share / 100 * 100));
+        cash(account, Terms.USD, target.subtract(margin.excess()));
+    }
+
+    private void split(int instrument) {
+        BigInteger ratio = BigInteger.valueOf(random.nextBoolean() ? random.nextInt(4) : inputs.quantity());
+        assertThat(book.holders(instrument)).isEqualTo(plain.holders(instrument));
+        for (Book.Holder holder : book.holders(instrument)) {
+            BigInteger quantity = holder.lot().quantity().multiply(ratio);
+            book.setQuantity(holder.account(), holder.lot().book(), instrument, quantity);
+            plain.account(holder.account()).setQuantity(holder.lot().book(), instrument, quantity);
+        }
+    }
+
+    private void epoch() {
+        int[] changed = random.ints(1 + random.nextInt(5), 0, instruments).toArray();
+        long[] marks = new long[changed.length];
+        for (int i = 0; i < changed.length; i++) {
+            marks[i] = inputs.nextMark(plain.listing(changed[i]));
+            plain.setMark(changed[i], marks[i]);
+        }
+        book.setMarks(changed, marks, changed.length);
+        assertThat(sweep.isDone()).isTrue();
+        finishSweep();
+        if (random.nextInt(10) > 0) {
+            startSweep();
+        }
+    }
+
+    private void startSweep() {
+        for (int account = 0; account < accounts; account++) {
+            Valuation valuation = plain.value(account);
+            boolean inShortfall = valuation.margin().inShortfall();
+            if (inShortfall != sides.getOrDefault(account, false)) {
+                sides.put(account, inShortfall);
+                expectedCrossings.put(account, valuation);
+            }
+        }
+        sweep = book.sweep(crossings::put);
+    }
+
+    private void finishSweep() {
+        sweep.finish();
+        assertThat(crossings).isEqualTo(expectedCrossings);
+        crossingsSeen += crossings.size();
+        crossings.clear();
+        expectedCrossings.clear();
+    }
+
+    private void checkValue(int account) {
+        assertThat(book.value(account)).isEqualTo(plain.value(account));
+    }
+
+    private void checkBytes(int account) {
+        byte[] bytes = book.write(account);
+        Book restored = new Book();
+        restored.read(0, ByteBuffer.wrap(bytes));
+        assertThat(restored.holdings(0)).isEqualTo(plain.account(account).holdings());
+        assertThat(restored.write(0)).isEqualTo(bytes);
+    }
+}

@@ -1,0 +1,105 @@
+package org.shortfall.margin;
+
+import static org.shortfall.model.Decimals.ONE;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.Kind;
+import org.shortfall.model.Limits;
+import org.shortfall.model.Rates;
+import org.shortfall.model.Scenarios;
+
+/** Numbers that are mostly ordinary, and with a given chance of any size up to the limits. */
+final class RandomInputs {
+    private static final List<Kind> KINDS = List.of(
+            Kind.STOCK,
+            Kind.STOCK,
+            Kind.STOCK,
+            Kind.CALL,
+            Kind.CALL,
+            Kind.PUT,
+            Kind.PUT,
+            Kind.FUTURE,
+            Kind.BOND,
+            Kind.FX);
+
+    private final Random random;
+    private final int instruments;
+    private final double extremes;
+    private final boolean foreignCurrencies;
+
+    RandomInputs(Random random, int instruments, double extremes) {
+        this.random = random;
+        this.instruments = instruments;
+        this.extremes = extremes;
+        foreignCurrencies = random.nextInt(3) == 0;
+    }
+
+    Terms terms() {
+        return new Terms(
+                KINDS.get(random.nextInt(KINDS.size())),
+                Math.max(1, upTo(random.nextBoolean() ? 1 : 10, Limits.MAX_MULTIPLIER)),
+                random.nextInt(1 + instruments / 4),
+                price(Kind.STOCK),
+                price(Kind.STOCK),
+                random.nextBoolean()
+                        ? Rates.DEFAULT
+                        : new Rates(rate(), rate(), rate(), upTo(ONE / 2, ONE), rate(), rate()),
+                random.nextInt(4) == 0 ? upTo(500, Instrument.ALWAYS_LIQUID - 1) : Instrument.ALWAYS_LIQUID,
+                currency(),
+                random.nextInt(random.nextInt(8) == 0 ? Limits.MAX_FEEDS : 4));
+    }
+
+    int currency() {
+        return foreignCurrencies && random.nextInt(3) == 0 ? random.nextInt(2) : Terms.USD;
+    }
+
+    List<Long> scenarios() {
+        long largest = price(Kind.STOCK) >> random.nextInt(6);
+        return Stream.generate(() -> random.nextLong(-largest, largest + 1))
+                .limit(random.nextInt(5) == 0 ? 0 : Scenarios.POINTS)
+                .toList();
+    }
+
+    /** Around each price at which a rule changes. */
+    long price(Kind kind) {
+        long price = upTo(List.of(ONE / 2, 6 * ONE, 100 * ONE).get(random.nextInt(3)), Limits.MAX_PRICE);
+        return kind == Kind.FUTURE && random.nextInt(4) == 0 ? -price : price;
+    }
+
+    /** Mostly a small move, of any order of size. */
+    long nextMark(Listing listing) {
+        if (random.nextInt(30) == 0) {
+            return price(listing.terms().kind());
+        }
+        long step = 1 + (Math.abs(listing.mark()) >> (3 + random.nextInt(10)));
+        long least = listing.terms().kind() == Kind.FUTURE ? -Limits.MAX_PRICE : 0;
+        return Math.clamp(listing.mark() + random.nextLong(-step, step + 1), least, Limits.MAX_PRICE);
+    }
+
+    long quantity() {
+        return upTo(1_000 >> random.nextInt(9), Limits.MAX_QUANTITY) * (random.nextBoolean() ? 1 : -1);
+    }
+
+    BigDecimal amount() {
+        return random.nextDouble() < extremes
+                ? Limits.MAX_AMOUNT
+                : BigDecimal.valueOf(random.nextLong(-1_000 * ONE, 1_000 * ONE), 8);
+    }
+
+    private long rate() {
+        return upTo(random.nextInt(8) == 0 ? 3 * ONE : ONE / 2, Limits.MAX_RATE);
+    }
+
+    private long upTo(long ordinary, long limit) {
+        if (random.nextDouble() >= extremes) {
+            return random.nextLong(ordinary + 1);
+        }
+        return random.nextBoolean()
+                ? limit
+                : random.nextLong(limit + 1) >> random.nextInt(64 - Long.numberOfLeadingZeros(limit) + 1);
+    }
+}
