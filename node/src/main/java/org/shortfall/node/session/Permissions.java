@@ -4,11 +4,7 @@ import java.util.EnumSet;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.shortfall.model.Account;
-import org.shortfall.model.CloseSource;
-import org.shortfall.model.Input;
-import org.shortfall.model.SettledRange;
-import org.shortfall.model.Tick;
+import org.shortfall.cluster.Role;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Records;
@@ -50,19 +46,10 @@ record Permissions(Supplier<Set<Role>> roles) {
     private static Set<Role> neededFor(Body body, boolean withAnswers) {
         Set<Role> needed = withAnswers ? EnumSet.of(Role.READ) : EnumSet.noneOf(Role.class);
         if (body instanceof Records records) {
-            records.inputs().forEach(input -> needed.add(neededFor(input)));
+            records.inputs().forEach(input -> needed.add(Role.neededFor(input)));
         } else {
             needed.add(body instanceof Postings fills && fills.type() == Postings.Type.FILLS ? Role.FILLS : Role.ADMIN);
         }
         return needed;
-    }
-
-    private static Role neededFor(Input input) {
-        return switch (input) {
-            case Account _ -> Role.ADMIN;
-            case Input.ForAccount _, SettledRange _, CloseSource _ -> Role.FILLS;
-            case Tick _ -> Role.PRICES;
-            default -> Role.ADMIN;
-        };
     }
 }

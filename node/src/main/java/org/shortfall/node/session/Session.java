@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.cluster.Access;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.service.Failure;

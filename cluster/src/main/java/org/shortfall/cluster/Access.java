@@ -1,4 +1,4 @@
-package org.shortfall.node.session;
+package org.shortfall.cluster;
 
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
