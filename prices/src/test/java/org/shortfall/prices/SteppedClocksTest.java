@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.model.Limits;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedOutcome;
+import org.shortfall.protocol.Watermark;
 
 /** Throughout each test, {@link FakeFeed} also fails any age that is less than the truth. */
 class SteppedClocksTest {
@@ -87,6 +88,14 @@ class SteppedClocksTest {
         shard.time.runMs(12_000);
         assertThat(shard.site(B).marks.get(1).timeNs()).isBetween(shard.time.nowNs - SECOND, shard.time.nowNs);
         assertAllFresh();
+    }
+
+    @Test
+    void theMonotonicBoundHoldsWhereTheWallClockWouldSayLess() {
+        long nowNs = 50 * SECOND;
+        TimeBounds slow = new TimeBounds(HOUR, HOUR, 10 * MS, true);
+        Watermark heardLongAgo = new Watermark(0, nowNs + HOUR, nowNs - 400 * MS, 0);
+        assertThat(slow.ageNs(heardLongAgo, nowNs, nowNs + HOUR)).isEqualTo(400 * MS);
     }
 
     private FeedOutcome publishFutureTick() {
