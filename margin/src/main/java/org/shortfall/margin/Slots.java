@@ -98,7 +98,7 @@ final class Slots {
     }
 
     private int home(int id) {
-        return (int) (Integer.toUnsignedLong(id * 0x9E3779B9) * table.length >>> 32);
+        return (int) ((Integer.toUnsignedLong(id * 0x9E3779B9) * table.length) >>> 32);
     }
 
     private int after(int at) {
