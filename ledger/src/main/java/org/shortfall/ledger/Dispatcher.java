@@ -52,7 +52,7 @@ final class Dispatcher implements Effects {
     }
 
     @Override
-    public void beforeInput(long position, long epoch) {
+    public void beforeInput(long position) {
         input++;
     }
 

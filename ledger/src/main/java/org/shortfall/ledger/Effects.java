@@ -15,7 +15,7 @@ import org.shortfall.protocol.Epoch;
  */
 public interface Effects {
     /** The effects so far are exactly those of this prefix of the journal, and another input follows. */
-    default void beforeInput(long position, long epoch) {}
+    default void beforeInput(long position) {}
 
     /** Defines an account, or changes its method. */
     void account(int account, Method method);

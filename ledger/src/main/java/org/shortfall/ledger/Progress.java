@@ -18,7 +18,7 @@ final class Progress implements Section {
     }
 
     void nextInput() {
-        effects.beforeInput(position, epoch);
+        effects.beforeInput(position);
         position++;
     }
 

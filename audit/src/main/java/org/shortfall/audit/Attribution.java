@@ -1,0 +1,66 @@
+package org.shortfall.audit;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.shortfall.margin.Holdings;
+import org.shortfall.margin.Market;
+import org.shortfall.margin.Reference;
+import org.shortfall.model.Margin;
+import org.shortfall.model.Method;
+import org.shortfall.model.Movement;
+import org.shortfall.model.Movement.Change;
+import org.shortfall.model.Tag;
+
+/** Splits a change of margin by cause. It values the account after each cause in turn, so the differences add up. */
+final class Attribution {
+    private static final Holdings NOTHING = new Holdings(Method.RULES, false, Map.of(), List.of());
+
+    private final String account;
+    private final Reconstruction reconstruction;
+    private final Tag from;
+    private final Holdings opening;
+    private final Market openingMarket;
+    private final List<Reconstruction.Payment> payments;
+
+    /** Starts at the reconstruction's present position, where the account may not be known yet. */
+    Attribution(String account, Reconstruction reconstruction) {
+        this.account = account;
+        this.reconstruction = reconstruction;
+        from = reconstruction.state().tag();
+        opening = Objects.requireNonNullElse(reconstruction.holdings(account), NOTHING);
+        openingMarket = reconstruction.state().frozenMarket();
+        payments = reconstruction.recordPayments();
+    }
+
+    /** Ends at the reconstruction's present position, where the account holds {@code closing}. */
+    Movement finish(Holdings closing) {
+        Market market = reconstruction.state().presentMarket();
+        Market laterMarks =
+                id -> openingMarket.listing(id).withMark(market.listing(id).mark());
+        Holdings onLaterMethod = new Holdings(closing.method(), opening.incomplete(), opening.cash(), opening.lots());
+        Holdings paid = onLaterMethod;
+        for (Reconstruction.Payment payment : payments) {
+            paid = paid.withCash(payment.currency(), payment.amount());
+        }
+        Margin before = margin(opening, openingMarket);
+        Margin afterPrices = margin(opening, laterMarks);
+        Margin afterTerms = margin(onLaterMethod, market);
+        Margin afterCash = margin(paid, market);
+        Margin after = margin(closing, market);
+        return new Movement(
+                account,
+                from,
+                reconstruction.state().tag(),
+                before,
+                after,
+                Change.between(before, afterPrices),
+                Change.between(afterPrices, afterTerms),
+                Change.between(afterTerms, afterCash),
+                Change.between(afterCash, after));
+    }
+
+    private static Margin margin(Holdings holdings, Market market) {
+        return Reference.value(holdings, market).margin();
+    }
+}

@@ -1,0 +1,134 @@
+package org.shortfall.audit;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.audit.Stops.Stop;
+import org.shortfall.ledger.Census;
+import org.shortfall.ledger.Names;
+import org.shortfall.ledger.Valuation;
+import org.shortfall.margin.Holdings;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Movement;
+import org.shortfall.protocol.service.AccountAt;
+import org.shortfall.storage.FileDisk;
+import org.shortfall.storage.History;
+import org.shortfall.storage.Replay;
+
+/**
+ * Answers recomputed from one node's files by the plain reference calculation. It only reads, so the node may be
+ * running. Calls take as long as the replay, on the caller's thread. A position may fall inside a batch.
+ *
+ * <p>A position past the recorded commit throws {@link NotRecordedException}, and one that is no longer kept throws
+ * {@link org.shortfall.storage.StorageException}.
+ */
+public final class Audit {
+    private final History history;
+
+    public Audit(History history) {
+        this.history = history;
+    }
+
+    /** {@code folder} is a data folder, or an archive by itself. */
+    public static Audit of(Path folder, @Nullable Path archive) {
+        return new Audit(History.open(FileDisk.readOnly(folder), archive == null ? null : FileDisk.readOnly(archive)));
+    }
+
+    /** Every account, at the last position that the files show as committed. */
+    public Census recompute() {
+        Reconstruction reconstruction = new Reconstruction(history.identity().shard(), _ -> true);
+        play(reconstruction, Long.MAX_VALUE, Long.MAX_VALUE);
+        return census(reconstruction);
+    }
+
+    public Census recompute(long position) {
+        List<Census> result = new ArrayList<>();
+        visit(_ -> true, new Stops(List.of(new Stop(position, found -> result.add(census(found))))));
+        return result.getFirst();
+    }
+
+    /**
+     * Answers in the order asked, with null where the account was not known yet. It takes one pass, however many there
+     * are, and keeps only the accounts that they name.
+     */
+    public List<@Nullable Valuation> asOf(List<AccountAt> wanted) {
+        @Nullable Valuation[] answers = new Valuation[wanted.size()];
+        Set<String> accounts = wanted.stream().map(AccountAt::account).collect(Collectors.toSet());
+        List<Stop> stops = IntStream.range(0, answers.length)
+                .mapToObj(i -> new Stop(
+                        wanted.get(i).position(),
+                        found -> answers[i] = found.value(wanted.get(i).account())))
+                .toList();
+        visit(accounts::contains, new Stops(stops));
+        return Arrays.asList(answers);
+    }
+
+    /** Why an account moved, or null if it is unknown at {@code to}. The files must hold every input in between. */
+    public @Nullable Movement why(String account, long from, long to) {
+        if (from > to) {
+            throw new InvalidInputException("position " + from + " is after position " + to);
+        }
+        List<Attribution> started = new ArrayList<>();
+        List<Movement> result = new ArrayList<>();
+        Stop start = new Stop(from, found -> started.add(new Attribution(account, found)));
+        Stop end = new Stop(to, found -> {
+            Holdings closing = found.holdings(account);
+            if (closing != null) {
+                result.add(started.getFirst().finish(closing));
+            }
+        });
+        Stops stops = new Stops(List.of(start, end));
+        long reached = visitInOnePass(account::equals, stops);
+        if (stops.remaining() > 0) {
+            throw notRecorded(stops, reached);
+        }
+        return result.isEmpty() ? null : result.getFirst();
+    }
+
+    /** The journal has a gap wherever the node caught up from a peer's snapshot, and a new pass starts beyond it. */
+    private void visit(Predicate<String> chosen, Stops stops) {
+        while (stops.remaining() > 0) {
+            int before = stops.remaining();
+            long reached = visitInOnePass(chosen, stops);
+            if (stops.remaining() == before) {
+                throw notRecorded(stops, reached);
+            }
+        }
+    }
+
+    private long visitInOnePass(Predicate<String> chosen, Stops stops) {
+        Reconstruction reconstruction = new Reconstruction(history.identity().shard(), chosen);
+        reconstruction.observe(position -> stops.arrive(position, reconstruction));
+        play(reconstruction, stops.nextPosition(), stops.lastPosition());
+        long reached = reconstruction.state().tag().position();
+        stops.arrive(reached, reconstruction);
+        return reached;
+    }
+
+    private void play(Reconstruction reconstruction, long firstPosition, long lastPosition) {
+        try (Replay replay = history.from(firstPosition)) {
+            Recording.play(replay, reconstruction.state(), lastPosition);
+        }
+    }
+
+    private NotRecordedException notRecorded(Stops stops, long reached) {
+        return new NotRecordedException("position %d is not in the journal of %s: its committed inputs break off at %d"
+                .formatted(stops.nextPosition(), history.identity().node(), reached));
+    }
+
+    private static Census census(Reconstruction reconstruction) {
+        Names names = reconstruction.state().names().accounts();
+        List<Valuation> accounts = IntStream.range(0, names.size())
+                .mapToObj(id -> reconstruction.value(names.name(id)))
+                .filter(Objects::nonNull)
+                .toList();
+        return new Census(reconstruction.state().tag(), accounts);
+    }
+}

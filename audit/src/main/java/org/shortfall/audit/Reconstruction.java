@@ -1,0 +1,149 @@
+package org.shortfall.audit;
+
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.BookEffects;
+import org.shortfall.ledger.Effects;
+import org.shortfall.ledger.Listing;
+import org.shortfall.ledger.ShardState;
+import org.shortfall.ledger.Valuation;
+import org.shortfall.margin.Book;
+import org.shortfall.margin.Holdings;
+import org.shortfall.margin.Reference;
+import org.shortfall.margin.Terms;
+import org.shortfall.model.Method;
+import org.shortfall.model.Tag;
+import org.shortfall.protocol.Epoch;
+
+/**
+ * Chosen accounts, rebuilt from the journal. A {@link Book} only stores their cash and lots: it is never told a mark or
+ * asked for a value. Values come from {@link Reference}, with the marks of the shard's state.
+ */
+final class Reconstruction implements Effects {
+    /** Cash that came or went other than by a trade. */
+    record Payment(int currency, BigDecimal amount) {}
+
+    private final ShardState state;
+    private final Predicate<String> chosen;
+    private final Book store = new Book();
+    private final BitSet kept = new BitSet();
+    private int namesSeen;
+    private LongConsumer atEachPosition = _ -> {};
+    private @Nullable List<Payment> payments;
+
+    Reconstruction(int shard, Predicate<String> chosen) {
+        this.chosen = chosen;
+        state = new ShardState(shard, this);
+    }
+
+    ShardState state() {
+        return state;
+    }
+
+    /** {@code observer} is called between inputs, inside batches too, and may look at anything. */
+    void observe(LongConsumer observer) {
+        atEachPosition = observer;
+    }
+
+    /** Returns a list that gets the chosen accounts' payments from now on. */
+    List<Payment> recordPayments() {
+        payments = new ArrayList<>();
+        return payments;
+    }
+
+    /** Null if the shard does not know the account. */
+    @Nullable
+    Holdings holdings(String account) {
+        int id = state.names().accounts().id(account);
+        return id >= 0 && store.hasAccount(id) ? store.holdings(id) : null;
+    }
+
+    @Nullable
+    Valuation value(String account) {
+        Holdings holdings = holdings(account);
+        return holdings == null
+                ? null
+                : Valuation.of(account, Reference.value(holdings, state.presentMarket()), state.tag());
+    }
+
+    private boolean keeps(int account) {
+        for (; namesSeen <= account; namesSeen++) {
+            kept.set(namesSeen, chosen.test(state.names().accounts().name(namesSeen)));
+        }
+        return kept.get(account);
+    }
+
+    @Override
+    public void beforeInput(long position) {
+        atEachPosition.accept(position);
+    }
+
+    @Override
+    public void account(int account, Method method) {
+        if (keeps(account)) {
+            store.defineAccount(account, method);
+        }
+    }
+
+    @Override
+    public void incomplete(int account, boolean incomplete) {
+        if (keeps(account)) {
+            BookEffects.incomplete(store, account, incomplete);
+        }
+    }
+
+    @Override
+    public void cash(int account, int currency, BigDecimal amount) {
+        if (keeps(account)) {
+            store.addCash(account, currency, amount);
+            if (payments != null) {
+                payments.add(new Payment(currency, amount));
+            }
+        }
+    }
+
+    @Override
+    public void trade(int account, int book, int instrument, long quantity, long price) {
+        if (keeps(account)) {
+            store.fill(account, book, instrument, quantity, price);
+        }
+    }
+
+    @Override
+    public void opening(int account, int book, int instrument, long quantity) {
+        if (keeps(account)) {
+            store.open(account, book, instrument, quantity);
+        }
+    }
+
+    @Override
+    public void restored(int account, ByteBuffer holdings) {
+        if (keeps(account)) {
+            store.read(account, holdings);
+        }
+    }
+
+    /** The store needs the multiplier and currency, to take a trade's value from cash. */
+    @Override
+    public void listed(Listing listing, Terms terms) {
+        store.defineInstrument(listing.id(), terms, listing.mark());
+    }
+
+    @Override
+    public void scenarios(int instrument, List<Long> gains) {}
+
+    @Override
+    public void ticked(Listing listing) {}
+
+    @Override
+    public void mark(int instrument, long price) {}
+
+    @Override
+    public void epoch(Tag tag, Epoch epoch) {}
+}

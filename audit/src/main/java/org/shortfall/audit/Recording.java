@@ -1,0 +1,50 @@
+package org.shortfall.audit;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import org.shortfall.consensus.LogFold;
+import org.shortfall.ledger.ShardState;
+import org.shortfall.protocol.Parcel;
+import org.shortfall.protocol.SnapshotChunks;
+import org.shortfall.storage.JournalRecord;
+import org.shortfall.storage.Replay;
+import org.shortfall.storage.SnapshotId;
+
+/** Plays a snapshot, and the entries after it that the journal shows to be committed, into a shard's state. */
+final class Recording {
+    private Recording() {}
+
+    /** Stops at the first journal record that takes the state to {@code lastPosition} or past it, or at the end. */
+    static void play(Replay replay, ShardState state, long lastPosition) {
+        SnapshotId snapshot = replay.snapshot();
+        if (snapshot != null) {
+            restore(replay, state);
+        }
+        LogFold fold = new LogFold(
+                snapshot == null ? 0 : snapshot.index(),
+                snapshot == null ? 0 : snapshot.term(),
+                entry -> Parcel.unpack(entry.payload()).forEach(parcel -> state.apply(parcel.body())));
+        while (state.tag().position() < lastPosition) {
+            JournalRecord record = replay.next();
+            if (record == null) {
+                return;
+            }
+            // A gap is storage's own note. The log has a record of its own beside it.
+            if (record.type() != JournalRecord.Type.GAP) {
+                fold.accept(record.bytes());
+            }
+        }
+    }
+
+    private static void restore(Replay replay, ShardState state) {
+        try (InputStream file = replay.readSnapshot()) {
+            for (byte[] chunk = SnapshotChunks.read(file); chunk != null; chunk = SnapshotChunks.read(file)) {
+                state.restore(chunk);
+            }
+            state.finishRestore();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
