@@ -21,7 +21,7 @@
     </dependency>
     <dependency>
       <groupId>org.shortfall</groupId>
-      <artifactId>shortfall-ledger</artifactId>
+      <artifactId>shortfall-audit</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

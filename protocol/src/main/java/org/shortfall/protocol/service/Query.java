@@ -1,5 +1,9 @@
 package org.shortfall.protocol.service;
 
+import org.shortfall.model.Movement;
+
+
+
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 
@@ -51,6 +55,14 @@ public sealed interface Query<R> {
         }
     }
 
+    /** Why an account's margin moved between two positions of its shard. */
+    record Why(String account, long from, long to) implements Query<Movement> {
+        @Override
+        public Class<Movement> resultType() {
+            return Movement.class;
+        }
+    }
+
     /** The instruments' current terms. */
     record Instruments() implements Query<Catalogue> {
         @Override
@@ -61,14 +73,6 @@ public sealed interface Query<R> {
 
     /** The operator vouches that this node's disk is current, so that it may vote before its peers have checked it. */
     record Attest(String operator, String reason) implements Command<NodeStatus> {
-        @Override
-        public Class<NodeStatus> resultType() {
-            return NodeStatus.class;
-        }
-    }
-
-    /** Asks this node, if it leads, to pass leadership on. */
-    record HandOver() implements Command<NodeStatus> {
         @Override
         public Class<NodeStatus> resultType() {
             return NodeStatus.class;

@@ -1,0 +1,49 @@
+package org.shortfall.node;
+
+
+
+import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.storage.DataFolder;
+import org.shortfall.storage.Disk;
+import org.shortfall.storage.FileDisk;
+import java.nio.file.Files;
+import org.shortfall.storage.FolderIdentity;
+import java.io.IOException;
+import org.shortfall.cluster.NodeConfig;
+import java.nio.file.Path;
+import org.shortfall.storage.StorageOptions;
+import java.util.stream.Stream;
+import java.io.UncheckedIOException;
+/** A node's data folder on the real disk. */
+final class DataFolders {
+    private DataFolders() {}
+
+    static void initialise(ClusterFolder cluster, NodeConfig node) {
+        DataFolder.initialise(FileDisk.open(cluster.dataFolder(node)), identity(cluster, node));
+    }
+
+    static DataFolder open(ClusterFolder cluster, NodeConfig node) {
+        StorageOptions options = StorageOptions.DEFAULTS.withArchive(cluster.archiveFolder(node).map(FileDisk::open).orElse(null));
+        return DataFolder.open(FileDisk.open(cluster.dataFolder(node)), identity(cluster, node), options);
+    }
+
+    /** Moves the files into a folder inside, as evidence. The data folder itself may be a mount point. */
+    static Path setAside(ClusterFolder cluster, NodeConfig node) {
+        Path data = cluster.dataFolder(node);
+        Path aside = data.resolve("diverged");
+        Disk evidence = FileDisk.open(aside);
+        evidence.list().forEach(evidence::delete);
+        try (Stream<Path> files = Files.list(data)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                Files.move(file, aside.resolve(file.getFileName()));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return aside;
+    }
+
+    private static FolderIdentity identity(ClusterFolder cluster, NodeConfig node) {
+        return new FolderIdentity(cluster.config().id().toString(), node.shard(), node.name());
+    }
+}

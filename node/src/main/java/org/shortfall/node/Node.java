@@ -1,0 +1,88 @@
+package org.shortfall.node;
+
+
+
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.shortfall.cluster.ClusterFolder;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.shortfall.cluster.NodeConfig;
+import java.nio.file.Path;
+import java.util.concurrent.ExecutionException;
+
+/** A running node. It ends when it is closed, or at a fault that it must not outlive, such as a failed fsync. */
+public final class Node implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+    private final ClusterFolder cluster;
+    private final NodeConfig config;
+    private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+    private final AtomicBoolean rebuilding = new AtomicBoolean();
+    private RunningReplica running;
+
+    private Node(ClusterFolder cluster, NodeConfig config) {
+        this.cluster = cluster;
+        this.config = config;
+        this.running = startReplica();
+    }
+
+    /** Makes the data folder of a node of a new cluster. Only such folders can found one. */
+    public static void initialise(ClusterFolder cluster, NodeConfig node) {
+        DataFolders.initialise(cluster, node);
+    }
+
+    /** Returns once the node listens. With a missing or empty data folder it rebuilds from its peers. */
+    public static Node start(ClusterFolder cluster, String name) {
+        return new Node(cluster, cluster.config().node(name));
+    }
+
+    /**
+     * Waits until the node is closed.
+     *
+     * @throws IllegalStateException if a fault stopped it
+     */
+    public void awaitEnd() throws InterruptedException {
+        try {
+            ended.get();
+        } catch (ExecutionException e) {
+            throw new IllegalStateException(config.name() + " stopped: " + e.getCause(), e);
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        if (!ended.isDone()) {
+            try {
+                running.retire();
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+            }
+            running.close();
+            ended.complete(true);
+        }
+    }
+
+    private RunningReplica startReplica() {
+        return new RunningReplica(cluster, config, this::fail, reason -> {
+            if (rebuilding.compareAndSet(false, true)) {
+                Thread.ofPlatform().name(config.name() + "-rebuild").uncaughtExceptionHandler((_, e) -> fail(e)).start(() -> rebuild(reason));
+            }
+        });
+    }
+
+    private synchronized void rebuild(String reason) {
+        if (!ended.isDone()) {
+            running.close();
+            Path evidence = DataFolders.setAside(cluster, config);
+            LOG.error("{} rebuilds from its peers, because {}. Its old files are in {}", config.name(), reason, evidence);
+            rebuilding.set(false);
+            running = startReplica();
+        }
+    }
+
+    private void fail(Throwable failure) {
+        LOG.error("{} stops", config.name(), failure);
+        ended.completeExceptionally(failure);
+    }
+}

@@ -1,0 +1,112 @@
+package org.shortfall.node;
+
+
+
+import org.shortfall.cluster.ClusterConfig;
+import java.util.function.Consumer;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.time.Instant;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import org.shortfall.transport.PeerMesh;
+import org.shortfall.replica.Replica;
+import org.shortfall.replica.Surroundings;
+import java.io.UncheckedIOException;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+
+/** The real world around a replica: its peers' sockets, the log and the audit file. Confined to the sequencer's loop. */
+final class PeerLinks implements Surroundings, PeerMesh.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+    private final String node;
+    private final Path auditFile;
+    private final StageThreads threads;
+    private final Consumer<String> onDiverged;
+    private final long[] bytesSent = new long[ClusterConfig.REPLICAS];
+    private @Nullable PeerMesh mesh;
+    private @Nullable Replica replica;
+
+    PeerLinks(String node, Path auditFile, StageThreads threads, Consumer<String> onDiverged) {
+        this.node = node;
+        this.auditFile = auditFile;
+        this.threads = threads;
+        this.onDiverged = onDiverged;
+    }
+
+    void connect(PeerMesh toPeers, Replica toReplica) {
+        mesh = toPeers;
+        replica = toReplica;
+    }
+
+    @Override
+    public boolean send(int member, byte[] message, boolean urgent) {
+        if (mesh == null) {
+            return false;
+        } else if (urgent) {
+            mesh.sendUrgent(member, message);
+        } else if (!mesh.sendBulk(member, message)) {
+            return false;
+        }
+        bytesSent[member] += message.length;
+        return true;
+    }
+
+    @Override
+    public long bytesSent(int member) {
+        return bytesSent[member];
+    }
+
+    @Override
+    public void measure(Map<String, Long> counters, Map<String, Long> gauges) {
+        ProcessFigures.addTo(counters, gauges);
+    }
+
+    @Override
+    public void log(String event) {
+        LOG.info("{}: {}", node, event);
+    }
+
+    @Override
+    public void audit(String event) {
+        String line = event.replaceAll("\\R", " ");
+        LOG.warn("{}: {}", node, line);
+        try {
+            Files.writeString(auditFile, Instant.now() + " " + node + " " + line + "\n", CREATE, APPEND, SYNC);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void rebuild(String reason) {
+        onDiverged.accept(reason);
+    }
+
+    @Override
+    public void onMessage(int member, byte[] message) {
+        withReplica(connected -> connected.onPeerMessage(member, message));
+    }
+
+    @Override
+    public void onBulkLost(int member) {
+        withReplica(connected -> connected.onMessagesLost(member));
+    }
+
+    @Override
+    public void onWritable(int member) {
+        // The replica tries again at its next tick, which is never far off.
+    }
+
+    private void withReplica(Consumer<Replica> action) {
+        Replica connected = replica;
+        if (connected != null) {
+            threads.run(() -> action.accept(connected));
+        }
+    }
+}

@@ -1,0 +1,114 @@
+package org.shortfall.node;
+
+import org.shortfall.audit.Audit;
+
+
+import java.util.ArrayDeque;
+import org.shortfall.transport.ClientPort;
+import org.shortfall.model.Clock;
+import org.shortfall.cluster.ClusterConfig;
+import org.shortfall.cluster.ClusterFolder;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.shortfall.storage.DataFolder;
+import java.util.Deque;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.stream.IntStream;
+import java.util.List;
+import org.slf4j.LoggerFactory;
+import org.shortfall.transport.NetworkLoop;
+import org.shortfall.cluster.NodeConfig;
+import org.shortfall.transport.PeerMesh;
+import org.shortfall.replica.Replica;
+import org.shortfall.replica.ReplicaSettings;
+import java.security.SecureRandom;
+import org.shortfall.node.session.Sessions;
+import org.shortfall.replica.Stages;
+import java.util.function.Supplier;
+import java.util.concurrent.TimeUnit;
+import org.shortfall.consensus.Settings;
+
+/** A replica with its threads, sockets and files, from one start to its stop. */
+final class RunningReplica implements AutoCloseable {
+    private static final long BUSY_TICK_NS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final Duration HAND_OVER_PATIENCE = Duration.ofSeconds(2);
+    // Long enough for clients to hear that this node has retired, and for its last replies to leave.
+    private static final Duration DRAIN = Duration.ofMillis(150);
+
+    private final Deque<AutoCloseable> opened = new ArrayDeque<>();
+    private final NetworkLoop loop;
+    private final StageThreads threads;
+    private final Replica replica;
+
+    RunningReplica(ClusterFolder cluster, NodeConfig node, Consumer<Throwable> onFailure, Consumer<String> onDiverged) {
+        try {
+            DataFolder folder = keep(DataFolders.open(cluster, node));
+            loop = keep(new NetworkLoop(node.name() + "-sequencer"));
+            threads = new StageThreads(node.name(), onFailure);
+            Sizing sizing = Sizing.of(cluster.config(), node);
+            Stages stages = threads.start(loop, sizing.partitions());
+            PeerLinks links = new PeerLinks(node.name(), cluster.path().resolve(node.name() + ".audit.log"), threads, onDiverged);
+            Supplier<Audit> files = () -> Audit.of(cluster.dataFolder(node), cluster.archiveFolder(node).orElse(null));
+            replica = CompletableFuture.supplyAsync(
+                            () -> new Replica(settings(cluster.config(), node), folder, files, stages, Clock.SYSTEM, new SecureRandom(), links), loop)
+                    .join();
+            keep(replica::close);
+            keep(threads);
+            PeerMesh mesh = keep(PeerMesh.start(cluster, node, loop, links));
+            stages.sequencer().execute(() -> {
+                links.connect(mesh, replica);
+                tick();
+            });
+            List<NetworkLoop> clientLoops = IntStream.range(0, sizing.clientLoops())
+                    .mapToObj(i -> keep(new NetworkLoop(node.name() + "-clients-" + i)))
+                    .toList();
+            keep(ClientPort.listen(cluster, node, clientLoops, new Sessions(cluster, node, replica.service())));
+        } catch (RuntimeException e) {
+            close();
+            throw e instanceof java.util.concurrent.CompletionException && e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+
+    private static ReplicaSettings settings(ClusterConfig config, NodeConfig node) {
+        List<NodeConfig> members = config.members(node.shard());
+        List<Integer> priorities = members.stream().map(member -> config.isPreferredLeader(member) ? 1 : 0).toList();
+        return new ReplicaSettings(
+                node.shard(),
+                node.site(),
+                members.stream().map(NodeConfig::name).toList(),
+                Settings.of(config.memberNumber(node), priorities),
+                ReplicaSettings.SNAPSHOT_EVERY_BYTES);
+    }
+
+    private void tick() {
+        long waitNs = replica.tick() - System.nanoTime();
+        var _ = loop.schedule(() -> threads.run(this::tick), Math.max(waitNs, BUSY_TICK_NS));
+    }
+
+    /** Hands leadership over and lets clients move away, so that a planned stop costs no answer. */
+    void retire() throws InterruptedException {
+        loop.execute(() -> threads.run(replica::retire));
+        Instant deadline = Instant.now().plus(HAND_OVER_PATIENCE);
+        while (CompletableFuture.supplyAsync(replica::isLeader, loop).join() && Instant.now().isBefore(deadline)) {
+            Thread.sleep(5);
+        }
+        Thread.sleep(DRAIN);
+    }
+
+    @Override
+    public void close() {
+        while (!opened.isEmpty()) {
+            try {
+                opened.pop().close();
+            } catch (Exception e) {
+                LoggerFactory.getLogger(Node.class).warn("Could not close cleanly: {}", e.toString());
+            }
+        }
+    }
+
+    private <T extends AutoCloseable> T keep(T resource) {
+        opened.push(resource);
+        return resource;
+    }
+}

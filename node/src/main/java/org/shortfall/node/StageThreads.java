@@ -1,0 +1,74 @@
+package org.shortfall.node;
+
+
+
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.concurrent.RejectedExecutionException;
+import org.shortfall.replica.Stages;
+/** A thread for each of a replica's stages. After any task fails, no other runs, so a failed fsync is never retried. */
+final class StageThreads implements AutoCloseable {
+    private final String node;
+    private final Consumer<Throwable> onFailure;
+    private final List<ExecutorService> threads = new ArrayList<>();
+    private volatile boolean stopped;
+
+    StageThreads(String node, Consumer<Throwable> onFailure) {
+        this.node = node;
+        this.onFailure = onFailure;
+    }
+
+    Stages start(Executor sequencer, int partitions) {
+        return new Stages(
+                guarded(sequencer),
+                thread("journal"),
+                thread("snapshots"),
+                thread("ledger"),
+                IntStream.range(0, partitions).mapToObj(i -> thread("book-" + i)).toList(),
+                thread("prices"),
+                thread("queries"));
+    }
+
+    void run(Runnable task) {
+        if (stopped) {
+            return;
+        }
+        try {
+            task.run();
+        } catch (RuntimeException | Error failure) {
+            stopped = true;
+            onFailure.accept(failure);
+        }
+    }
+
+    /** Waits for the tasks that are running, and drops the rest. */
+    @Override
+    public void close() {
+        stopped = true;
+        threads.forEach(ExecutorService::close);
+    }
+
+    private Executor thread(String stage) {
+        ExecutorService thread = Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().daemon().name(node + "-" + stage).factory());
+        threads.add(thread);
+        return guarded(thread);
+    }
+
+    private Executor guarded(Executor executor) {
+        return task -> {
+            try {
+                executor.execute(() -> run(task));
+            } catch (RejectedExecutionException e) {
+                if (!stopped) {
+                    throw e;
+                }
+            }
+        };
+    }
+}

@@ -1,0 +1,129 @@
+package org.shortfall.replica;
+
+
+
+import org.shortfall.ledger.AccountCopy;
+import org.shortfall.protocol.service.AccountDetail;
+import org.shortfall.model.Answer;
+import java.util.ArrayList;
+import java.math.BigDecimal;
+import org.shortfall.margin.Breakdown;
+import java.util.Comparator;
+import org.shortfall.model.Decimals;
+import java.util.function.Function;
+import java.util.HashMap;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.Kind;
+import java.util.List;
+import java.util.Locale;
+import org.shortfall.margin.Lot;
+import java.util.Map;
+import org.shortfall.ledger.NameTables;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.protocol.service.Query;
+import org.shortfall.margin.Reference;
+import org.shortfall.margin.Terms;
+import java.util.TreeMap;
+import org.shortfall.ledger.Valuation;
+
+/** Puts names to the reference calculation's breakdown of one account. */
+final class AccountDetails {
+    private static final List<String> POINTS = List.of("down5", "down4", "down3", "down2", "down1", "up1", "up2", "up3", "up4", "up5");
+
+    private final AccountCopy copy;
+    private final NameTables names;
+    private final Breakdown breakdown;
+    private final Map<Integer, BigDecimal> usdPerUnit = new HashMap<>();
+
+    private record Ranked<T>(T item, BigDecimal usd) {}
+
+    private AccountDetails(AccountCopy copy, NameTables names) {
+        this.copy = copy;
+        this.names = names;
+        breakdown = Reference.explain(copy.holdings(), copy.market());
+        breakdown.currencies().forEach(each -> usdPerUnit.put(each.currency(), Decimals.toBigDecimal(each.usdPerUnit())));
+    }
+
+    static AccountDetail of(Query.Detail query, @Nullable AccountCopy copy, NameTables names, Function<Valuation, Answer> aging) {
+        if (copy == null) {
+            throw QueryException.noSuchAccount(query.account());
+        }
+        return new AccountDetails(copy, names).describe(query.account(), Math.max(0, query.limit()), aging);
+    }
+
+    private AccountDetail describe(String account, int limit, Function<Valuation, Answer> aging) {
+        Map<String, BigDecimal> cash = new TreeMap<>();
+        breakdown.currencies().forEach(each -> cash.put(currency(each.currency()), each.cash()));
+        List<Ranked<AccountDetail.Position>> positions = positions();
+        List<AccountDetail.BookTotal> books = books(positions);
+        List<AccountDetail.Position> largestPositions = largest(positions, limit);
+        List<AccountDetail.Charge> largestCharges = largest(charges(), limit);
+        Valuation value = new Valuation(account, breakdown.valuation().margin(), breakdown.valuation().feedMask(), copy.tag());
+        return new AccountDetail(aging.apply(value), copy.holdings().method(), cash, books, positions.size(), largestPositions, largestCharges);
+    }
+
+    private List<Ranked<AccountDetail.Position>> positions() {
+        List<Ranked<AccountDetail.Position>> positions = new ArrayList<>();
+        for (Lot lot : copy.holdings().lots()) {
+            if (lot.quantity().signum() != 0) {
+                org.shortfall.margin.Listing listing = copy.market().listing(lot.instrument());
+                BigDecimal quantity = new BigDecimal(lot.quantity());
+                BigDecimal mark = Decimals.toBigDecimal(listing.mark());
+                BigDecimal value = quantity.multiply(BigDecimal.valueOf(listing.terms().multiplier())).multiply(mark);
+                int currency = listing.terms().currency();
+                var position = new AccountDetail.Position(names.books().name(lot.book()), names.instruments().name(lot.instrument()), quantity, mark, value, currency(currency));
+                positions.add(new Ranked<>(position, inUsd(value, currency)));
+            }
+        }
+        return positions;
+    }
+
+    private static List<AccountDetail.BookTotal> books(List<Ranked<AccountDetail.Position>> positions) {
+        Map<String, AccountDetail.BookTotal> books = new TreeMap<>();
+        for (Ranked<AccountDetail.Position> position : positions) {
+            String book = position.item().book();
+            books.merge(book, new AccountDetail.BookTotal(book, 1, position.usd()),
+                    (sum, one) -> new AccountDetail.BookTotal(book, sum.positions() + 1, sum.value().add(one.value())));
+        }
+        return List.copyOf(books.values());
+    }
+
+    private List<Ranked<AccountDetail.Charge>> charges() {
+        List<Ranked<AccountDetail.Charge>> charges = new ArrayList<>();
+        for (Breakdown.Position position : breakdown.positions()) {
+            Kind kind = copy.market().listing(position.instrument()).terms().kind();
+            String rule = (position.quantity().signum() > 0 ? "long " : "short ") + kind.name().toLowerCase(Locale.ROOT);
+            charges.add(charge(position.instrument(), rule, position.charge(), position.currency(), null));
+            charges.add(charge(position.instrument(), "concentration", position.concentration(), position.currency(), null));
+        }
+        for (Breakdown.RiskClass risk : breakdown.classes()) {
+            boolean byLoss = risk.charge().compareTo(risk.minimum()) > 0;
+            charges.add(charge(risk.underlying(), byLoss ? "portfolio worst loss" : "portfolio minimum", risk.charge(), risk.currency(), byLoss ? POINTS.get(risk.worstPoint()) : null));
+        }
+        for (Breakdown.Currency held : breakdown.currencies()) {
+            if (held.currency() != Terms.USD) {
+                charges.add(charge(held.currency(), "currency", held.addOnUsd(), Terms.USD, null));
+            }
+        }
+        charges.removeIf(charge -> charge.item().amount().signum() == 0);
+        return charges;
+    }
+
+    private Ranked<AccountDetail.Charge> charge(int subject, String rule, BigDecimal amount, int currency, @Nullable String point) {
+        var charge = new AccountDetail.Charge(names.instruments().name(subject), rule, amount, currency(currency), point);
+        return new Ranked<>(charge, inUsd(amount, currency));
+    }
+
+    private static <T> List<T> largest(List<Ranked<T>> all, int limit) {
+        Comparator<Ranked<T>> bySize = Comparator.comparing(ranked -> ranked.usd().abs());
+        return all.stream().sorted(bySize.reversed()).limit(limit).map(Ranked::item).toList();
+    }
+
+    private BigDecimal inUsd(BigDecimal amount, int currency) {
+        return amount.multiply(usdPerUnit.computeIfAbsent(currency, id -> id == Terms.USD ? BigDecimal.ONE : Decimals.toBigDecimal(copy.market().listing(id).mark())));
+    }
+
+    private String currency(int currency) {
+        return currency == Terms.USD ? Instrument.BASE_CURRENCY : names.instruments().name(currency);
+    }
+}

@@ -1,0 +1,162 @@
+package org.shortfall.replica;
+
+
+
+import java.util.ArrayDeque;
+import org.shortfall.consensus.Contact;
+import java.util.Deque;
+import org.shortfall.consensus.Entry;
+import java.util.concurrent.Executor;
+import org.shortfall.ledger.Ledger;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.protocol.Parcel;
+import org.shortfall.prices.PriceDesk;
+import org.shortfall.consensus.Sequencer;
+import org.shortfall.consensus.Snapshot;
+/** Feeds committed entries to the ledger at its pace, and works out from that whether this replica may answer. */
+final class Applier {
+    private static final long MOST_UNAPPLIED_BYTES = 2 << 20;
+    private static final int ENTRY_OVERHEAD_BYTES = 256;
+    // Seconds behind at peak: subscribers have long since moved on, so epochs need no valuing.
+    private static final long CATCH_UP_BEYOND_ENTRIES = 10_000;
+    private static final long CAUGHT_UP_WITHIN_ENTRIES = 200;
+    private static final int MOST_CONTACTS = 1024;
+
+    private final Sequencer sequencer;
+    private final Submissions submissions;
+    private final SnapshotTaker snapshots;
+    private final Ledgers ledgers;
+    private final PriceDesk desk;
+    private final Answers answers;
+    private final Progress progress;
+    private final Executor sequencerThread;
+    private final Deque<Contact> unappliedContacts = new ArrayDeque<>();
+
+    private @Nullable Run run;
+    private long restores;
+    private boolean trusted = true;
+
+    /** One ledger's life, from a snapshot on. */
+    private static final class Run {
+        final Ledger ledger;
+        long givenIndex;
+        long givenBytes;
+        long appliedIndex;
+        long appliedBytes;
+        boolean awaitingLedger;
+        boolean catchingUp = true;
+
+        Run(Ledger ledger, long index) {
+            this.ledger = ledger;
+            this.givenIndex = index;
+            this.appliedIndex = index;
+            ledger.catchingUp(true);
+        }
+    }
+
+    Applier(Sequencer sequencer, Submissions submissions, SnapshotTaker snapshots, Ledgers ledgers, PriceDesk desk, Answers answers, Progress progress, Executor sequencerThread) {
+        this.sequencer = sequencer;
+        this.submissions = submissions;
+        this.snapshots = snapshots;
+        this.ledgers = ledgers;
+        this.desk = desk;
+        this.answers = answers;
+        this.progress = progress;
+        this.sequencerThread = sequencerThread;
+    }
+
+    /** Replaces the ledger. No entry is taken from the sequencer until the new one holds the snapshot. */
+    void restore(Snapshot snapshot) {
+        long restore = ++restores;
+        run = null;
+        progress.setReadable(false);
+        snapshots.onRestored();
+        ledgers.restore(snapshot, ledger -> {
+            if (restore == restores) {
+                run = new Run(ledger, snapshot.index());
+                progress.setLatest(ledger);
+            }
+        });
+    }
+
+    /** A replica that doubts its state goes on applying, but answers and acknowledges nothing. */
+    void setTrusted(boolean isTrusted) {
+        trusted = isTrusted;
+    }
+
+    /** The last entry that every partition has applied; -1 while a snapshot loads. */
+    long appliedIndex() {
+        return run == null ? -1 : run.appliedIndex;
+    }
+
+    void advance() {
+        Run current = run;
+        if (current == null) {
+            return;
+        }
+        Entry entry;
+        while (current.givenBytes - current.appliedBytes < MOST_UNAPPLIED_BYTES
+                && (entry = sequencer.nextCommitted()) != null) {
+            give(entry, current);
+        }
+        choosePace(current);
+        awaitLedger(current);
+        progress.setReadable(trusted && !current.catchingUp && current.appliedIndex >= sequencer.caughtUpIndex());
+        noteContact(current);
+    }
+
+    private void give(Entry entry, Run current) {
+        for (Parcel parcel : Parcel.unpack(entry.payload())) {
+            Submissions.Pending waiting = trusted ? submissions.claim(parcel) : null;
+            if (waiting == null) {
+                current.ledger.apply(parcel.body());
+            } else {
+                current.ledger.apply(
+                        parcel.body(),
+                        waiting.withAnswers(),
+                        receipt -> waiting.reply().succeed(answers.receipt(receipt, waiting.withAnswers())));
+            }
+            if (parcel.origin() != Parcel.NO_ORIGIN) {
+                desk.inputsJournaled();
+            }
+        }
+        current.givenIndex = entry.index();
+        current.givenBytes += ENTRY_OVERHEAD_BYTES + entry.payload().length;
+        snapshots.onApplied(entry, current.ledger);
+    }
+
+    private void choosePace(Run current) {
+        long behindEntries = sequencer.commitIndex() - current.givenIndex;
+        boolean catchUp = current.catchingUp
+                ? current.givenIndex < sequencer.caughtUpIndex() || behindEntries > CAUGHT_UP_WITHIN_ENTRIES
+                : behindEntries > CATCH_UP_BEYOND_ENTRIES;
+        if (catchUp != current.catchingUp) {
+            current.catchingUp = catchUp;
+            current.ledger.catchingUp(catchUp);
+        }
+    }
+
+    private void awaitLedger(Run current) {
+        if (current.awaitingLedger || current.givenIndex == current.appliedIndex) {
+            return;
+        }
+        current.awaitingLedger = true;
+        long index = current.givenIndex;
+        long bytes = current.givenBytes;
+        current.ledger.whenApplied(_ -> sequencerThread.execute(() -> {
+            current.awaitingLedger = false;
+            current.appliedIndex = index;
+            current.appliedBytes = bytes;
+        }));
+    }
+
+    private void noteContact(Run current) {
+        Contact newest = sequencer.lastContact();
+        if (newest != null && !newest.equals(unappliedContacts.peekLast()) && unappliedContacts.size() < MOST_CONTACTS) {
+            unappliedContacts.add(newest);
+        }
+        while (!unappliedContacts.isEmpty() && unappliedContacts.element().index() <= current.appliedIndex) {
+            progress.setCurrentAt(unappliedContacts.remove().atNs());
+        }
+    }
+}

@@ -1,0 +1,23 @@
+package org.shortfall.replica;
+
+
+
+import org.shortfall.protocol.service.Failure;
+import org.shortfall.protocol.service.Query;
+import org.shortfall.protocol.service.Reply;
+import org.shortfall.consensus.Sequencer;
+/** An operator's commands. Confined to the sequencer's thread. */
+record Commands(Sequencer sequencer, StatusReport report, Surroundings surroundings) {
+    void attest(Query.Attest attest, Reply<Object> reply) {
+        if (attest.operator().isBlank() || attest.reason().isBlank()) {
+            reply.fail(Failure.invalid("an override needs the operator's name and a reason"));
+        } else if (sequencer.status().verified()) {
+            reply.fail(Failure.invalid("this node is verified already, and needs no override"));
+        } else {
+            surroundings.audit(attest.operator() + " attests that this node's disk is current, at term "
+                    + sequencer.term() + " and entry " + sequencer.lastIndex() + ": " + attest.reason());
+            sequencer.attestDiskIsCurrent();
+            report.status(reply::succeed);
+        }
+    }
+}

@@ -1,0 +1,63 @@
+package org.shortfall.replica;
+
+
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import java.util.Deque;
+import java.util.List;
+import org.shortfall.protocol.Parcel;
+import org.shortfall.consensus.Sequencer;
+/** The leader's queue of parcels, packed into entries in the order in which they came. */
+final class Intake {
+    private static final int ENTRY_BYTES = 256 << 10;
+    private static final long MOST_WAITING_BYTES = 4 * Submissions.MOST_PENDING_BYTES;
+
+    private final Sequencer sequencer;
+    private final Deque<Parcel> waiting = new ArrayDeque<>();
+    private long waitingBytes;
+
+    Intake(Sequencer sequencer) {
+        this.sequencer = sequencer;
+    }
+
+    /** A parcel that is dropped here is sent again by its origin, or by its client. */
+    void offer(Parcel parcel) {
+        if (sequencer.isLeader() && waitingBytes < MOST_WAITING_BYTES) {
+            add(parcel);
+        }
+    }
+
+    /** An epoch builds on those before it in its term, so none may be dropped while the term lasts. */
+    void addEpoch(long term, byte[] epoch) {
+        if (sequencer.isLeader() && sequencer.term() == term) {
+            add(new Parcel(Parcel.NO_ORIGIN, 0, ByteBuffer.wrap(epoch)));
+        }
+    }
+
+    private void add(Parcel parcel) {
+        waiting.add(parcel);
+        waitingBytes += parcel.sizeBytes();
+    }
+
+    void onLeaderChanged() {
+        waiting.clear();
+        waitingBytes = 0;
+    }
+
+    void propose() {
+        while (!waiting.isEmpty() && sequencer.canPropose()) {
+            List<Parcel> parcels = new ArrayList<>();
+            long stopAtBytes = waitingBytes - ENTRY_BYTES;
+            while (!waiting.isEmpty() && waitingBytes > stopAtBytes) {
+                Parcel parcel = waiting.remove();
+                waitingBytes -= parcel.sizeBytes();
+                parcels.add(parcel);
+            }
+            if (sequencer.propose(Parcel.pack(parcels)) != Sequencer.Proposal.ACCEPTED) {
+                throw new IllegalStateException("the sequencer refused an entry that it had room for");
+            }
+        }
+    }
+}

@@ -1,0 +1,79 @@
+package org.shortfall.replica;
+
+
+
+import java.util.function.Consumer;
+import org.shortfall.ledger.Crossings;
+import org.shortfall.storage.DataFolder;
+import org.shortfall.protocol.Epoch;
+import org.shortfall.ledger.Ledger;
+import org.shortfall.ledger.LedgerListener;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.prices.PriceDesk;
+import org.shortfall.consensus.Snapshot;
+import org.shortfall.model.Tag;
+/** Makes each ledger that a replica runs, and connects the newest to the price desk and the shortfall stream. */
+final class Ledgers {
+    private final int shard;
+    private final Stages stages;
+    private final DataFolder folder;
+    private final PriceDesk desk;
+    private final Answers answers;
+    private final ShortfallStream stream;
+    private volatile @Nullable LedgerListener newest;
+
+    Ledgers(int shard, Stages stages, DataFolder folder, PriceDesk desk, Answers answers, ShortfallStream stream) {
+        this.shard = shard;
+        this.stages = stages;
+        this.folder = folder;
+        this.desk = desk;
+        this.answers = answers;
+        this.stream = stream;
+    }
+
+    /** {@code ready} gets, on the sequencer's thread, a ledger that holds the snapshot. */
+    void restore(Snapshot snapshot, Consumer<Ledger> ready) {
+        Connections connections = new Connections();
+        newest = connections;
+        stages.front().execute(() -> stream.interrupt("this node is loading a snapshot"));
+        Ledger ledger = new Ledger(shard, stages.front(), stages.partitions(), connections);
+        Runnable announce = () -> stages.sequencer().execute(() -> ready.accept(ledger));
+        if (snapshot.equals(Snapshot.NONE)) {
+            announce.run();
+        } else {
+            SnapshotLoader.load(folder.snapshots(), SnapshotTransfers.id(snapshot), ledger, stages.snapshots(), _ -> announce.run());
+        }
+    }
+
+    /** A ledger that has been replaced may still be working off its queue, and is not listened to. */
+    private final class Connections implements LedgerListener {
+        @Override
+        public void listed(org.shortfall.ledger.Listing listing) {
+            if (equals(newest)) {
+                answers.onFeedUsed(listing.feed());
+                desk.listed(listing.id(), listing.terms(), listing.feed(), listing.mark(), listing.markTimeNs());
+            }
+        }
+
+        @Override
+        public void epoch(Tag tag, Epoch epoch) {
+            if (equals(newest)) {
+                desk.committed(tag.epoch(), epoch);
+            }
+        }
+
+        @Override
+        public void swept(Crossings crossings) {
+            if (equals(newest)) {
+                stream.onSwept(crossings);
+            }
+        }
+
+        @Override
+        public void streamBroken() {
+            if (equals(newest)) {
+                stream.interrupt("this node fell behind, and skipped some epochs to catch up");
+            }
+        }
+    }
+}

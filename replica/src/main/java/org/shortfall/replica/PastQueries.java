@@ -1,0 +1,62 @@
+package org.shortfall.replica;
+
+import org.shortfall.audit.Audit;
+import org.shortfall.model.Movement;
+import org.shortfall.audit.NotRecordedException;
+
+
+import org.shortfall.protocol.service.AccountAt;
+import org.shortfall.model.Answer;
+import java.util.ArrayList;
+import org.shortfall.protocol.service.Failure;
+import java.util.function.Function;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import org.shortfall.protocol.service.Query;
+import org.shortfall.storage.StorageException;
+import java.util.function.Supplier;
+import org.shortfall.model.Tag;
+import org.shortfall.ledger.Valuation;
+import org.shortfall.protocol.service.Listing;
+
+/** Questions about earlier positions, answered by replaying the node's files. Such answers are always stale. */
+record PastQueries(Supplier<Audit> files) {
+    Listing asOf(Query.AsOf query, Tag applied) {
+        query.wanted().forEach(wanted -> requireReached(wanted.position(), applied));
+        List<@Nullable Valuation> values = replay(audit -> audit.asOf(query.wanted()));
+        List<Answer> answers = new ArrayList<>();
+        for (AccountAt wanted : query.wanted()) {
+            Valuation value = values.get(answers.size());
+            if (value == null) {
+                throw QueryException.noSuchAccount(wanted.account() + " at position " + wanted.position());
+            }
+            answers.add(new Answer(value.account(), value.margin(), value.tag(), Answer.UNKNOWN_AGE, true));
+        }
+        return new Listing(applied, answers, answers.size(), Answer.UNKNOWN_AGE, true);
+    }
+
+    Movement why(Query.Why query, Tag applied) {
+        requireReached(query.from(), applied);
+        requireReached(query.to(), applied);
+        return replay(audit -> Optional.ofNullable(audit.why(query.account(), query.from(), query.to())))
+                .orElseThrow(() -> QueryException.noSuchAccount(query.account() + " at position " + query.to()));
+    }
+
+    private static void requireReached(long position, Tag applied) {
+        if (position < 0 || position > applied.position()) {
+            throw new QueryException(Failure.Cause.NOT_FOUND,
+                    "shard " + applied.shard() + " has no position " + position + ": it has reached " + applied.position());
+        }
+    }
+
+    private <T> T replay(Function<Audit, T> question) {
+        try {
+            return question.apply(files.get());
+        } catch (NotRecordedException e) {
+            throw new QueryException(Failure.Cause.UNAVAILABLE, String.valueOf(e.getMessage()));
+        } catch (StorageException e) {
+            throw new QueryException(Failure.Cause.NOT_FOUND, String.valueOf(e.getMessage()));
+        }
+    }
+}

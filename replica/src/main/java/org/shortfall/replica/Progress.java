@@ -1,0 +1,58 @@
+package org.shortfall.replica;
+
+
+
+import org.shortfall.model.Answer;
+import org.shortfall.ledger.Ledger;
+import org.shortfall.model.Limits;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
+/** How far this replica has come, as any thread may see it. Written on the sequencer's thread. */
+final class Progress {
+    private static final long NEVER = Long.MIN_VALUE;
+
+    private volatile @Nullable Ledger latest;
+    private volatile @Nullable Ledger readable;
+    private volatile long currentAtNs = NEVER;
+    private volatile boolean retired;
+
+    /** The newest whole ledger. Its names are good even while it is too far behind to answer. */
+    @Nullable Ledger latest() {
+        return latest;
+    }
+
+    /** The ledger to answer from; null while this replica catches up, or doubts its own state. */
+    @Nullable Ledger readable() {
+        return readable;
+    }
+
+    /** How long ago this replica last held everything that was committed anywhere. */
+    long outOfTouchMs(long nowNs) {
+        long atNs = currentAtNs;
+        return atNs == NEVER ? Answer.UNKNOWN_AGE : TimeUnit.NANOSECONDS.toMillis(nowNs - atNs);
+    }
+
+    boolean isInTouch(long nowNs) {
+        return outOfTouchMs(nowNs) <= Limits.FRESH_MS;
+    }
+
+    boolean isServing(long nowNs) {
+        return !retired && readable != null && isInTouch(nowNs);
+    }
+
+    void retire() {
+        retired = true;
+    }
+
+    void setLatest(Ledger ledger) {
+        latest = ledger;
+    }
+
+    void setReadable(boolean isReadable) {
+        readable = isReadable ? latest : null;
+    }
+
+    void setCurrentAt(long atNs) {
+        currentAtNs = atNs;
+    }
+}

@@ -1,0 +1,131 @@
+package org.shortfall.replica;
+
+
+
+import java.util.ArrayDeque;
+import org.shortfall.model.Clock;
+import java.util.Deque;
+import java.util.concurrent.Executor;
+import org.shortfall.protocol.service.Failure;
+import org.shortfall.protocol.service.Gate;
+import org.shortfall.ledger.Ledger;
+import org.shortfall.protocol.service.Reply;
+import org.shortfall.consensus.Sequencer;
+import java.util.function.Supplier;
+import java.util.concurrent.TimeUnit;
+/** Holds each read until this replica's state is new enough for it, or refuses it. */
+final class ReadGates {
+    private static final long PATIENCE_NS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final int MOST_WAITING = 20_000;
+    private static final long UNCONFIRMED = Long.MAX_VALUE;
+
+    /**
+     * Leave to read.
+     *
+     * @param position the oldest that the read may see
+     * @param unordered the read gave up its order, and must be marked stale
+     */
+    record Opening(Ledger ledger, long position, boolean unordered) {}
+
+    private static final class Waiter {
+        final Gate gate;
+        final Reply<Opening> reply;
+        final long deadlineNs;
+        long ticket;
+        long index;
+
+        Waiter(Gate gate, Reply<Opening> reply, long deadlineNs) {
+            this.gate = gate;
+            this.reply = reply;
+            this.deadlineNs = deadlineNs;
+        }
+    }
+
+    private final Sequencer sequencer;
+    private final Progress progress;
+    private final Executor sequencerThread;
+    private final Clock clock;
+    private final Supplier<String> explanation;
+    private final Deque<Waiter> unconfirmed = new ArrayDeque<>();
+    private final Deque<Waiter> waiting = new ArrayDeque<>();
+
+    /** @param explanation why this replica is not serving */
+    ReadGates(Sequencer sequencer, Progress progress, Executor sequencerThread, Clock clock, Supplier<String> explanation) {
+        this.sequencer = sequencer;
+        this.progress = progress;
+        this.sequencerThread = sequencerThread;
+        this.clock = clock;
+        this.explanation = explanation;
+    }
+
+    /** Safe on any thread. A read whose token this replica has already passed never leaves the caller's thread. */
+    void pass(Gate gate, Reply<Opening> reply) {
+        Ledger ledger = progress.readable();
+        if (ledger != null && gate.mode() == Gate.Mode.AFTER && ledger.applied().position() >= gate.position()) {
+            reply.succeed(new Opening(ledger, gate.position(), false));
+        } else {
+            sequencerThread.execute(() -> hold(gate, reply));
+        }
+    }
+
+    private void hold(Gate gate, Reply<Opening> reply) {
+        long nowNs = clock.monotonicNs();
+        Waiter waiter = new Waiter(gate, reply, nowNs + PATIENCE_NS);
+        if (waiting.size() >= MOST_WAITING) {
+            reply.fail(Failure.unavailable("too many reads are waiting at this node"));
+        } else if (gate.mode() == Gate.Mode.STALE_OK && !progress.isInTouch(nowNs)) {
+            giveUp(waiter);
+        } else {
+            if (gate.mode() != Gate.Mode.AFTER) {
+                waiter.index = UNCONFIRMED;
+                waiter.ticket = sequencer.requestRead(nowNs);
+                unconfirmed.add(waiter);
+            }
+            waiting.add(waiter);
+        }
+    }
+
+    void onConfirmed(long ticket, long index) {
+        while (!unconfirmed.isEmpty() && unconfirmed.element().ticket <= ticket) {
+            unconfirmed.remove().index = index;
+        }
+    }
+
+    /** @param appliedIndex the last entry that every partition has applied */
+    void release(long appliedIndex) {
+        Ledger ledger = progress.readable();
+        if (ledger == null || waiting.isEmpty()) {
+            return;
+        }
+        long position = ledger.applied().position();
+        for (int left = waiting.size(); left > 0; left--) {
+            Waiter waiter = waiting.remove();
+            if (waiter.index <= appliedIndex && waiter.gate.position() <= position) {
+                waiter.reply.succeed(new Opening(ledger, waiter.gate.position(), false));
+            } else {
+                waiting.add(waiter);
+            }
+        }
+    }
+
+    void expire(long nowNs) {
+        while (!unconfirmed.isEmpty() && nowNs - unconfirmed.element().deadlineNs >= 0) {
+            unconfirmed.remove();
+        }
+        while (!waiting.isEmpty() && nowNs - waiting.element().deadlineNs >= 0) {
+            giveUp(waiting.remove());
+        }
+    }
+
+    private void giveUp(Waiter waiter) {
+        Ledger ledger = progress.readable();
+        if (ledger != null && waiter.gate.mode() == Gate.Mode.STALE_OK) {
+            waiter.reply.succeed(new Opening(ledger, 0, true));
+            return;
+        }
+        String what = waiter.gate.mode() == Gate.Mode.AFTER
+                ? "this node has not reached position " + waiter.gate.position()
+                : "this node could not confirm with a leader that it is current";
+        waiter.reply.fail(Failure.unavailable(what + " (" + explanation.get() + ")"));
+    }
+}

@@ -1,0 +1,261 @@
+package org.shortfall.replica;
+
+import org.shortfall.audit.Audit;
+
+
+import java.nio.ByteBuffer;
+import org.shortfall.model.Clock;
+import org.shortfall.storage.DataFolder;
+import org.shortfall.protocol.Epoch;
+import java.util.concurrent.Executor;
+import org.shortfall.storage.Journal;
+import org.shortfall.ledger.Ledger;
+import org.shortfall.protocol.Parcel;
+import org.shortfall.prices.PriceDesk;
+import org.shortfall.consensus.Sequencer;
+import org.shortfall.consensus.Settings;
+import org.shortfall.protocol.service.ShardService;
+import org.shortfall.consensus.Snapshot;
+import java.util.function.Supplier;
+import java.util.concurrent.TimeUnit;
+/**
+ * One replica of one shard: the sequencer, its journal, the ledger and the price desk, wired together. It has no
+ * threads, sockets or clock of its own, so a node and the simulator run the same code. Drive it on {@link
+ * Stages#sequencer}; its {@link #service} is safe on any thread.
+ */
+public final class Replica {
+    private static final long STREAM_HEARTBEAT_NS = TimeUnit.MILLISECONDS.toNanos(25);
+    private static final long HASH_REPORT_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private final int self;
+    private final Executor sequencerThread;
+    private final Stages stages;
+    private final Clock clock;
+    private final Surroundings surroundings;
+    private final Journal journal;
+    private final Progress progress = new Progress();
+    private final Sequencer sequencer;
+    private final Intake intake;
+    private final Submissions submissions;
+    private final ReadGates gates;
+    private final PriceDesk desk;
+    private final ShortfallStream stream;
+    private final SnapshotTransfers transfers;
+    private final Applier applier;
+    private final StateHashes hashes;
+    private final StatusReport report;
+    private final ShardService service;
+
+    private boolean stepScheduled;
+    private long nextHeartbeatNs;
+    private long nextHashReportNs;
+
+    /**
+     * Recovers from the folder, which blocks on the disk.
+     *
+     * @param files opens the same folder for reading
+     * @param random must differ at each start
+     */
+    public Replica(
+            ReplicaSettings settings,
+            DataFolder folder,
+            Supplier<Audit> files,
+            Stages given,
+            Clock clock,
+            java.util.random.RandomGenerator random,
+            Surroundings surroundings) {
+        this.self = settings.self();
+        this.sequencerThread = given.sequencer();
+        this.stages = given.withSequencer(task -> sequencerThread.execute(() -> runAndStep(task)));
+        this.clock = clock;
+        this.surroundings = surroundings;
+        Recovered recovered = Recovered.from(folder, stages.snapshots(), surroundings::log);
+        journal = recovered.journal();
+        JournalWriter writer = new JournalWriter(journal, stages.journal(), this::onDurable);
+        transfers = new SnapshotTransfers(folder);
+        nextHeartbeatNs = clock.monotonicNs();
+        nextHashReportNs = nextHeartbeatNs;
+        sequencer = new Sequencer(settings.sequencer(), recovered.disk(), recovered.log(), random, new Effects(writer), clock.monotonicNs());
+
+        long boot = random.nextLong() | 1;
+        intake = new Intake(sequencer);
+        submissions = new Submissions(boot, self, intake, surroundings);
+        desk = new PriceDesk(new PriceDesk.Options(self, Settings.VOTERS, boot), stages.prices(), clock, this::unsweptEpochs, new PriceEffects());
+        Answers answers = new Answers(desk.freshness(), progress, clock);
+        stream = new ShortfallStream(answers);
+        Ledgers ledgers = new Ledgers(settings.shard(), stages, folder, desk, answers, stream);
+        SnapshotTaker taker = new SnapshotTaker(folder, writer, stages, settings.snapshotEveryBytes(), this::onSnapshotTaken);
+        applier = new Applier(sequencer, submissions, taker, ledgers, desk, answers, progress, stages.sequencer());
+        hashes = new StateHashes(self);
+        report = new StatusReport(settings, sequencer, progress, hashes, desk, surroundings, clock);
+        gates = new ReadGates(sequencer, progress, stages.sequencer(), clock, report::explanation);
+        Queries queries = new Queries(gates, answers, new PastQueries(files), report, new Commands(sequencer, report, surroundings), stages);
+        service = new Service(settings.shard(), stages, clock, progress, submissions, gates, answers, desk, stream, queries);
+        applier.restore(recovered.snapshot());
+    }
+
+    public ShardService service() {
+        return service;
+    }
+
+    /** Returns the time by which it must be called again. */
+    public long tick() {
+        long nowNs = clock.monotonicNs();
+        long dueNs = sequencer.tick(nowNs);
+        submissions.expire(nowNs);
+        gates.expire(nowNs);
+        desk.tick();
+        if (nowNs - nextHeartbeatNs >= 0) {
+            nextHeartbeatNs = nowNs + STREAM_HEARTBEAT_NS;
+            stages.front().execute(stream::heartbeat);
+        }
+        if (nowNs - nextHashReportNs >= 0) {
+            reportHashes();
+        }
+        step();
+        return dueNs;
+    }
+
+    public void onPeerMessage(int member, byte[] message) {
+        switch (Topic.of(message)) {
+            case SEQUENCER -> sequencer.onMessage(member, ByteBuffer.wrap(message, 1, message.length - 1), clock.monotonicNs());
+            case PARCELS -> Parcel.unpack(Topic.content(message)).forEach(intake::offer);
+            case PRICES -> desk.fromPeer(member, Topic.content(message));
+            case STATE_HASHES -> {
+                hashes.onReport(member, Topic.content(message));
+                actOnVerdict();
+            }
+        }
+        scheduleStep();
+    }
+
+    /** Bulk messages to this member may have been lost. */
+    public void onMessagesLost(int member) {
+        submissions.onMessagesLost(member);
+        scheduleStep();
+    }
+
+    /** Before a planned stop: hands leadership over, and sends clients to other sites. */
+    public void retire() {
+        progress.retire();
+        sequencer.retire();
+    }
+
+    public boolean isLeader() {
+        return sequencer.isLeader();
+    }
+
+    /** Call once no stage runs any more. */
+    public void close() {
+        transfers.closeOlderThan(Long.MAX_VALUE);
+        journal.close();
+    }
+
+    private void runAndStep(Runnable task) {
+        task.run();
+        scheduleStep();
+    }
+
+    /** One step follows all that is already queued, so that inputs which arrive together share an entry. */
+    private void scheduleStep() {
+        if (!stepScheduled) {
+            stepScheduled = true;
+            sequencerThread.execute(this::step);
+        }
+    }
+
+    private void step() {
+        stepScheduled = false;
+        submissions.send();
+        intake.propose();
+        applier.advance();
+        gates.release(applier.appliedIndex());
+    }
+
+    private void onDurable(long writeNumber) {
+        stages.sequencer().execute(() -> sequencer.onPersisted(writeNumber, clock.monotonicNs()));
+    }
+
+    private int unsweptEpochs() {
+        Ledger ledger = progress.latest();
+        return ledger == null ? 0 : ledger.unsweptEpochs();
+    }
+
+    private void onSnapshotTaken(Snapshot snapshot, long stateHash) {
+        sequencer.compact(snapshot);
+        long oldestInUse = sequencer.oldestSnapshotInUse();
+        stages.snapshots().execute(() -> transfers.closeOlderThan(oldestInUse));
+        report.count("snapshots");
+        hashes.onOwnHash(snapshot.index(), stateHash);
+        reportHashes();
+        actOnVerdict();
+    }
+
+    private void reportHashes() {
+        nextHashReportNs = clock.monotonicNs() + HASH_REPORT_NS;
+        byte[] message = Topic.STATE_HASHES.wrap(hashes.report());
+        for (int step = 1; step < Settings.VOTERS; step++) {
+            surroundings.send((self + step) % Settings.VOTERS, message, false);
+        }
+    }
+
+    private void actOnVerdict() {
+        boolean trusted = hashes.verdict() == StateHashes.Verdict.TRUSTED;
+        applier.setTrusted(trusted);
+        if (!trusted) {
+            progress.setReadable(false);
+            stages.front().execute(() -> stream.interrupt("this node's state differs from a peer's"));
+        }
+        if (hashes.verdict() == StateHashes.Verdict.DIVERGED) {
+            surroundings.rebuild("its state differs from the one that both peers have at the same position");
+        }
+    }
+
+    private final class Effects extends SequencerHost {
+        Effects(JournalWriter writer) {
+            super(surroundings, writer, transfers, stages);
+        }
+
+        @Override
+        Sequencer sequencer() {
+            return sequencer;
+        }
+
+        @Override
+        void onSnapshotReceived(Snapshot snapshot) {
+            report.count("snapshots_received");
+            applier.restore(snapshot);
+        }
+
+        @Override
+        public void onLeaderChanged(int leader, long term) {
+            if (leader != Sequencer.NOBODY) {
+                report.count("leader_changes");
+            }
+            intake.onLeaderChanged();
+            submissions.onLeaderChanged(leader);
+            desk.leadership(term, leader == Sequencer.NOBODY ? PriceDesk.NO_LEADER : leader);
+        }
+
+        @Override
+        public void onReadConfirmed(long ticket, long index) {
+            gates.onConfirmed(ticket, index);
+        }
+    }
+
+    private final class PriceEffects implements PriceDesk.Output {
+        @Override
+        public void propose(long term, Epoch epoch) {
+            byte[] body = epoch.encode();
+            stages.sequencer().execute(() -> {
+                report.add("epoch_bytes", body.length);
+                intake.addEpoch(term, body);
+            });
+        }
+
+        @Override
+        public void send(int peer, byte[] message) {
+            stages.sequencer().execute(() -> surroundings.send(peer, Topic.PRICES.wrap(message), false));
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package org.shortfall.replica;
+
+
+
+import org.shortfall.consensus.ChunkRead;
+import org.shortfall.consensus.Host;
+import org.shortfall.consensus.Sequencer;
+import org.shortfall.consensus.Snapshot;
+/** Carries out the sequencer's effects on the network and the disk, and brings it the results. */
+abstract class SequencerHost implements Host {
+    private final Surroundings surroundings;
+    private final JournalWriter journal;
+    private final SnapshotTransfers transfers;
+    private final Stages stages;
+
+    SequencerHost(Surroundings surroundings, JournalWriter journal, SnapshotTransfers transfers, Stages stages) {
+        this.surroundings = surroundings;
+        this.journal = journal;
+        this.transfers = transfers;
+        this.stages = stages;
+    }
+
+    abstract Sequencer sequencer();
+
+    /** A peer's snapshot is durable here, and the ledger must start again from it. */
+    abstract void onSnapshotReceived(Snapshot snapshot);
+
+    @Override
+    public void send(int to, byte[] message, boolean urgent) {
+        surroundings.send(to, Topic.SEQUENCER.wrap(message), urgent);
+    }
+
+    @Override
+    public void write(long writeNumber, byte[] record, long entryIndex) {
+        journal.append(writeNumber, record, entryIndex);
+    }
+
+    @Override
+    public void readChunk(ChunkRead read) {
+        stages.snapshots().execute(() -> {
+            byte[] chunk = transfers.read(read);
+            stages.sequencer().execute(() -> sequencer().onChunkRead(read, chunk));
+        });
+    }
+
+    @Override
+    public void writeChunk(Snapshot snapshot, long offset, byte[] bytes) {
+        stages.snapshots().execute(() -> {
+            transfers.write(snapshot, offset, bytes);
+            stages.sequencer().execute(() -> sequencer().onChunkWritten(snapshot, offset + bytes.length));
+        });
+    }
+
+    @Override
+    public void installSnapshot(Snapshot snapshot) {
+        stages.snapshots().execute(() -> {
+            boolean intact = transfers.publish();
+            stages.sequencer().execute(() -> {
+                if (intact) {
+                    journal.markGap(snapshot.index());
+                    onSnapshotReceived(snapshot);
+                    sequencer().onSnapshotInstalled(snapshot);
+                } else {
+                    sequencer().onSnapshotRejected(snapshot);
+                }
+            });
+        });
+    }
+
+    @Override
+    public void onEvent(String description) {
+        surroundings.log(description);
+    }
+}

@@ -1,0 +1,120 @@
+package org.shortfall.replica;
+
+
+
+import org.shortfall.model.Answer;
+import java.util.Arrays;
+import org.shortfall.protocol.Body;
+import org.shortfall.model.Clock;
+import java.util.function.Consumer;
+import org.shortfall.protocol.service.Failure;
+import org.shortfall.protocol.FeedMessage;
+import org.shortfall.protocol.FeedOutcome;
+import org.shortfall.protocol.service.Gate;
+import org.shortfall.model.Input;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.ledger.Ledger;
+import java.util.List;
+import org.shortfall.protocol.service.NameIds;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.OptionalLong;
+import org.shortfall.prices.PriceDesk;
+import org.shortfall.protocol.service.Query;
+import org.shortfall.protocol.Records;
+import org.shortfall.protocol.service.Reply;
+import org.shortfall.protocol.service.ShardService;
+import org.shortfall.protocol.service.StreamSink;
+import org.shortfall.model.Tick;
+import org.shortfall.protocol.service.Receipt;
+
+/** Takes a client session's calls to the stage that answers them. */
+record Service(
+        int shard,
+        Stages stages,
+        Clock clock,
+        Progress progress,
+        Submissions submissions,
+        ReadGates gates,
+        Answers answers,
+        PriceDesk desk,
+        ShortfallStream stream,
+        Queries queries)
+        implements ShardService {
+    private static final long CUT_OFF_MS = 1000;
+
+    @Override
+    public NameIds names() {
+        return (space, name) -> {
+            Ledger ledger = progress.latest();
+            return ledger == null ? NameIds.UNKNOWN : ledger.names().of(space).id(name);
+        };
+    }
+
+    @Override
+    public boolean isServing() {
+        return progress.isServing(clock.monotonicNs());
+    }
+
+    @Override
+    public void submit(Body body, boolean withAnswers, Reply<Receipt> reply) {
+        if (progress.readable() == null || progress.outOfTouchMs(clock.monotonicNs()) > CUT_OFF_MS) {
+            reply.fail(Failure.unavailable("this node is catching up, or is cut off from a majority, and takes no inputs"));
+            return;
+        }
+        try {
+            requireNoFutureTicks(body);
+        } catch (InvalidInputException e) {
+            reply.fail(Failure.invalid(Objects.requireNonNull(e.getMessage())));
+            return;
+        }
+        byte[] encoded = body.encode();
+        stages.sequencer().execute(() -> submissions.add(encoded, withAnswers, reply, clock.monotonicNs()));
+    }
+
+    private void requireNoFutureTicks(Body body) {
+        if (body instanceof Records records) {
+            for (Input input : records.inputs()) {
+                if (input instanceof Tick tick) {
+                    desk.freshness().requireNotFuture(tick);
+                }
+            }
+        }
+    }
+
+    @Override
+    public void read(String[] accounts, int[] ids, Gate gate, Reply<@Nullable Answer[]> reply) {
+        gates.pass(gate, reply.after(opening -> opening.ledger()
+                .read(Arrays.asList(accounts), opening.position(),
+                        values -> reply.succeed(answers.now(opening.unordered()).answersOrNulls(values)))));
+    }
+
+    @Override
+    public void publish(FeedMessage message, Consumer<FeedOutcome> reply) {
+        desk.publish(message, reply);
+    }
+
+    @Override
+    public Runnable subscribe(OptionalLong afterEpoch, Gate gate, StreamSink sink) {
+        ShortfallStream.Subscription subscription = new ShortfallStream.Subscription(sink);
+        gates.pass(gate, Reply.of(opening -> join(subscription, afterEpoch, opening.ledger()), sink::onFailure));
+        return subscription::cancel;
+    }
+
+    private void join(ShortfallStream.Subscription subscription, OptionalLong afterEpoch, Ledger ledger) {
+        stages.front().execute(() -> {
+            if (afterEpoch.isPresent()) {
+                stream.resume(subscription, afterEpoch.getAsLong(), ledger);
+            } else {
+                stream.startWithList(subscription, ledger);
+            }
+            // An idle shard cuts no epochs, and a subscriber needs one to start from.
+            submit(new Records(0, List.of()), false, Reply.of(_ -> {}, _ -> {}));
+        });
+    }
+
+    @Override
+    public <R> void query(Query<R> query, Gate gate, Reply<R> reply) {
+        queries.answer(query, gate, Reply.of(result -> reply.succeed(query.resultType().cast(result)), reply::fail));
+    }
+}

@@ -1,0 +1,125 @@
+package org.shortfall.replica;
+
+
+
+import org.shortfall.model.Answer;
+import java.util.ArrayList;
+import org.shortfall.ledger.Crossings;
+import org.shortfall.protocol.service.Failure;
+import org.shortfall.ledger.Ledger;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.protocol.service.StreamSink;
+import org.shortfall.model.Tag;
+import org.shortfall.protocol.service.Listing;
+
+/** Gives each subscriber every epoch's crossings after its cursor, once. Confined to the ledger's front. */
+final class ShortfallStream {
+    private static final int MOST_SUBSCRIBERS = 4096;
+
+    /** One subscriber, from the moment that it asks. */
+    static final class Subscription {
+        private final StreamSink sink;
+        private long afterEpoch;
+        private volatile boolean cancelled;
+
+        Subscription(StreamSink sink) {
+            this.sink = sink;
+        }
+
+        void cancel() {
+            cancelled = true;
+        }
+    }
+
+    private final Answers answers;
+    private final List<Subscription> joining = new ArrayList<>();
+    private final List<Subscription> following = new ArrayList<>();
+    private @Nullable Tag lastSwept;
+
+    ShortfallStream(Answers answers) {
+        this.answers = answers;
+    }
+
+    void startWithList(Subscription subscription, Ledger ledger) {
+        if (admit(subscription)) {
+            ledger.shortfallsAtNextEpoch(list -> {
+                if (joining.remove(subscription)) {
+                    Answers.Aging aging = answers.now(false);
+                    subscription.sink.onList(list.tag(), aging.answers(list.accounts()), aging.agedAtNs);
+                    subscription.afterEpoch = list.tag().epoch();
+                    following.add(subscription);
+                }
+            });
+        }
+    }
+
+    void resume(Subscription subscription, long afterEpoch, Ledger ledger) {
+        if (admit(subscription)) {
+            ledger.crossingsAfter(afterEpoch, missed -> {
+                if (!joining.remove(subscription)) {
+                    return;
+                }
+                if (missed == null) {
+                    subscription.sink.onGap("this node no longer knows every change after epoch " + afterEpoch);
+                    return;
+                }
+                subscription.afterEpoch = afterEpoch;
+                missed.forEach(crossings -> deliver(crossings, List.of(subscription)));
+                following.add(subscription);
+            });
+        }
+    }
+
+    private boolean admit(Subscription subscription) {
+        if (joining.size() + following.size() >= MOST_SUBSCRIBERS) {
+            subscription.sink.onFailure(Failure.unavailable("this node has " + MOST_SUBSCRIBERS + " subscribers"));
+            return false;
+        }
+        return joining.add(subscription);
+    }
+
+    void onSwept(Crossings crossings) {
+        lastSwept = crossings.tag();
+        deliver(crossings, following);
+    }
+
+    private void deliver(Crossings crossings, List<Subscription> subscriptions) {
+        if (crossings.accounts().isEmpty() || subscriptions.isEmpty()) {
+            return;
+        }
+        Answers.Aging aging = answers.now(false);
+        List<Answer> changes = aging.answers(crossings.accounts());
+        for (Subscription subscription : subscriptions) {
+            if (!subscription.cancelled && crossings.tag().epoch() > subscription.afterEpoch) {
+                subscription.afterEpoch = crossings.tag().epoch();
+                subscription.sink.onChanges(crossings.tag(), changes, aging.agedAtNs);
+            }
+        }
+    }
+
+    void heartbeat() {
+        joining.removeIf(subscription -> subscription.cancelled);
+        following.removeIf(subscription -> subscription.cancelled);
+        if (lastSwept == null || following.isEmpty()) {
+            return;
+        }
+        Answers.Aging aging = answers.now(false);
+        Listing age = aging.listing(lastSwept, List.of(), 0);
+        for (Subscription subscription : following) {
+            // A subscriber that came from a site further ahead must not see an older tag.
+            if (age.tag().epoch() >= subscription.afterEpoch) {
+                subscription.sink.onHeartbeat(age.tag(), age.priceAgeMs(), age.stale(), aging.agedAtNs);
+            }
+        }
+    }
+
+    /** Ends every subscription. Another site may still know what this one skips, so none is told of a gap. */
+    void interrupt(String reason) {
+        lastSwept = null;
+        for (List<Subscription> subscriptions : List.of(joining, following)) {
+            subscriptions.forEach(subscription -> subscription.sink.onFailure(Failure.unavailable(reason)));
+            subscriptions.clear();
+        }
+    }
+}

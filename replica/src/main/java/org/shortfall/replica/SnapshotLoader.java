@@ -1,0 +1,52 @@
+package org.shortfall.replica;
+
+
+
+import java.util.function.Consumer;
+import java.util.concurrent.Executor;
+import org.shortfall.ledger.Ledger;
+import org.shortfall.protocol.SnapshotChunks;
+import org.shortfall.storage.SnapshotId;
+import org.shortfall.storage.SnapshotReader;
+import org.shortfall.storage.Snapshots;
+import org.shortfall.model.Tag;
+/** Reads a snapshot file into a new ledger, a few chunks ahead of it. Confined to the snapshots' executor. */
+final class SnapshotLoader {
+    private static final int CHUNKS_AHEAD = 16;
+
+    private final SnapshotReader file;
+    private final Ledger ledger;
+    private final Executor disk;
+    private final Consumer<Tag> done;
+    private boolean ended;
+
+    private SnapshotLoader(SnapshotReader file, Ledger ledger, Executor disk, Consumer<Tag> done) {
+        this.file = file;
+        this.ledger = ledger;
+        this.disk = disk;
+        this.done = done;
+    }
+
+    static void load(Snapshots snapshots, SnapshotId id, Ledger ledger, Executor disk, Consumer<Tag> done) {
+        disk.execute(() -> {
+            SnapshotLoader loader = new SnapshotLoader(snapshots.read(id), ledger, disk, done);
+            for (int i = 0; i < CHUNKS_AHEAD; i++) {
+                loader.passChunk();
+            }
+        });
+    }
+
+    private void passChunk() {
+        if (ended) {
+            return;
+        }
+        byte[] chunk = SnapshotChunks.read(file);
+        if (chunk != null) {
+            ledger.restore(chunk, () -> disk.execute(this::passChunk));
+        } else {
+            ended = true;
+            file.close();
+            ledger.finishRestore(done);
+        }
+    }
+}

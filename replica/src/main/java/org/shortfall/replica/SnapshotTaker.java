@@ -1,0 +1,104 @@
+package org.shortfall.replica;
+
+
+
+import org.shortfall.storage.DataFolder;
+import org.shortfall.consensus.Entry;
+import org.shortfall.ledger.Ledger;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import org.shortfall.consensus.Snapshot;
+import org.shortfall.protocol.SnapshotChunks;
+import org.shortfall.storage.SnapshotId;
+import org.shortfall.ledger.SnapshotSink;
+import org.shortfall.storage.SnapshotWriter;
+import org.shortfall.model.Tag;
+/** Writes a snapshot whenever the journal has grown enough. Every replica picks the same entries to do so at. */
+final class SnapshotTaker {
+    // Replaying and storing an entry costs something, however small it is.
+    private static final int ENTRY_OVERHEAD_BYTES = 1024;
+
+    /** Hears, on the sequencer's thread, of each snapshot that has become durable. */
+    interface Listener {
+        void onTaken(Snapshot snapshot, long stateHash);
+    }
+
+    private final DataFolder folder;
+    private final JournalWriter journal;
+    private final Stages stages;
+    private final long everyBytes;
+    private final Listener listener;
+    private long bytesSinceLast;
+    private boolean busy;
+
+    SnapshotTaker(DataFolder folder, JournalWriter journal, Stages stages, long everyBytes, Listener listener) {
+        this.folder = folder;
+        this.journal = journal;
+        this.stages = stages;
+        this.everyBytes = everyBytes;
+        this.listener = listener;
+    }
+
+    void onRestored() {
+        bytesSinceLast = 0;
+    }
+
+    /** Call when {@code ledger} has been given all of this entry and nothing after it. */
+    void onApplied(Entry entry, Ledger ledger) {
+        bytesSinceLast += ENTRY_OVERHEAD_BYTES + entry.payload().length;
+        if (bytesSinceLast >= everyBytes) {
+            bytesSinceLast = 0;
+            if (!busy) {
+                busy = true;
+                ledger.snapshot(new FileSink(entry.index(), entry.term()));
+            }
+        }
+    }
+
+    private final class FileSink implements SnapshotSink {
+        private final long index;
+        private final long term;
+        private @Nullable SnapshotWriter file;
+
+        FileSink(long index, long term) {
+            this.index = index;
+            this.term = term;
+        }
+
+        @Override
+        public void begin(Tag tag) {
+            stages.snapshots().execute(() -> file = folder.snapshots().write(id(tag)));
+        }
+
+        @Override
+        public void write(byte[] chunk, Runnable written) {
+            stages.snapshots().execute(() -> {
+                SnapshotChunks.write(Objects.requireNonNull(file), chunk);
+                written.run();
+            });
+        }
+
+        @Override
+        public void finish(Tag tag, long stateHash) {
+            // An entry can commit on the other two disks, and be applied here, before this disk has it.
+            journal.whenDurable(() -> stages.snapshots().execute(() -> publish(id(tag), stateHash)));
+        }
+
+        private void publish(SnapshotId id, long stateHash) {
+            try (SnapshotWriter finished = Objects.requireNonNull(file)) {
+                SnapshotChunks.end(finished);
+                finished.publish();
+            }
+            Snapshot snapshot = SnapshotTransfers.describe(folder.snapshots(), id);
+            folder.trim();
+            stages.sequencer().execute(() -> {
+                busy = false;
+                listener.onTaken(snapshot, stateHash);
+            });
+        }
+
+        private SnapshotId id(Tag tag) {
+            return new SnapshotId(index, term, tag.position());
+        }
+    }
+}

@@ -1,0 +1,24 @@
+package org.shortfall.replica;
+
+
+
+import java.util.concurrent.Executor;
+import java.util.List;
+/**
+ * Where a replica's work runs. Each executor runs one task at a time, in order. A task that throws must end the replica.
+ *
+ * @param sequencer also the thread on which the replica is driven
+ * @param queries for slow, rare work, such as recomputing an old answer
+ */
+public record Stages(
+        Executor sequencer,
+        Executor journal,
+        Executor snapshots,
+        Executor front,
+        List<Executor> partitions,
+        Executor prices,
+        Executor queries) {
+    Stages withSequencer(Executor other) {
+        return new Stages(other, journal, snapshots, front, partitions, prices, queries);
+    }
+}

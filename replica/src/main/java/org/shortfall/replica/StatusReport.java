@@ -1,0 +1,115 @@
+package org.shortfall.replica;
+
+
+
+import org.shortfall.model.Clock;
+import java.util.function.Consumer;
+import org.shortfall.ledger.Counts;
+import org.shortfall.ledger.Ledger;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.shortfall.protocol.service.NodeStatus;
+import org.shortfall.prices.PriceDesk;
+import org.shortfall.consensus.Sequencer;
+import org.shortfall.consensus.Status;
+import org.shortfall.model.Tag;
+import java.util.concurrent.TimeUnit;
+import java.util.TreeMap;
+/** This replica's account of itself. Confined to the sequencer's thread. */
+final class StatusReport {
+    private final ReplicaSettings settings;
+    private final Sequencer sequencer;
+    private final Progress progress;
+    private final StateHashes hashes;
+    private final PriceDesk desk;
+    private final Surroundings surroundings;
+    private final Clock clock;
+    private final Map<String, Long> counters = new TreeMap<>(
+            Map.of("leader_changes", 0L, "snapshots", 0L, "snapshots_received", 0L, "epoch_bytes", 0L));
+
+    StatusReport(ReplicaSettings settings, Sequencer sequencer, Progress progress, StateHashes hashes, PriceDesk desk, Surroundings surroundings, Clock clock) {
+        this.settings = settings;
+        this.sequencer = sequencer;
+        this.progress = progress;
+        this.hashes = hashes;
+        this.desk = desk;
+        this.surroundings = surroundings;
+        this.clock = clock;
+    }
+
+    void count(String counter) {
+        add(counter, 1);
+    }
+
+    void add(String counter, long amount) {
+        counters.merge(counter, amount, Long::sum);
+    }
+
+    /** What this replica is doing or waiting for, in plain words. */
+    String explanation() {
+        String waitingFor = sequencer.status().waitingFor();
+        if (hashes.verdict() != StateHashes.Verdict.TRUSTED) {
+            return "its state differs from a peer's, so it answers nothing until the third replica says which is right";
+        } else if (waitingFor != null) {
+            return waitingFor;
+        } else if (progress.readable() == null) {
+            return "catching up with the journal";
+        }
+        return progress.isServing(clock.monotonicNs()) ? "serving" : "behind, or out of touch with the leader";
+    }
+
+    /** Completes on another stage. */
+    void status(Consumer<NodeStatus> done) {
+        Status core = sequencer.status();
+        String explanation = explanation();
+        List<NodeStatus.Peer> peers = core.peers().stream().map(peer -> describe(peer, core)).toList();
+        Map<String, Long> totals = new TreeMap<>(counters);
+        Map<String, Long> gauges = new TreeMap<>();
+        totals.put("entries", core.commitIndex());
+        gauges.put("suspicion_timeout_ms", TimeUnit.NANOSECONDS.toMillis(core.suspicionTimeoutNs()));
+        surroundings.measure(totals, gauges);
+        withCounts(counts -> desk.status(prices -> {
+            gauges.put("accounts", (long) counts.accounts());
+            gauges.put("instruments", (long) counts.instruments());
+            gauges.put("accounts_in_shortfall", (long) counts.inShortfall());
+            gauges.put("suspended_inputs", (long) counts.suspended());
+            gauges.put("open_sources", (long) counts.openSources());
+            gauges.put("identity_bytes", counts.identityBytes());
+            gauges.put("wall_ns", clock.wallNs());
+            done.accept(new NodeStatus(
+                    settings.members().get(settings.self()),
+                    settings.site(),
+                    settings.shard(),
+                    core.role().name().toLowerCase(Locale.ROOT),
+                    core.term(),
+                    core.leader() == Sequencer.NOBODY ? null : settings.members().get(core.leader()),
+                    core.verified(),
+                    progress.isServing(clock.monotonicNs()),
+                    explanation,
+                    counts.tag().position(),
+                    counts.tag().epoch(),
+                    peers,
+                    prices.feeds(),
+                    totals,
+                    gauges));
+        }));
+    }
+
+    private void withCounts(Consumer<Counts> next) {
+        Ledger ledger = progress.latest();
+        if (ledger == null) {
+            next.accept(new Counts(new Tag(settings.shard(), 0, 0), 0, 0, 0, 0, 0, 0));
+        } else {
+            ledger.counts(next);
+        }
+    }
+
+    private NodeStatus.Peer describe(Status.Peer peer, Status core) {
+        return new NodeStatus.Peer(
+                settings.members().get(peer.id()),
+                peer.silentNs() < 0 ? -1 : TimeUnit.NANOSECONDS.toMillis(peer.silentNs()),
+                core.role() == Status.Role.LEADER ? core.lastIndex() - peer.durableIndex() : 0,
+                surroundings.bytesSent(peer.id()));
+    }
+}

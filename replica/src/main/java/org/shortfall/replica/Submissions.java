@@ -1,0 +1,112 @@
+package org.shortfall.replica;
+
+
+
+import java.util.ArrayDeque;
+import java.nio.ByteBuffer;
+import java.util.Deque;
+import org.shortfall.protocol.service.Failure;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.protocol.Parcel;
+import org.shortfall.protocol.service.Reply;
+import org.shortfall.consensus.Sequencer;
+import java.util.concurrent.TimeUnit;
+import org.shortfall.protocol.service.Receipt;
+
+/** The bodies that this node's clients wait on: sent to each new leader until this replica meets them in the journal. */
+final class Submissions {
+    static final long MOST_PENDING_BYTES = 32 << 20;
+    private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(2);
+    // Tiny bodies still cost memory.
+    private static final int OVERHEAD_BYTES = 256;
+
+    /** A body that has not been seen in the journal yet. */
+    record Pending(Parcel parcel, boolean withAnswers, Reply<Receipt> reply, long deadlineNs) {}
+
+    private final long origin;
+    private final int self;
+    private final Intake intake;
+    private final Surroundings surroundings;
+    private final Map<Long, Pending> pending = new LinkedHashMap<>();
+    private final Deque<Pending> unsent = new ArrayDeque<>();
+    private long pendingBytes;
+    private long lastRequest;
+    private int leader = Sequencer.NOBODY;
+
+    Submissions(long origin, int self, Intake intake, Surroundings surroundings) {
+        this.origin = origin;
+        this.self = self;
+        this.intake = intake;
+        this.surroundings = surroundings;
+    }
+
+    void add(byte[] body, boolean withAnswers, Reply<Receipt> reply, long nowNs) {
+        if (pendingBytes > MOST_PENDING_BYTES) {
+            reply.fail(Failure.unavailable("this node has too many inputs waiting for the journal; send them again"));
+            return;
+        }
+        Parcel parcel = new Parcel(origin, ++lastRequest, ByteBuffer.wrap(body));
+        Pending added = new Pending(parcel, withAnswers, reply, nowNs + PATIENCE_NS);
+        pending.put(parcel.request(), added);
+        pendingBytes += OVERHEAD_BYTES + body.length;
+        unsent.add(added);
+    }
+
+    /** Whoever waits for this committed parcel here. A second copy finds nobody. */
+    @Nullable Pending claim(Parcel parcel) {
+        Pending claimed = parcel.origin() == origin ? pending.remove(parcel.request()) : null;
+        if (claimed != null) {
+            pendingBytes -= OVERHEAD_BYTES + claimed.parcel().sizeBytes();
+        }
+        return claimed;
+    }
+
+    void onLeaderChanged(int newLeader) {
+        leader = newLeader;
+        sendAllAgain();
+    }
+
+    void onMessagesLost(int member) {
+        if (member == leader) {
+            sendAllAgain();
+        }
+    }
+
+    private void sendAllAgain() {
+        unsent.clear();
+        unsent.addAll(pending.values());
+    }
+
+    void send() {
+        while (!unsent.isEmpty()) {
+            Parcel parcel = unsent.element().parcel();
+            if (pending.containsKey(parcel.request()) && !sendToLeader(parcel)) {
+                return;
+            }
+            unsent.remove();
+        }
+    }
+
+    private boolean sendToLeader(Parcel parcel) {
+        if (leader == self) {
+            intake.offer(parcel);
+            return true;
+        }
+        return leader != Sequencer.NOBODY
+                && surroundings.send(leader, Topic.PARCELS.wrap(Parcel.pack(List.of(parcel))), false);
+    }
+
+    void expire(long nowNs) {
+        while (!pending.isEmpty()) {
+            Pending oldest = pending.values().iterator().next();
+            if (nowNs - oldest.deadlineNs() < 0) {
+                return;
+            }
+            claim(oldest.parcel());
+            oldest.reply().fail(Failure.unavailable("no majority confirmed the inputs in time; their outcome is unknown"));
+        }
+    }
+}

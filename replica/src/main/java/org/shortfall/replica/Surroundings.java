@@ -1,0 +1,31 @@
+package org.shortfall.replica;
+
+
+
+import java.util.Map;
+
+/** What a replica needs from the process around it. Called on the sequencer's thread. */
+public interface Surroundings {
+    /**
+     * Sends to another replica. The message may be lost.
+     *
+     * @param urgent small and wanted soon, so it should overtake the bulk traffic
+     * @return false if there was no room for it
+     */
+    boolean send(int member, byte[] message, boolean urgent);
+
+    /** Message bytes taken for this member since the process started. */
+    long bytesSent(int member);
+
+    /** Adds the process's own figures to a status. */
+    void measure(Map<String, Long> counters, Map<String, Long> gauges);
+
+    /** Something rare that belongs in the operator's log, in plain words. */
+    void log(String event);
+
+    /** Records an operator's override durably, before it takes effect. */
+    void audit(String event);
+
+    /** The other two replicas agree on a state that this one does not have. Stop it, and start it on an empty disk. */
+    void rebuild(String reason);
+}

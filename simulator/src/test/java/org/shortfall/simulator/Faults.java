@@ -1,0 +1,191 @@
+package org.shortfall.simulator;
+
+
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.shortfall.replica.Replica;
+import org.shortfall.storage.SimulatedDisk;
+import static org.shortfall.simulator.Timeline.MS;
+import static org.shortfall.simulator.Timeline.SECOND;
+
+/** Draws faults that overlap freely, but for the one assumption: only one disk is damaged at a time. */
+final class Faults {
+    private final Simulation simulation;
+    private final Timeline timeline;
+    private final Network network;
+    private final Map<Integer, SimulatedDisk> backups = new HashMap<>();
+    private final List<Consumer<Machine>> kinds = new ArrayList<>();
+    private Machine damaged;
+
+    Faults(Simulation simulation) {
+        this.simulation = simulation;
+        timeline = simulation.timeline;
+        network = simulation.network;
+        List<Consumer<Machine>> all = List.of(
+                machine -> stop(machine, Machine::kill),
+                machine -> stop(machine, Machine::losePower),
+                _ -> simulation.machines.forEach(machine -> stop(machine, Machine::losePower)),
+                machine -> machine.pauseFor(aWhile()),
+                machine -> machine.disk.crashAfter(timeline.between(0, 60)),
+                this::retire,
+                this::isolate,
+                this::cutOneLink,
+                this::flap,
+                _ -> during(() -> network.setLoss(0.05), () -> network.setLoss(0.001)),
+                machine -> damage(machine, machine.disk::wipe),
+                this::restoreBackup,
+                machine -> damage(machine, () -> flipBit(machine.disk)),
+                this::failDisk,
+                this::slowDisk,
+                this::stepClocks,
+                this::harmFeed);
+        // Each run keeps to a few kinds, so that each is met often and in odd company.
+        for (long count = timeline.between(2, 8); count > 0; count--) {
+            kinds.add(timeline.any(all));
+        }
+    }
+
+    void strikeFor(long durationNs) {
+        long endNs = timeline.nowNs() + durationNs;
+        while (timeline.nowNs() < endNs) {
+            Machine victim = timeline.chance(0.4)
+                    ? simulation.machines.stream().filter(Machine::leads).findFirst().orElse(anyMachine())
+                    : anyMachine();
+            Machine saved = anyMachine();
+            if (!backups.containsKey(saved.site) || timeline.chance(0.2)) {
+                backups.put(saved.site, saved.disk.copy());
+            }
+            timeline.any(kinds).accept(victim);
+            simulation.run(timeline.chance(0.3) ? timeline.between(0, 30 * MS) : timeline.between(0, 600 * MS));
+            noteRepair();
+        }
+    }
+
+    private void noteRepair() {
+        Machine suspect = damaged;
+        if (suspect != null) {
+            suspect.status(status -> damaged = status.verified() ? null : damaged);
+            simulation.run(10 * MS);
+        }
+    }
+
+    private void stop(Machine machine, Consumer<Machine> how) {
+        during(() -> how.accept(machine), machine::start);
+    }
+
+    private void retire(Machine machine) {
+        machine.drive(Replica::retire);
+        simulation.run(timeline.between(0, 100 * MS));
+        stop(machine, Machine::kill);
+    }
+
+    private void isolate(Machine machine) {
+        during(() -> network.isolate(machine.site), () -> {
+            network.heal(machine.site, (machine.site + 1) % 3);
+            network.heal(machine.site, (machine.site + 2) % 3);
+        });
+    }
+
+    private void cutOneLink(Machine machine) {
+        int other = otherSite(machine);
+        switch (timeline.random.nextInt(3)) {
+            case 0 -> network.cut(machine.site, other);
+            case 1 -> network.cutOneWay(machine.site, other);
+            default -> network.cutOneWay(other, machine.site);
+        }
+        timeline.after(aWhile(), () -> network.heal(machine.site, other));
+    }
+
+    private void flap(Machine machine) {
+        int other = otherSite(machine);
+        long periodNs = timeline.between(20 * MS, 150 * MS);
+        for (int turn = 0; turn < 5; turn++) {
+            timeline.after(turn * periodNs, () -> network.cut(machine.site, other));
+            timeline.after(turn * periodNs + periodNs / 2, () -> network.heal(machine.site, other));
+        }
+    }
+
+    private void restoreBackup(Machine machine) {
+        SimulatedDisk backup = backups.get(machine.site);
+        if (backup != null) {
+            damage(machine, () -> machine.disk.restore(backup));
+        }
+    }
+
+    private void damage(Machine machine, Runnable harm) {
+        if (damaged == null || damaged.equals(machine)) {
+            damaged = machine;
+            machine.log("has its disk damaged");
+            stop(machine, Machine::losePower);
+            harm.run();
+        }
+    }
+
+    private void flipBit(SimulatedDisk disk) {
+        // A damaged identity file stops the node for an operator, whose remedy is the empty disk above.
+        List<String> files = disk.list().stream().filter(name -> !name.startsWith("identity") && disk.sizeOf(name) > 0).toList();
+        if (!files.isEmpty()) {
+            String file = timeline.any(files);
+            disk.flipBit(file, timeline.random.nextLong(8 * Math.min(disk.sizeOf(file), timeline.chance(0.5) ? 200 : Long.MAX_VALUE / 8)));
+        }
+    }
+
+    private void failDisk(Machine machine) {
+        machine.diskMayFail = true;
+        if (timeline.chance(0.5)) {
+            machine.disk.failNextSync();
+        } else {
+            during(() -> machine.disk.setCapacityBytes(machine.disk.usedBytes()), () -> machine.disk.setCapacityBytes(Long.MAX_VALUE));
+        }
+    }
+
+    private void slowDisk(Machine machine) {
+        if (timeline.chance(0.5)) {
+            machine.diskStalledUntilNs = timeline.nowNs() + aWhile();
+        } else {
+            during(() -> machine.diskDelayNs = timeline.between(5 * MS, 100 * MS), () -> machine.diskDelayNs = 0);
+        }
+    }
+
+    private void stepClocks(Machine machine) {
+        long stepNs = timeline.any(List.of(100 * MS, SECOND, 3600 * SECOND)) * (timeline.chance(0.5) ? 1 : -1);
+        for (Machine stepped : timeline.chance(0.3) ? simulation.machines : List.of(machine)) {
+            stepped.log("has its clock stepped by " + stepNs / MS + " ms");
+            during(() -> stepped.clockErrorNs = stepNs, () -> stepped.clockErrorNs = 0);
+        }
+    }
+
+    private void harmFeed(Machine machine) {
+        Feed feed = timeline.any(simulation.feeds);
+        int harm = timeline.random.nextInt(4);
+        machine.log("has feed fault " + harm);
+        for (Feed.Line line : timeline.chance(0.4) ? feed.lines : List.of(feed.lines.get(machine.site))) {
+            switch (harm) {
+                case 0 -> during(() -> line.dead = true, () -> line.dead = false);
+                case 1 -> during(() -> line.lagNs = timeline.between(20 * MS, 600 * MS), () -> line.lagNs = 0);
+                case 2 -> during(() -> line.repeatsOldTicks = true, () -> line.repeatsOldTicks = false);
+                default -> line.skipMessage();
+            }
+        }
+    }
+
+    private void during(Runnable start, Runnable end) {
+        start.run();
+        timeline.after(aWhile(), end);
+    }
+
+    private long aWhile() {
+        return timeline.chance(0.5) ? timeline.between(MS, 150 * MS) : timeline.between(150 * MS, 1200 * MS);
+    }
+
+    private Machine anyMachine() {
+        return timeline.any(simulation.machines);
+    }
+
+    private int otherSite(Machine machine) {
+        return (machine.site + 1 + timeline.random.nextInt(2)) % 3;
+    }
+}

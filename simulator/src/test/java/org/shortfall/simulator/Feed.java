@@ -1,0 +1,92 @@
+package org.shortfall.simulator;
+
+
+import java.util.ArrayList;
+import org.shortfall.protocol.FeedMessage;
+import org.shortfall.protocol.FeedOutcome;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import static org.shortfall.simulator.Timeline.MS;
+
+/** A price source. It ticks whatever happens, and its line to each site may die, lag, skip, repeat or leave things out. */
+final class Feed {
+    /** The feed's connection to one site. */
+    static final class Line {
+        boolean dead;
+        long lagNs;
+        boolean repeatsOldTicks;
+        /** Left out without a word, or -1. */
+        int lostShare = -1;
+
+        private long sequence;
+        private long freeAtNs;
+        private boolean needsImage = true;
+
+        void skipMessage() {
+            sequence++;
+        }
+    }
+
+    private record Published(int share, long price, long timeNs) {}
+
+    final List<Line> lines = List.of(new Line(), new Line(), new Line());
+    boolean halted;
+
+    private final int number;
+    private final Timeline timeline;
+    private final List<Machine> machines;
+    private final Judge judge;
+    private final List<Published> history = new ArrayList<>();
+    private final Map<Integer, Published> latest = new TreeMap<>();
+
+    Feed(int number, Timeline timeline, List<Machine> machines, Judge judge) {
+        this.number = number;
+        this.timeline = timeline;
+        this.machines = machines;
+        this.judge = judge;
+        timeline.every(5 * MS, 30 * MS, this::publish);
+    }
+
+    private void publish() {
+        long timeNs = Timeline.START_WALL_NS + timeline.nowNs();
+        List<Published> ticks = new ArrayList<>();
+        for (int share = number; share < Firm.SHARES && !halted; share += Firm.FEEDS) {
+            if (timeline.chance(0.7)) {
+                ticks.add(new Published(share, Firm.price(judge.onTick(share), timeline.chance(0.8)), timeNs));
+                latest.put(share, ticks.getLast());
+            }
+        }
+        history.addAll(ticks);
+        for (int site = 0; site < lines.size(); site++) {
+            send(lines.get(site), machines.get(site), ticks, timeNs);
+        }
+    }
+
+    private void send(Line line, Machine machine, List<Published> news, long timeNs) {
+        long sequence = line.sequence++;
+        if (line.dead) {
+            return;
+        }
+        boolean image = line.needsImage;
+        line.needsImage = false;
+        List<Published> ticks = new ArrayList<>(image ? latest.values() : news);
+        ticks.removeIf(tick -> tick.share() == line.lostShare);
+        if (line.repeatsOldTicks && !history.isEmpty()) {
+            ticks.add(timeline.any(history));
+        }
+        FeedMessage message = FeedMessage.whole(Firm.feed(number), sequence, image, timeNs, columns(ticks));
+        line.freeAtNs = Math.max(line.freeAtNs, timeline.nowNs() + line.lagNs + timeline.between(0, 2 * MS));
+        timeline.at(line.freeAtNs, () -> machine.call(service ->
+                service.publish(message, outcome -> line.needsImage |= outcome.status() != FeedOutcome.Status.ACCEPTED)));
+    }
+
+    private static FeedMessage.Ticks columns(List<Published> ticks) {
+        return new FeedMessage.Ticks(
+                IntStream.range(0, ticks.size()).map(row -> ~row).toArray(),
+                ticks.stream().map(tick -> Firm.share(tick.share())).toList(),
+                ticks.stream().mapToLong(Published::price).toArray(),
+                ticks.stream().mapToLong(Published::timeNs).toArray());
+    }
+}

@@ -1,0 +1,97 @@
+package org.shortfall.simulator;
+
+
+import java.util.ArrayDeque;
+import org.shortfall.model.Clock;
+import java.util.Deque;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.shortfall.replica.Stages;
+import static org.shortfall.simulator.Timeline.MS;
+import static org.shortfall.simulator.Timeline.SECOND;
+import static org.shortfall.simulator.Timeline.US;
+
+/** One process, from its start to its death: threads that run when the timeline says, and a clock of its own. */
+final class Incarnation implements Clock {
+    private final Timeline timeline;
+    private final Machine machine;
+    private final long monotonicOriginNs;
+    private boolean alive = true;
+    private long pausedUntilNs;
+
+    Incarnation(Timeline timeline, Machine machine) {
+        this.timeline = timeline;
+        this.machine = machine;
+        monotonicOriginNs = timeline.between(-1000 * SECOND, 1000 * SECOND);
+    }
+
+    @Override
+    public long monotonicNs() {
+        return monotonicOriginNs + timeline.nowNs();
+    }
+
+    @Override
+    public long wallNs() {
+        return Timeline.START_WALL_NS + timeline.nowNs() + machine.clockErrorNs;
+    }
+
+    /** The count of partitions changes from start to start, since no answer may depend on it. */
+    Stages stages() {
+        List<Executor> partitions = IntStream.range(0, (int) timeline.between(1, 3)).mapToObj(_ -> computing()).toList();
+        return new Stages(computing(), onDisk(), onDisk(), computing(), partitions, computing(), computing());
+    }
+
+    void die() {
+        alive = false;
+    }
+
+    void pauseFor(long durationNs) {
+        pausedUntilNs = timeline.nowNs() + durationNs;
+    }
+
+    private Executor computing() {
+        return new Lane(() -> timeline.chance(0.002) ? timeline.between(0, 3 * MS) : timeline.between(0, 40 * US), () -> 0);
+    }
+
+    private Executor onDisk() {
+        return new Lane(() -> timeline.between(200 * US, MS) + machine.diskDelayNs, () -> machine.diskStalledUntilNs);
+    }
+
+    private final class Lane implements Executor {
+        private final Deque<Runnable> tasks = new ArrayDeque<>();
+        private final LongSupplier delayNs;
+        private final LongSupplier stalledUntilNs;
+        private final Runnable runNext = this::runNext;
+
+        Lane(LongSupplier delayNs, LongSupplier stalledUntilNs) {
+            this.delayNs = delayNs;
+            this.stalledUntilNs = stalledUntilNs;
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            tasks.add(task);
+            if (tasks.size() == 1) {
+                timeline.after(delayNs.getAsLong(), runNext);
+            }
+        }
+
+        private void runNext() {
+            if (!alive) {
+                return;
+            }
+            long resumeAtNs = Math.max(pausedUntilNs, stalledUntilNs.getAsLong());
+            if (resumeAtNs > timeline.nowNs()) {
+                timeline.at(resumeAtNs, runNext);
+                return;
+            }
+            machine.survive(tasks.element());
+            tasks.remove();
+            if (!tasks.isEmpty()) {
+                timeline.after(delayNs.getAsLong(), runNext);
+            }
+        }
+    }
+}

@@ -1,0 +1,151 @@
+package org.shortfall.simulator;
+
+
+import org.shortfall.model.Answer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.stream.IntStream;
+import org.shortfall.model.Limits;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import org.shortfall.model.Outcome;
+import java.util.function.Supplier;
+import java.util.TreeMap;
+import static org.shortfall.simulator.Timeline.MS;
+
+/** Holds every answer to the promises, knowing only what clients and feeds sent, and when. */
+final class Judge {
+    private static final long UNACKNOWLEDGED = Long.MAX_VALUE;
+
+    private final Timeline timeline;
+    private final boolean[][] sent = new boolean[Firm.ACCOUNTS][Firm.FILLS_PER_TRADER + 1];
+    private final boolean[][] calledSaved = new boolean[Firm.ACCOUNTS][Firm.FILLS_PER_TRADER];
+    private final long[][] acknowledgedAt = new long[Firm.ACCOUNTS][Firm.FILLS_PER_TRADER + 1];
+    private final List<List<Long>> tickTimesNs = new ArrayList<>();
+    private final List<NavigableMap<Long, Answer>> answersByPosition = new ArrayList<>();
+    private final Map<Long, List<String>> crossingsByEpoch = new HashMap<>();
+    private long newestPosition;
+    private long lastAcknowledgedNs;
+    long longestGapNs;
+    int staleAnswers;
+    int freshAnswers;
+    int acknowledgements;
+
+    Judge(Timeline timeline) {
+        this.timeline = timeline;
+        for (int account = 0; account < Firm.ACCOUNTS; account++) {
+            Arrays.fill(acknowledgedAt[account], UNACKNOWLEDGED);
+            answersByPosition.add(new TreeMap<>());
+        }
+        for (int share = 0; share < Firm.SHARES; share++) {
+            tickTimesNs.add(new ArrayList<>(List.of(0L)));
+        }
+    }
+
+    static void require(boolean kept, String promise, Supplier<String> evidence) {
+        if (!kept) {
+            throw new AssertionError(promise + ": " + evidence.get());
+        }
+    }
+
+    /** The newest position that any client has heard of. */
+    long newestPosition() {
+        return newestPosition;
+    }
+
+    List<Answer> answers() {
+        return answersByPosition.stream().flatMap(answers -> answers.values().stream()).toList();
+    }
+
+    void startCounting() {
+        lastAcknowledgedNs = timeline.nowNs();
+        longestGapNs = 0;
+        staleAnswers = 0;
+        freshAnswers = 0;
+        acknowledgements = 0;
+    }
+
+    /** Returns the tick's number. */
+    int onTick(int share) {
+        tickTimesNs.get(share).add(timeline.nowNs());
+        return tickTimesNs.get(share).size() - 1;
+    }
+
+    void onSent(int account, int fill) {
+        sent[account][fill] = true;
+    }
+
+    void onAcknowledged(int account, int fill, Outcome outcome, long position) {
+        boolean repeat = outcome == Outcome.DUPLICATE;
+        require(repeat || (outcome == Outcome.SAVED && !calledSaved[account][fill]), "Saved",
+                () -> "fill " + fill + " of account " + account + " was answered " + outcome + " once too often");
+        calledSaved[account][fill] |= !repeat;
+        acknowledgedAt[account][fill] = Math.min(acknowledgedAt[account][fill], position);
+        newestPosition = Math.max(newestPosition, position);
+        acknowledgements++;
+        longestGapNs = Math.max(longestGapNs, timeline.nowNs() - lastAcknowledgedNs);
+        lastAcknowledgedNs = timeline.nowNs();
+    }
+
+    /** @param leastPosition what the reader had seen, or had saved, when it asked */
+    void onAnswer(Answer answer, long leastPosition) {
+        require(answer.tag().position() >= leastPosition, "Ordered", () -> answer + " is older than position " + leastPosition);
+        int account = Firm.accountNumber(answer.account());
+        checkFills(account, answer);
+        checkAgainstOtherAnswers(answersByPosition.get(account), answer);
+        checkAge(tickTimesNs.get(Firm.shareOf(account)), answer);
+        newestPosition = Math.max(newestPosition, answer.tag().position());
+    }
+
+    void onCrossings(long epoch, List<String> accounts) {
+        List<String> earlier = crossingsByEpoch.putIfAbsent(epoch, accounts);
+        require(earlier == null || earlier.equals(accounts), "Exact", () -> "epoch " + epoch + " had " + earlier + " and " + accounts);
+    }
+
+    private void checkFills(int account, Answer answer) {
+        int[] counts = Firm.fillCounts(answer.margin());
+        for (int fill = 0; fill < counts.length; fill++) {
+            int least = acknowledgedAt[account][fill] <= answer.tag().position() ? 1 : 0;
+            int most = sent[account][fill] ? 1 : 0;
+            if (counts[fill] < least || counts[fill] > most) {
+                throw new AssertionError("Saved: " + answer + " counts fill " + fill + " " + counts[fill] + " times");
+            }
+        }
+    }
+
+    /** All answers, from any site at any time, must fit one journal. */
+    private static void checkAgainstOtherAnswers(NavigableMap<Long, Answer> others, Answer answer) {
+        long position = answer.tag().position();
+        if (others.floorEntry(position) instanceof Map.Entry<Long, Answer> before) {
+            checkGrows(before.getValue(), answer);
+        }
+        if (others.ceilingEntry(position) instanceof Map.Entry<Long, Answer> after) {
+            checkGrows(answer, after.getValue());
+        }
+        others.put(position, answer);
+    }
+
+    private static void checkGrows(Answer earlier, Answer later) {
+        int[] had = Firm.fillCounts(earlier.margin());
+        int[] has = Firm.fillCounts(later.margin());
+        boolean fits = earlier.tag().epoch() <= later.tag().epoch()
+                && Firm.tickIn(earlier.margin()) <= Firm.tickIn(later.margin())
+                && (earlier.tag().epoch() < later.tag().epoch() || earlier.margin().equity().equals(later.margin().equity()))
+                && IntStream.range(0, had.length).allMatch(fill -> had[fill] <= has[fill]);
+        require(fits, "Exact", () -> later + " can't follow " + earlier);
+    }
+
+    private void checkAge(List<Long> timesNs, Answer answer) {
+        if (answer.stale()) {
+            staleAnswers++;
+            return;
+        }
+        freshAnswers++;
+        int missed = Firm.tickIn(answer.margin()) + 1;
+        long missedAgeNs = missed < timesNs.size() ? timeline.nowNs() - timesNs.get(missed) : 0;
+        require(answer.priceAgeMs() <= Limits.FRESH_MS && missedAgeNs <= answer.priceAgeMs() * MS, "Fresh",
+                () -> answer + " lacks a tick that is " + missedAgeNs / MS + " ms old");
+    }
+}

@@ -1,0 +1,187 @@
+package org.shortfall.simulator;
+
+import org.shortfall.audit.Audit;
+
+import java.util.function.Consumer;
+import org.shortfall.storage.DataFolder;
+import org.shortfall.storage.FolderIdentity;
+import org.shortfall.protocol.service.Gate;
+import org.shortfall.storage.History;
+import java.util.List;
+import java.util.Map;
+import org.shortfall.protocol.service.NodeStatus;
+import org.shortfall.protocol.service.Query;
+import org.shortfall.replica.Replica;
+import org.shortfall.replica.ReplicaSettings;
+import org.shortfall.protocol.service.Reply;
+import org.shortfall.protocol.service.ShardService;
+import org.shortfall.storage.SimulatedDisk;
+import org.shortfall.replica.Stages;
+import org.shortfall.storage.StorageException;
+import org.shortfall.storage.StorageOptions;
+import org.shortfall.replica.Surroundings;
+import static org.shortfall.simulator.Timeline.MS;
+
+import org.shortfall.consensus.Settings;
+
+/** A site's host: a disk and a wall clock that outlast the process, and a supervisor that restarts it after a fault. */
+final class Machine implements Surroundings {
+    private static final List<String> NAMES = List.of("a", "b", "c");
+    private static final long KIB = 1024;
+
+    final int site;
+    final SimulatedDisk disk;
+    long clockErrorNs;
+    long diskDelayNs;
+    long diskStalledUntilNs;
+    /** A storage error is a bug unless the disk was told to fail. */
+    boolean diskMayFail;
+
+    int rebuilds;
+
+    private final Timeline timeline;
+    private final Network network;
+    private final long snapshotEveryBytes;
+    private final FolderIdentity identity;
+    private Incarnation process;
+    private Stages stages;
+    private Replica replica;
+
+    Machine(int site, Timeline timeline, Network network, long snapshotEveryBytes) {
+        this.site = site;
+        this.timeline = timeline;
+        this.network = network;
+        this.snapshotEveryBytes = snapshotEveryBytes;
+        identity = new FolderIdentity("simulated", 1, NAMES.get(site));
+        disk = new SimulatedDisk(timeline.random.nextLong());
+        DataFolder.initialise(disk, identity);
+    }
+
+    Audit audit() {
+        return new Audit(History.open(disk, null));
+    }
+
+    boolean isUp() {
+        return replica != null;
+    }
+
+    boolean isServing() {
+        return isUp() && replica.service().isServing();
+    }
+
+    boolean leads() {
+        return isUp() && replica.isLeader();
+    }
+
+    void start() {
+        if (isUp()) {
+            return;
+        }
+        log("starts");
+        process = new Incarnation(timeline, this);
+        stages = process.stages();
+        survive(() -> {
+            StorageOptions options = new StorageOptions(timeline.chance(0.5) ? 0 : 4096 * KIB, 128 << 10, null);
+            DataFolder folder = DataFolder.open(disk, identity, options);
+            replica = new Replica(settings(), folder, this::audit, stages, process, timeline.random.split(), this);
+            tick(process, stages, replica);
+            network.reportBreak(site, (site + 1) % 3);
+            network.reportBreak(site, (site + 2) % 3);
+        });
+    }
+
+    private ReplicaSettings settings() {
+        Settings sequencer = new Settings(site, List.of(1, 1, 0), 64 * KIB, 64 * KIB, 8192 * KIB, 2 * KIB, 1024 * KIB);
+        return new ReplicaSettings(1, NAMES.get(site), NAMES, sequencer, snapshotEveryBytes);
+    }
+
+    private void tick(Incarnation clock, Stages its, Replica ticked) {
+        its.sequencer().execute(() ->
+                timeline.after(Math.max(MS, ticked.tick() - clock.monotonicNs()), () -> tick(clock, its, ticked)));
+    }
+
+    /** Runs a step of the process, which a disk fault ends. */
+    void survive(Runnable step) {
+        try {
+            step.run();
+        } catch (SimulatedDisk.Crash e) {
+            losePower();
+            timeline.after(timeline.between(10 * MS, 200 * MS), this::start);
+        } catch (StorageException e) {
+            if (!diskMayFail) {
+                throw e;
+            }
+            log("stops: " + e.getMessage());
+            kill();
+            timeline.after(timeline.between(50 * MS, 200 * MS), this::start);
+        }
+    }
+
+    void kill() {
+        log("dies");
+        process.die();
+        replica = null;
+        disk.killProcess();
+    }
+
+    void losePower() {
+        kill();
+        disk.losePower();
+    }
+
+    void pauseFor(long durationNs) {
+        log("pauses for " + durationNs / MS + " ms");
+        process.pauseFor(durationNs);
+    }
+
+    /** Nothing happens if the process is down, or dies first. */
+    void drive(Consumer<Replica> action) {
+        Replica driven = replica;
+        if (driven != null) {
+            stages.sequencer().execute(() -> action.accept(driven));
+        }
+    }
+
+    void call(Consumer<ShardService> request) {
+        drive(driven -> request.accept(driven.service()));
+    }
+
+    /** Hears nothing if the process is down. */
+    void status(Consumer<NodeStatus> done) {
+        call(service -> service.query(new Query.Status(), Gate.CONFIRMED, Reply.of(done, _ -> {})));
+    }
+
+    @Override
+    public boolean send(int member, byte[] message, boolean urgent) {
+        network.send(site, member, message, urgent);
+        return true;
+    }
+
+    @Override
+    public long bytesSent(int member) {
+        return 0;
+    }
+
+    @Override
+    public void measure(Map<String, Long> counters, Map<String, Long> gauges) {
+        gauges.put("disk_bytes", disk.usedBytes());
+    }
+
+    @Override
+    public void log(String event) {
+        timeline.trace(NAMES.get(site) + " " + event);
+    }
+
+    @Override
+    public void audit(String event) {
+        log(event);
+    }
+
+    @Override
+    public void rebuild(String reason) {
+        rebuilds++;
+        kill();
+        disk.wipe();
+        timeline.after(10 * MS, this::start);
+    }
+}

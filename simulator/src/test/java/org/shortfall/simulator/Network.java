@@ -1,0 +1,121 @@
+package org.shortfall.simulator;
+
+
+import java.util.Arrays;
+import java.util.List;
+import static org.shortfall.simulator.Timeline.MS;
+import static org.shortfall.simulator.Timeline.US;
+
+import java.util.function.UnaryOperator;
+
+/** Three sites' links: 2 ms round trips between the first two, and 35 ms to the third. */
+final class Network {
+    private static final int FAR = 2;
+
+    private final class Link {
+        boolean cut;
+        long bulkFreeAtNs;
+        long bytesPerMs = 100_000;
+        UnaryOperator<byte[]> corruption = UnaryOperator.identity();
+    }
+
+    private final Timeline timeline;
+    private final List<Machine> machines;
+    private final Link[][] links = new Link[3][3];
+    private final long[] lastContactNs = new long[3];
+    private double loss = 0.001;
+
+    Network(Timeline timeline, List<Machine> machines) {
+        this.timeline = timeline;
+        this.machines = machines;
+        for (Link[] from : links) {
+            Arrays.setAll(from, _ -> new Link());
+        }
+    }
+
+    void send(int from, int to, byte[] message, boolean urgent) {
+        Link link = links[from][to];
+        if (link.cut) {
+            return;
+        }
+        lastContactNs[from] = timeline.nowNs();
+        lastContactNs[to] = timeline.nowNs();
+        long arrivalNs = timeline.nowNs() + oneWayNs(from, to);
+        boolean lost = timeline.chance(loss);
+        if (urgent) {
+            if (!lost) {
+                deliver(from, to, message, arrivalNs);
+            }
+            if (timeline.chance(loss)) {
+                deliver(from, to, message, arrivalNs + timeline.between(0, 300 * MS));
+            }
+        } else if (lost && timeline.chance(0.1)) {
+            timeline.after(20 * MS, () -> reportBreak(from, to));
+        } else {
+            long resendNs = lost ? 2 * oneWayNs(from, to) : 0;
+            link.bulkFreeAtNs = Math.max(arrivalNs + resendNs, link.bulkFreeAtNs + message.length * MS / link.bytesPerMs);
+            deliver(from, to, link.corruption.apply(message), link.bulkFreeAtNs);
+        }
+    }
+
+    private void deliver(int from, int to, byte[] message, long atNs) {
+        timeline.at(atNs, () -> machines.get(to).drive(replica -> replica.onPeerMessage(from, message)));
+    }
+
+    private long oneWayNs(int from, int to) {
+        return from == FAR || to == FAR ? timeline.between(17_500 * US, 19 * MS) : timeline.between(MS, 1250 * US);
+    }
+
+    void reportBreak(int one, int other) {
+        machines.get(one).drive(replica -> replica.onMessagesLost(other));
+        machines.get(other).drive(replica -> replica.onMessagesLost(one));
+    }
+
+    /** Whether no message has left this site or set out for it since then. */
+    boolean isolatedSince(int site, long sinceNs) {
+        return lastContactNs[site] < sinceNs;
+    }
+
+    void cutOneWay(int from, int to) {
+        timeline.trace("cut " + from + " -> " + to);
+        links[from][to].cut = true;
+    }
+
+    void cut(int one, int other) {
+        cutOneWay(one, other);
+        cutOneWay(other, one);
+    }
+
+    void isolate(int site) {
+        cut(site, (site + 1) % 3);
+        cut(site, (site + 2) % 3);
+    }
+
+    void heal(int one, int other) {
+        if (links[one][other].cut || links[other][one].cut) {
+            timeline.trace("heal " + one + " - " + other);
+            links[one][other].cut = false;
+            links[other][one].cut = false;
+            reportBreak(one, other);
+        }
+    }
+
+    void healAll() {
+        for (int site = 0; site < 3; site++) {
+            heal(site, (site + 1) % 3);
+        }
+    }
+
+    void setLoss(double share) {
+        loss = share;
+    }
+
+    void throttleTo(int site, long bytesPerMs) {
+        Arrays.stream(links).forEach(from -> from[site].bytesPerMs = bytesPerMs);
+    }
+
+    /** Stands for a fault that no checksum sees, such as bad memory. */
+    void corruptTo(int site, UnaryOperator<byte[]> corruption) {
+        Arrays.stream(links).forEach(from -> from[site].corruption = corruption);
+    }
+}

@@ -1,0 +1,46 @@
+package org.shortfall.simulator;
+
+
+import java.util.Arrays;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.simulator.Timeline.SECOND;
+
+import java.util.stream.LongStream;
+
+/** Set {@code simulator.first} and {@code simulator.seeds} to run others, and {@code simulator.trace} to watch one. */
+class RandomFaultsTest {
+    private static final long FIRST = Long.getLong("simulator.first", 1);
+    private static final long SEEDS = Long.getLong("simulator.seeds", 2000);
+    private static final int ENOUGH_FAILURES = 10;
+
+    @Test
+    void everyPromiseHoldsThroughRandomFaults() {
+        Queue<String> failures = new ConcurrentLinkedQueue<>();
+        LongStream.range(FIRST, FIRST + SEEDS).parallel().filter(_ -> failures.size() < ENOUGH_FAILURES).forEach(seed -> {
+            try {
+                run(seed);
+            } catch (RuntimeException | AssertionError e) {
+                failures.add("seed " + seed + ": " + e + " at " + Arrays.stream(e.getStackTrace()).limit(6).toList());
+            }
+        });
+        assertThat(String.join("\n", failures)).isEmpty();
+    }
+
+    @Test
+    void aRunReplaysFromItsSeed() {
+        for (long seed = FIRST; seed < FIRST + Math.min(SEEDS, 10); seed++) {
+            assertThat(run(seed)).isEqualTo(run(seed));
+        }
+    }
+
+    private static long run(long seed) {
+        Simulation simulation = new Simulation(seed);
+        new Faults(simulation).strikeFor(3 * SECOND);
+        simulation.healAndCheck();
+        assertThat(simulation.machines).as("no replica's state may ever differ").allMatch(machine -> machine.rebuilds == 0);
+        return simulation.timeline.fingerprint();
+    }
+}

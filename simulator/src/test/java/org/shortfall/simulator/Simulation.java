@@ -1,0 +1,146 @@
+package org.shortfall.simulator;
+
+
+import org.shortfall.model.Answer;
+import java.util.ArrayList;
+import java.util.function.BiConsumer;
+import org.shortfall.protocol.Body;
+import java.util.function.BooleanSupplier;
+import java.util.Collections;
+import org.shortfall.protocol.service.Gate;
+import org.shortfall.model.Limits;
+import java.util.List;
+import org.shortfall.protocol.service.NodeStatus;
+import org.shortfall.protocol.service.Query;
+import org.shortfall.protocol.Records;
+import org.shortfall.protocol.service.Reply;
+import java.util.Set;
+import org.shortfall.protocol.service.ShardService;
+import static org.shortfall.simulator.Timeline.MS;
+import static org.shortfall.simulator.Timeline.SECOND;
+
+import java.util.TreeSet;
+import org.shortfall.protocol.service.Listing;
+
+/** One shard at three sites, running the shipped replica, with its book loaded and its clients and feeds at work. */
+final class Simulation {
+    private static final long PATIENCE_NS = 20 * SECOND;
+
+    final Timeline timeline;
+    final List<Machine> machines = new ArrayList<>();
+    final Network network;
+    final Judge judge;
+    final List<Feed> feeds = new ArrayList<>();
+    final List<Trader> traders = new ArrayList<>();
+    private final List<Subscriber> subscribers = new ArrayList<>();
+
+    Simulation(long seed) {
+        timeline = new Timeline(seed);
+        network = new Network(timeline, machines);
+        judge = new Judge(timeline);
+        long snapshotEveryBytes = timeline.between(40_000, 400_000);
+        for (int site = 0; site < 3; site++) {
+            machines.add(new Machine(site, timeline, network, snapshotEveryBytes));
+        }
+        machines.forEach(Machine::start);
+        for (int feed = 0; feed < Firm.FEEDS; feed++) {
+            feeds.add(new Feed(feed, timeline, machines, judge));
+        }
+        awaitServing();
+        submit(new Records(1, Firm.openingBook()));
+        submit(Firm.openingPositions());
+        export(machines.getFirst());
+        awaitServing();
+        timeline.run(50 * MS);
+        for (int site = 0; site < 3; site++) {
+            List<Machine> nearestFirst = new ArrayList<>(machines);
+            Collections.rotate(nearestFirst, -site);
+            traders.add(new Trader(site, nearestFirst, timeline, network, judge));
+        }
+        subscribers.add(new Subscriber(timeline, machines, judge));
+        subscribers.add(new Subscriber(timeline, machines, judge));
+    }
+
+    void run(long durationNs) {
+        timeline.run(durationNs);
+    }
+
+    void await(String what, BooleanSupplier condition) {
+        if (!timeline.runUntil(condition, PATIENCE_NS)) {
+            List<String> states = new ArrayList<>();
+            machines.forEach(machine -> machine.status(status -> states.add(status.toString())));
+            run(50 * MS);
+            throw new AssertionError("Heals: still waiting for " + what + ":\n" + String.join("\n", states));
+        }
+    }
+
+    void awaitServing() {
+        await("all three to serve", () -> machines.stream().allMatch(Machine::isServing));
+    }
+
+    Machine leader() {
+        await("one leader", () -> machines.stream().filter(Machine::leads).count() == 1);
+        return machines.stream().filter(Machine::leads).findFirst().orElseThrow();
+    }
+
+    NodeStatus status(Machine machine) {
+        return ask(machine, "a status", (service, reply) -> service.query(new Query.Status(), Gate.CONFIRMED, reply));
+    }
+
+    org.shortfall.protocol.service.Receipt submit(Body body) {
+        return ask(leader(), "a receipt", (service, reply) -> service.submit(body, false, reply));
+    }
+
+    /** Ends every fault, lets the cluster recover by itself, and checks all that it holds at every site. */
+    void healAndCheck() {
+        heal();
+        traders.forEach(trader -> trader.trading = false);
+        await("every fill's acknowledgement", () -> traders.stream().allMatch(Trader::isSettled));
+        awaitServing();
+        feeds.forEach(feed -> feed.halted = true);
+        run(2 * Limits.FRESH_MS * MS);
+        long quietSinceNs = timeline.nowNs();
+        await("fresh streams", () -> subscribers.stream().allMatch(subscriber -> subscriber.heardFreshSince(quietSinceNs)));
+        for (Machine machine : machines) {
+            Set<String> inShortfall = new TreeSet<>();
+            export(machine).stream().filter(answer -> answer.margin().inShortfall()).forEach(answer -> inShortfall.add(answer.account()));
+            await("the streams to add up to the list", () -> subscribers.stream().allMatch(subscriber -> subscriber.inShortfall.equals(inShortfall)));
+            await("site " + machine.site + " to be fresh", () -> export(machine).stream().noneMatch(Answer::stale));
+        }
+    }
+
+    void heal() {
+        network.healAll();
+        network.setLoss(0.001);
+        for (Machine machine : machines) {
+            machine.clockErrorNs = 0;
+            machine.diskDelayNs = 0;
+            machine.disk.setCapacityBytes(Long.MAX_VALUE);
+            machine.start();
+        }
+        feeds.stream().flatMap(feed -> feed.lines.stream()).forEach(line -> {
+            line.dead = false;
+            line.lagNs = 0;
+        });
+    }
+
+    private List<Answer> export(Machine machine) {
+        long leastPosition = judge.newestPosition();
+        Listing listing = ask(machine, "an export", (service, reply) -> service.query(new Query.Export(), Gate.CONFIRMED, Reply.of(result -> {
+            result.answers().forEach(answer -> judge.onAnswer(answer, leastPosition));
+            reply.succeed(result);
+        }, reply::fail)));
+        Judge.require(listing.answers().size() == Firm.ACCOUNTS, "Saved", () -> "accounts are missing from " + listing);
+        return listing.answers();
+    }
+
+    /** Repeats a call until it succeeds. */
+    <T> T ask(Machine machine, String what, BiConsumer<ShardService, Reply<T>> call) {
+        List<T> results = new ArrayList<>();
+        await(what + " from site " + machine.site, () -> {
+            machine.call(service -> call.accept(service, Reply.of(results::add, _ -> {})));
+            return timeline.runUntil(() -> !results.isEmpty(), 600 * MS);
+        });
+        return results.getFirst();
+    }
+}
