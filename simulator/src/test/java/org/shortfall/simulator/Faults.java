@@ -1,15 +1,15 @@
 package org.shortfall.simulator;
 
+import static org.shortfall.simulator.Timeline.MS;
+import static org.shortfall.simulator.Timeline.SECOND;
 
 import java.util.ArrayList;
-import java.util.function.Consumer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.shortfall.replica.Replica;
 import org.shortfall.storage.SimulatedDisk;
-import static org.shortfall.simulator.Timeline.MS;
-import static org.shortfall.simulator.Timeline.SECOND;
 
 /** Draws faults that overlap freely, but for the one assumption: only one disk is damaged at a time. */
 final class Faults {
@@ -52,7 +52,10 @@ final class Faults {
         long endNs = timeline.nowNs() + durationNs;
         while (timeline.nowNs() < endNs) {
             Machine victim = timeline.chance(0.4)
-                    ? simulation.machines.stream().filter(Machine::leads).findFirst().orElse(anyMachine())
+                    ? simulation.machines.stream()
+                            .filter(Machine::leads)
+                            .findFirst()
+                            .orElse(anyMachine())
                     : anyMachine();
             Machine saved = anyMachine();
             if (!backups.containsKey(saved.site) || timeline.chance(0.2)) {
@@ -126,10 +129,15 @@ final class Faults {
 
     private void flipBit(SimulatedDisk disk) {
         // A damaged identity file stops the node for an operator, whose remedy is the empty disk above.
-        List<String> files = disk.list().stream().filter(name -> !name.startsWith("identity") && disk.sizeOf(name) > 0).toList();
+        List<String> files = disk.list().stream()
+                .filter(name -> !name.startsWith("identity") && disk.sizeOf(name) > 0)
+                .toList();
         if (!files.isEmpty()) {
             String file = timeline.any(files);
-            disk.flipBit(file, timeline.random.nextLong(8 * Math.min(disk.sizeOf(file), timeline.chance(0.5) ? 200 : Long.MAX_VALUE / 8)));
+            disk.flipBit(
+                    file,
+                    timeline.random.nextLong(
+                            8 * Math.min(disk.sizeOf(file), timeline.chance(0.5) ? 200 : Long.MAX_VALUE / 8)));
         }
     }
 
@@ -138,7 +146,9 @@ final class Faults {
         if (timeline.chance(0.5)) {
             machine.disk.failNextSync();
         } else {
-            during(() -> machine.disk.setCapacityBytes(machine.disk.usedBytes()), () -> machine.disk.setCapacityBytes(Long.MAX_VALUE));
+            during(
+                    () -> machine.disk.setCapacityBytes(machine.disk.usedBytes()),
+                    () -> machine.disk.setCapacityBytes(Long.MAX_VALUE));
         }
     }
 

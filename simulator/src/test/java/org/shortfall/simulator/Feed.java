@@ -1,14 +1,14 @@
 package org.shortfall.simulator;
 
+import static org.shortfall.simulator.Timeline.MS;
 
 import java.util.ArrayList;
-import org.shortfall.protocol.FeedMessage;
-import org.shortfall.protocol.FeedOutcome;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import static org.shortfall.simulator.Timeline.MS;
+import java.util.stream.IntStream;
+import org.shortfall.protocol.FeedMessage;
+import org.shortfall.protocol.FeedOutcome;
 
 /** A price source. It ticks whatever happens, and its line to each site may die, lag, skip, repeat or leave things out. */
 final class Feed {
@@ -78,8 +78,10 @@ final class Feed {
         }
         FeedMessage message = FeedMessage.whole(Firm.feed(number), sequence, image, timeNs, columns(ticks));
         line.freeAtNs = Math.max(line.freeAtNs, timeline.nowNs() + line.lagNs + timeline.between(0, 2 * MS));
-        timeline.at(line.freeAtNs, () -> machine.call(service ->
-                service.publish(message, outcome -> line.needsImage |= outcome.status() != FeedOutcome.Status.ACCEPTED)));
+        timeline.at(
+                line.freeAtNs,
+                () -> machine.call(service -> service.publish(
+                        message, outcome -> line.needsImage |= outcome.status() != FeedOutcome.Status.ACCEPTED)));
     }
 
     private static FeedMessage.Ticks columns(List<Published> ticks) {

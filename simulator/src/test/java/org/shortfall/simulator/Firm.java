@@ -1,18 +1,18 @@
 package org.shortfall.simulator;
 
-
-import org.shortfall.model.Account;
-import java.util.ArrayList;
 import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import org.shortfall.model.Account;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
-import java.util.List;
 import org.shortfall.model.Margin;
 import org.shortfall.model.Method;
-import org.shortfall.protocol.Postings;
 import org.shortfall.model.Rates;
+import org.shortfall.protocol.Postings;
+
 /**
  * A book built so that every answer shows what went into it, with no help from the product. An account's n-th fill buys
  * 3^n units of a stock that is always worth 1 and is charged in full, so its requirement, in base 3, counts each fill.
@@ -94,13 +94,18 @@ final class Firm {
     static Postings openingPositions() {
         Postings positions = new Postings(Postings.Type.OPENING_POSITIONS, ACCOUNTS);
         for (int account = 0; account < ACCOUNTS; account++) {
-            positions.addOpeningPosition(positions.addLiteral(account(account)), positions.addLiteral(""), positions.addLiteral(share(shareOf(account))), 1);
+            positions.addOpeningPosition(
+                    positions.addLiteral(account(account)),
+                    positions.addLiteral(""),
+                    positions.addLiteral(share(shareOf(account))),
+                    1);
         }
         return positions;
     }
 
     private static Instrument stock(String name, long price, long rate, int feed) {
         Rates rates = new Rates(rate, rate, 0, 0, 0, 0);
-        return new Instrument(name, Kind.STOCK, price, 1, null, 0, null, 0, rates, Instrument.ALWAYS_LIQUID, "USD", feed(feed));
+        return new Instrument(
+                name, Kind.STOCK, price, 1, null, 0, null, 0, rates, Instrument.ALWAYS_LIQUID, "USD", feed(feed));
     }
 }

@@ -1,17 +1,17 @@
 package org.shortfall.simulator;
 
-
-import java.util.ArrayDeque;
-import org.shortfall.model.Clock;
-import java.util.Deque;
-import java.util.concurrent.Executor;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.function.LongSupplier;
-import org.shortfall.replica.Stages;
 import static org.shortfall.simulator.Timeline.MS;
 import static org.shortfall.simulator.Timeline.SECOND;
 import static org.shortfall.simulator.Timeline.US;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.shortfall.model.Clock;
+import org.shortfall.replica.Stages;
 
 /** One process, from its start to its death: threads that run when the timeline says, and a clock of its own. */
 final class Incarnation implements Clock {
@@ -39,7 +39,9 @@ final class Incarnation implements Clock {
 
     /** The count of partitions changes from start to start, since no answer may depend on it. */
     Stages stages() {
-        List<Executor> partitions = IntStream.range(0, (int) timeline.between(1, 3)).mapToObj(_ -> computing()).toList();
+        List<Executor> partitions = IntStream.range(0, (int) timeline.between(1, 3))
+                .mapToObj(_ -> computing())
+                .toList();
         return new Stages(computing(), onDisk(), onDisk(), computing(), partitions, computing(), computing());
     }
 
@@ -52,7 +54,8 @@ final class Incarnation implements Clock {
     }
 
     private Executor computing() {
-        return new Lane(() -> timeline.chance(0.002) ? timeline.between(0, 3 * MS) : timeline.between(0, 40 * US), () -> 0);
+        return new Lane(
+                () -> timeline.chance(0.002) ? timeline.between(0, 3 * MS) : timeline.between(0, 40 * US), () -> 0);
     }
 
     private Executor onDisk() {

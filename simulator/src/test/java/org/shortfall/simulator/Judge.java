@@ -1,19 +1,19 @@
 package org.shortfall.simulator;
 
+import static org.shortfall.simulator.Timeline.MS;
 
-import org.shortfall.model.Answer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.stream.IntStream;
-import org.shortfall.model.Limits;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import org.shortfall.model.Outcome;
-import java.util.function.Supplier;
 import java.util.TreeMap;
-import static org.shortfall.simulator.Timeline.MS;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.shortfall.model.Answer;
+import org.shortfall.model.Limits;
+import org.shortfall.model.Outcome;
 
 /** Holds every answer to the promises, knowing only what clients and feeds sent, and when. */
 final class Judge {
@@ -56,7 +56,9 @@ final class Judge {
     }
 
     List<Answer> answers() {
-        return answersByPosition.stream().flatMap(answers -> answers.values().stream()).toList();
+        return answersByPosition.stream()
+                .flatMap(answers -> answers.values().stream())
+                .toList();
     }
 
     void startCounting() {
@@ -79,7 +81,9 @@ final class Judge {
 
     void onAcknowledged(int account, int fill, Outcome outcome, long position) {
         boolean repeat = outcome == Outcome.DUPLICATE;
-        require(repeat || (outcome == Outcome.SAVED && !calledSaved[account][fill]), "Saved",
+        require(
+                repeat || (outcome == Outcome.SAVED && !calledSaved[account][fill]),
+                "Saved",
                 () -> "fill " + fill + " of account " + account + " was answered " + outcome + " once too often");
         calledSaved[account][fill] |= !repeat;
         acknowledgedAt[account][fill] = Math.min(acknowledgedAt[account][fill], position);
@@ -91,7 +95,10 @@ final class Judge {
 
     /** @param leastPosition what the reader had seen, or had saved, when it asked */
     void onAnswer(Answer answer, long leastPosition) {
-        require(answer.tag().position() >= leastPosition, "Ordered", () -> answer + " is older than position " + leastPosition);
+        require(
+                answer.tag().position() >= leastPosition,
+                "Ordered",
+                () -> answer + " is older than position " + leastPosition);
         int account = Firm.accountNumber(answer.account());
         checkFills(account, answer);
         checkAgainstOtherAnswers(answersByPosition.get(account), answer);
@@ -101,7 +108,10 @@ final class Judge {
 
     void onCrossings(long epoch, List<String> accounts) {
         List<String> earlier = crossingsByEpoch.putIfAbsent(epoch, accounts);
-        require(earlier == null || earlier.equals(accounts), "Exact", () -> "epoch " + epoch + " had " + earlier + " and " + accounts);
+        require(
+                earlier == null || earlier.equals(accounts),
+                "Exact",
+                () -> "epoch " + epoch + " had " + earlier + " and " + accounts);
     }
 
     private void checkFills(int account, Answer answer) {
@@ -132,7 +142,8 @@ final class Judge {
         int[] has = Firm.fillCounts(later.margin());
         boolean fits = earlier.tag().epoch() <= later.tag().epoch()
                 && Firm.tickIn(earlier.margin()) <= Firm.tickIn(later.margin())
-                && (earlier.tag().epoch() < later.tag().epoch() || earlier.margin().equity().equals(later.margin().equity()))
+                && (earlier.tag().epoch() < later.tag().epoch()
+                        || earlier.margin().equity().equals(later.margin().equity()))
                 && IntStream.range(0, had.length).allMatch(fill -> had[fill] <= has[fill]);
         require(fits, "Exact", () -> later + " can't follow " + earlier);
     }
@@ -145,7 +156,9 @@ final class Judge {
         freshAnswers++;
         int missed = Firm.tickIn(answer.margin()) + 1;
         long missedAgeNs = missed < timesNs.size() ? timeline.nowNs() - timesNs.get(missed) : 0;
-        require(answer.priceAgeMs() <= Limits.FRESH_MS && missedAgeNs <= answer.priceAgeMs() * MS, "Fresh",
+        require(
+                answer.priceAgeMs() <= Limits.FRESH_MS && missedAgeNs <= answer.priceAgeMs() * MS,
+                "Fresh",
                 () -> answer + " lacks a tick that is " + missedAgeNs / MS + " ms old");
     }
 }

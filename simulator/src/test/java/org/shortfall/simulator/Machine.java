@@ -1,28 +1,27 @@
 package org.shortfall.simulator;
 
-import org.shortfall.audit.Audit;
-
-import java.util.function.Consumer;
-import org.shortfall.storage.DataFolder;
-import org.shortfall.storage.FolderIdentity;
-import org.shortfall.protocol.service.Gate;
-import org.shortfall.storage.History;
-import java.util.List;
-import java.util.Map;
-import org.shortfall.protocol.service.NodeStatus;
-import org.shortfall.protocol.service.Query;
-import org.shortfall.replica.Replica;
-import org.shortfall.replica.ReplicaSettings;
-import org.shortfall.protocol.service.Reply;
-import org.shortfall.protocol.service.ShardService;
-import org.shortfall.storage.SimulatedDisk;
-import org.shortfall.replica.Stages;
-import org.shortfall.storage.StorageException;
-import org.shortfall.storage.StorageOptions;
-import org.shortfall.replica.Surroundings;
 import static org.shortfall.simulator.Timeline.MS;
 
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.shortfall.audit.Audit;
 import org.shortfall.consensus.Settings;
+import org.shortfall.protocol.service.Gate;
+import org.shortfall.protocol.service.NodeStatus;
+import org.shortfall.protocol.service.Query;
+import org.shortfall.protocol.service.Reply;
+import org.shortfall.protocol.service.ShardService;
+import org.shortfall.replica.Replica;
+import org.shortfall.replica.ReplicaSettings;
+import org.shortfall.replica.Stages;
+import org.shortfall.replica.Surroundings;
+import org.shortfall.storage.DataFolder;
+import org.shortfall.storage.FolderIdentity;
+import org.shortfall.storage.History;
+import org.shortfall.storage.SimulatedDisk;
+import org.shortfall.storage.StorageException;
+import org.shortfall.storage.StorageOptions;
 
 /** A site's host: a disk and a wall clock that outlast the process, and a supervisor that restarts it after a fault. */
 final class Machine implements Surroundings {
@@ -96,8 +95,9 @@ final class Machine implements Surroundings {
     }
 
     private void tick(Incarnation clock, Stages its, Replica ticked) {
-        its.sequencer().execute(() ->
-                timeline.after(Math.max(MS, ticked.tick() - clock.monotonicNs()), () -> tick(clock, its, ticked)));
+        its.sequencer()
+                .execute(() -> timeline.after(
+                        Math.max(MS, ticked.tick() - clock.monotonicNs()), () -> tick(clock, its, ticked)));
     }
 
     /** Runs a step of the process, which a disk fault ends. */

@@ -1,18 +1,17 @@
 package org.shortfall.simulator;
 
-
-import java.util.Arrays;
-import java.util.List;
 import static org.shortfall.simulator.Timeline.MS;
 import static org.shortfall.simulator.Timeline.US;
 
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.UnaryOperator;
 
 /** Three sites' links: 2 ms round trips between the first two, and 35 ms to the third. */
 final class Network {
     private static final int FAR = 2;
 
-    private final class Link {
+    private static final class Link {
         boolean cut;
         long bulkFreeAtNs;
         long bytesPerMs = 100_000;
@@ -53,7 +52,8 @@ final class Network {
             timeline.after(20 * MS, () -> reportBreak(from, to));
         } else {
             long resendNs = lost ? 2 * oneWayNs(from, to) : 0;
-            link.bulkFreeAtNs = Math.max(arrivalNs + resendNs, link.bulkFreeAtNs + message.length * MS / link.bytesPerMs);
+            link.bulkFreeAtNs =
+                    Math.max(arrivalNs + resendNs, link.bulkFreeAtNs + message.length * MS / link.bytesPerMs);
             deliver(from, to, link.corruption.apply(message), link.bulkFreeAtNs);
         }
     }

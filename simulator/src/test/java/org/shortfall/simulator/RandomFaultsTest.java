@@ -1,14 +1,13 @@
 package org.shortfall.simulator;
 
-
-import java.util.Arrays;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.simulator.Timeline.SECOND;
 
+import java.util.Arrays;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 
 /** Set {@code simulator.first} and {@code simulator.seeds} to run others, and {@code simulator.trace} to watch one. */
 class RandomFaultsTest {
@@ -19,13 +18,17 @@ class RandomFaultsTest {
     @Test
     void everyPromiseHoldsThroughRandomFaults() {
         Queue<String> failures = new ConcurrentLinkedQueue<>();
-        LongStream.range(FIRST, FIRST + SEEDS).parallel().filter(_ -> failures.size() < ENOUGH_FAILURES).forEach(seed -> {
-            try {
-                run(seed);
-            } catch (RuntimeException | AssertionError e) {
-                failures.add("seed " + seed + ": " + e + " at " + Arrays.stream(e.getStackTrace()).limit(6).toList());
-            }
-        });
+        LongStream.range(FIRST, FIRST + SEEDS)
+                .parallel()
+                .filter(_ -> failures.size() < ENOUGH_FAILURES)
+                .forEach(seed -> {
+                    try {
+                        run(seed);
+                    } catch (RuntimeException | AssertionError e) {
+                        failures.add("seed " + seed + ": " + e + " at "
+                                + Arrays.stream(e.getStackTrace()).limit(6).toList());
+                    }
+                });
         assertThat(String.join("\n", failures)).isEmpty();
     }
 
@@ -40,7 +43,9 @@ class RandomFaultsTest {
         Simulation simulation = new Simulation(seed);
         new Faults(simulation).strikeFor(3 * SECOND);
         simulation.healAndCheck();
-        assertThat(simulation.machines).as("no replica's state may ever differ").allMatch(machine -> machine.rebuilds == 0);
+        assertThat(simulation.machines)
+                .as("no replica's state may ever differ")
+                .allMatch(machine -> machine.rebuilds == 0);
         return simulation.timeline.fingerprint();
     }
 }

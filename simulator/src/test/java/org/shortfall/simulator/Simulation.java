@@ -1,26 +1,25 @@
 package org.shortfall.simulator;
 
-
-import org.shortfall.model.Answer;
-import java.util.ArrayList;
-import java.util.function.BiConsumer;
-import org.shortfall.protocol.Body;
-import java.util.function.BooleanSupplier;
-import java.util.Collections;
-import org.shortfall.protocol.service.Gate;
-import org.shortfall.model.Limits;
-import java.util.List;
-import org.shortfall.protocol.service.NodeStatus;
-import org.shortfall.protocol.service.Query;
-import org.shortfall.protocol.Records;
-import org.shortfall.protocol.service.Reply;
-import java.util.Set;
-import org.shortfall.protocol.service.ShardService;
 import static org.shortfall.simulator.Timeline.MS;
 import static org.shortfall.simulator.Timeline.SECOND;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import org.shortfall.model.Answer;
+import org.shortfall.model.Limits;
+import org.shortfall.protocol.Body;
+import org.shortfall.protocol.Records;
+import org.shortfall.protocol.service.Gate;
 import org.shortfall.protocol.service.Listing;
+import org.shortfall.protocol.service.NodeStatus;
+import org.shortfall.protocol.service.Query;
+import org.shortfall.protocol.service.Reply;
+import org.shortfall.protocol.service.ShardService;
 
 /** One shard at three sites, running the shipped replica, with its book loaded and its clients and feeds at work. */
 final class Simulation {
@@ -100,12 +99,20 @@ final class Simulation {
         feeds.forEach(feed -> feed.halted = true);
         run(2 * Limits.FRESH_MS * MS);
         long quietSinceNs = timeline.nowNs();
-        await("fresh streams", () -> subscribers.stream().allMatch(subscriber -> subscriber.heardFreshSince(quietSinceNs)));
+        await(
+                "fresh streams",
+                () -> subscribers.stream().allMatch(subscriber -> subscriber.heardFreshSince(quietSinceNs)));
         for (Machine machine : machines) {
             Set<String> inShortfall = new TreeSet<>();
-            export(machine).stream().filter(answer -> answer.margin().inShortfall()).forEach(answer -> inShortfall.add(answer.account()));
-            await("the streams to add up to the list", () -> subscribers.stream().allMatch(subscriber -> subscriber.inShortfall.equals(inShortfall)));
-            await("site " + machine.site + " to be fresh", () -> export(machine).stream().noneMatch(Answer::stale));
+            export(machine).stream()
+                    .filter(answer -> answer.margin().inShortfall())
+                    .forEach(answer -> inShortfall.add(answer.account()));
+            await(
+                    "the streams to add up to the list",
+                    () -> subscribers.stream().allMatch(subscriber -> subscriber.inShortfall.equals(inShortfall)));
+            await(
+                    "site " + machine.site + " to be fresh",
+                    () -> export(machine).stream().noneMatch(Answer::stale));
         }
     }
 
@@ -126,10 +133,18 @@ final class Simulation {
 
     private List<Answer> export(Machine machine) {
         long leastPosition = judge.newestPosition();
-        Listing listing = ask(machine, "an export", (service, reply) -> service.query(new Query.Export(), Gate.CONFIRMED, Reply.of(result -> {
-            result.answers().forEach(answer -> judge.onAnswer(answer, leastPosition));
-            reply.succeed(result);
-        }, reply::fail)));
+        Listing listing = ask(
+                machine,
+                "an export",
+                (service, reply) -> service.query(
+                        new Query.Export(),
+                        Gate.CONFIRMED,
+                        Reply.of(
+                                result -> {
+                                    result.answers().forEach(answer -> judge.onAnswer(answer, leastPosition));
+                                    reply.succeed(result);
+                                },
+                                reply::fail)));
         Judge.require(listing.answers().size() == Firm.ACCOUNTS, "Saved", () -> "accounts are missing from " + listing);
         return listing.answers();
     }

@@ -1,17 +1,16 @@
 package org.shortfall.simulator;
 
+import static org.shortfall.simulator.Timeline.MS;
 
-import org.shortfall.model.Answer;
-import org.shortfall.protocol.service.Failure;
-import org.shortfall.protocol.service.Gate;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
-import org.shortfall.protocol.service.StreamSink;
-import org.shortfall.model.Tag;
-import static org.shortfall.simulator.Timeline.MS;
-
 import java.util.TreeSet;
+import org.shortfall.model.Answer;
+import org.shortfall.model.Tag;
+import org.shortfall.protocol.service.Failure;
+import org.shortfall.protocol.service.Gate;
+import org.shortfall.protocol.service.StreamSink;
 
 /** Follows the shortfall stream from site to site, and keeps the list that its events add up to. */
 final class Subscriber {
@@ -50,7 +49,8 @@ final class Subscriber {
         connection = opened;
         heardAtNs = timeline.nowNs();
         OptionalLong from = cursor;
-        timeline.any(sites).call(service -> opened.cancel = service.subscribe(from, Gate.after(loadedPosition), opened));
+        timeline.any(sites)
+                .call(service -> opened.cancel = service.subscribe(from, Gate.after(loadedPosition), opened));
     }
 
     private final class Connection implements StreamSink {
@@ -67,7 +67,8 @@ final class Subscriber {
         @Override
         public void onChanges(Tag tag, List<Answer> changes, long agedAtNs) {
             if (hears(tag, 1)) {
-                judge.onCrossings(tag.epoch(), changes.stream().map(Answer::account).toList());
+                judge.onCrossings(
+                        tag.epoch(), changes.stream().map(Answer::account).toList());
                 changes.forEach(this::cross);
             }
         }
@@ -96,7 +97,10 @@ final class Subscriber {
             if (!equals(connection)) {
                 return false;
             }
-            Judge.require(cursor.isEmpty() || tag.epoch() >= cursor.getAsLong() + leastStep, "Ordered", () -> "the stream went from " + cursor + " to " + tag);
+            Judge.require(
+                    cursor.isEmpty() || tag.epoch() >= cursor.getAsLong() + leastStep,
+                    "Ordered",
+                    () -> "the stream went from " + cursor + " to " + tag);
             cursor = OptionalLong.of(tag.epoch());
             heardAtNs = timeline.nowNs();
             return true;
@@ -104,7 +108,9 @@ final class Subscriber {
 
         private void cross(Answer answer) {
             judge.onAnswer(answer, 0);
-            boolean changed = answer.margin().inShortfall() ? inShortfall.add(answer.account()) : inShortfall.remove(answer.account());
+            boolean changed = answer.margin().inShortfall()
+                    ? inShortfall.add(answer.account())
+                    : inShortfall.remove(answer.account());
             Judge.require(changed, "Stream", () -> "an event was missed or repeated before " + answer);
         }
     }

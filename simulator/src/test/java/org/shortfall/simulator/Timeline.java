@@ -1,10 +1,10 @@
 package org.shortfall.simulator;
 
-
-import java.util.function.BooleanSupplier;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+
 /** Simulated time, and the one source of chance. Everything in a run happens here, in one order for each seed. */
 final class Timeline {
     static final long US = 1_000;

@@ -1,20 +1,19 @@
 package org.shortfall.simulator;
 
-
-import org.shortfall.model.Answer;
-import java.util.ArrayList;
-import java.util.Collections;
-import org.shortfall.model.Decimals;
-import org.shortfall.protocol.service.Failure;
-import org.shortfall.protocol.service.Gate;
-import java.util.List;
-import org.shortfall.protocol.service.NameIds;
-import org.shortfall.protocol.NameSpace;
-import org.shortfall.protocol.Postings;
-import org.shortfall.protocol.service.Reply;
 import static org.shortfall.simulator.Timeline.MS;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.shortfall.model.Answer;
+import org.shortfall.model.Decimals;
+import org.shortfall.protocol.NameSpace;
+import org.shortfall.protocol.Postings;
+import org.shortfall.protocol.service.Failure;
+import org.shortfall.protocol.service.Gate;
+import org.shortfall.protocol.service.NameIds;
 import org.shortfall.protocol.service.Receipt;
+import org.shortfall.protocol.service.Reply;
 
 /** A client at one site. It sends fills out of order, at two sites and again much later, and reads with its token. */
 final class Trader {
@@ -101,17 +100,26 @@ final class Trader {
     private void send(Machine site, List<Trade> batch, Runnable onAcknowledged) {
         batch.forEach(trade -> judge.onSent(trade.account(), trade.fill()));
         long sentAtNs = timeline.nowNs();
-        site.call(service -> service.submit(postings(batch, service.names()), true, Reply.of(receipt -> {
-            Judge.require(!network.isolatedSince(site.site, sentAtNs), "Minority", () -> "site " + site.site + " acknowledged alone");
-            accept(batch, receipt);
-            onAcknowledged.run();
-        }, Trader::requireRetriable)));
+        site.call(service -> service.submit(
+                postings(batch, service.names()),
+                true,
+                Reply.of(
+                        receipt -> {
+                            Judge.require(
+                                    !network.isolatedSince(site.site, sentAtNs),
+                                    "Minority",
+                                    () -> "site " + site.site + " acknowledged alone");
+                            accept(batch, receipt);
+                            onAcknowledged.run();
+                        },
+                        Trader::requireRetriable)));
     }
 
     private void accept(List<Trade> batch, Receipt receipt) {
         token = Math.max(token, receipt.position());
         for (int row = 0; row < batch.size(); row++) {
-            judge.onAcknowledged(batch.get(row).account(), batch.get(row).fill(), receipt.outcomes()[row], receipt.position());
+            judge.onAcknowledged(
+                    batch.get(row).account(), batch.get(row).fill(), receipt.outcomes()[row], receipt.position());
         }
         for (Answer answer : receipt.answers()) {
             judge.onAnswer(answer, receipt.position());
@@ -143,12 +151,21 @@ final class Trader {
         Gate gate = timeline.any(List.of(Gate.after(token), Gate.after(token), Gate.CONFIRMED, Gate.STALE_OK));
         long leastPosition = gate.mode() == Gate.Mode.AFTER ? token : judge.newestPosition();
         String[] account = {Firm.account(timeline.random.nextInt(Firm.ACCOUNTS))};
-        pickSite().call(service -> service.read(account, new int[] {NameIds.UNKNOWN}, gate, Reply.of(answers -> {
-            Answer answer = answers[0];
-            Judge.require(answer != null, "Ordered", () -> account[0] + " was called unknown");
-            judge.onAnswer(answer, gate.mode() == Gate.Mode.STALE_OK && answer.stale() ? 0 : leastPosition);
-            token = Math.max(token, answer.tag().position());
-        }, Trader::requireRetriable)));
+        pickSite()
+                .call(service -> service.read(
+                        account,
+                        new int[] {NameIds.UNKNOWN},
+                        gate,
+                        Reply.of(
+                                answers -> {
+                                    Answer answer = answers[0];
+                                    Judge.require(answer != null, "Ordered", () -> account[0] + " was called unknown");
+                                    judge.onAnswer(
+                                            answer,
+                                            gate.mode() == Gate.Mode.STALE_OK && answer.stale() ? 0 : leastPosition);
+                                    token = Math.max(token, answer.tag().position());
+                                },
+                                Trader::requireRetriable)));
     }
 
     private Machine pickSite() {
@@ -156,6 +173,7 @@ final class Trader {
     }
 
     private static void requireRetriable(Failure failure) {
-        Judge.require(failure.cause() == Failure.Cause.UNAVAILABLE, "Saved", () -> "a good call was rejected: " + failure);
+        Judge.require(
+                failure.cause() == Failure.Cause.UNAVAILABLE, "Saved", () -> "a good call was rejected: " + failure);
     }
 }
