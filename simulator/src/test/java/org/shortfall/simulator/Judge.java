@@ -128,10 +128,12 @@ final class Judge {
     /** All answers, from any site at any time, must fit one journal. */
     private static void checkAgainstOtherAnswers(NavigableMap<Long, Answer> others, Answer answer) {
         long position = answer.tag().position();
-        if (others.floorEntry(position) instanceof Map.Entry<Long, Answer> before) {
+        Map.Entry<Long, Answer> before = others.floorEntry(position);
+        if (before != null) {
             checkGrows(before.getValue(), answer);
         }
-        if (others.ceilingEntry(position) instanceof Map.Entry<Long, Answer> after) {
+        Map.Entry<Long, Answer> after = others.ceilingEntry(position);
+        if (after != null) {
             checkGrows(answer, after.getValue());
         }
         others.put(position, answer);
@@ -143,7 +145,7 @@ final class Judge {
         boolean fits = earlier.tag().epoch() <= later.tag().epoch()
                 && Firm.tickIn(earlier.margin()) <= Firm.tickIn(later.margin())
                 && (earlier.tag().epoch() < later.tag().epoch()
-                        || earlier.margin().equity().equals(later.margin().equity()))
+                        || earlier.margin().equity().compareTo(later.margin().equity()) == 0)
                 && IntStream.range(0, had.length).allMatch(fill -> had[fill] <= has[fill]);
         require(fits, "Exact", () -> later + " can't follow " + earlier);
     }
