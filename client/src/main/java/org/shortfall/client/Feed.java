@@ -10,7 +10,7 @@ import org.shortfall.model.Times;
 /** Takes a feed's ticks on its callers' threads, and has the loop pass on what changed at most once an interval. */
 final class Feed implements FeedPublisher, Dispatcher.Standing {
     /** No more than a node allows. A future tick that was kept here would hide all later ones. */
-    private static final long MAX_AHEAD_NS = 50_000_000;
+    private static final long MAX_AHEAD_NS = 10_000_000;
 
     private final Context context;
     private final Dispatcher dispatcher;
@@ -20,7 +20,6 @@ final class Feed implements FeedPublisher, Dispatcher.Standing {
     private final List<FeedTarget> targets;
 
     // Guarded by the table's lock.
-    private long latestAllowedNs;
     private boolean flushDue;
     private boolean closed;
 
@@ -83,11 +82,11 @@ final class Feed implements FeedPublisher, Dispatcher.Standing {
         if (closed) {
             throw ShortfallException.unavailable("the feed's publisher is closed");
         }
-        if (Limits.whole(what, timeNs, 0, Long.MAX_VALUE) > latestAllowedNs) {
-            latestAllowedNs = Clock.SYSTEM.wallNs() + MAX_AHEAD_NS;
-            if (timeNs > latestAllowedNs) {
-                throw new InvalidInputException(what + " " + Times.toInstant(timeNs) + " is in the future");
-            }
+        if (Limits.whole(what, timeNs, 0, Long.MAX_VALUE) > table.latestAllowedNs() || !flushDue) {
+            table.allowUpTo(Clock.SYSTEM.wallNs() + MAX_AHEAD_NS);
+        }
+        if (timeNs > table.latestAllowedNs()) {
+            throw new InvalidInputException(what + " " + Times.toInstant(timeNs) + " is in the future");
         }
         if (!flushDue) {
             flushDue = true;

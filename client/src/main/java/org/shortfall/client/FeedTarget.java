@@ -59,7 +59,7 @@ final class FeedTarget {
 
     /** The slots must include every change that the watermark covers. */
     void owe(BitSet slots, long watermarkNs) {
-        owesMessage |= !slots.isEmpty() || watermarkNs > owedWatermarkNs;
+        owesMessage |= !slots.isEmpty() || watermarkNs != owedWatermarkNs;
         owed.or(slots);
         owedWatermarkNs = watermarkNs;
     }

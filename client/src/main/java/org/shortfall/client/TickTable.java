@@ -24,11 +24,23 @@ final class TickTable {
     private long[] cells = new long[64];
 
     private long watermarkNs = NO_WATERMARK;
+    private long latestAllowedNs;
+
+    /** What was kept with a later time, before the clock was stepped back, gives way to whatever comes next. */
+    void allowUpTo(long timeNs) {
+        latestAllowedNs = timeNs;
+    }
+
+    long latestAllowedNs() {
+        return latestAllowedNs;
+    }
 
     void put(String instrument, long price, long timeNs) {
         Integer known = slots.get(instrument);
         int slot = known != null ? known : add(instrument);
-        if (known == null || Tick.supersedes(timeNs, price, timeNs(slot), price(slot))) {
+        if (known == null
+                || timeNs(slot) > latestAllowedNs
+                || Tick.supersedes(timeNs, price, timeNs(slot), price(slot))) {
             cells[2 * slot] = price;
             cells[2 * slot + 1] = timeNs;
             changed.set(slot);
@@ -36,7 +48,7 @@ final class TickTable {
     }
 
     void completeTo(long timeNs) {
-        watermarkNs = Math.max(watermarkNs, timeNs);
+        watermarkNs = watermarkNs > latestAllowedNs ? timeNs : Math.max(watermarkNs, timeNs);
     }
 
     long watermarkNs() {

@@ -27,10 +27,11 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Input;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.protocol.service.Query;
 
 /**
- * Codes records as Smile, Jackson's binary JSON. An {@link Input} is wrapped in its class's name, so a new kind of
- * input needs no work here. A component may be null only if it is marked {@link Nullable}.
+ * Codes records as Smile, Jackson's binary JSON. An {@link Input} or a {@link Query} is wrapped in its class's
+ * name, so a new kind needs no work here. A component may be null only if it is marked {@link Nullable}.
  */
 public final class Smile {
     private static final ObjectMapper MAPPER = SmileMapper.builder()
@@ -43,6 +44,7 @@ public final class Smile {
             .visibility(PropertyAccessor.FIELD, JsonAutoDetect.Visibility.ANY)
             .addModule(new JavaTimeModule())
             .addMixIn(Input.class, NamedByClass.class)
+            .addMixIn(Query.class, NamedByClass.class)
             .build();
 
     private Smile() {}

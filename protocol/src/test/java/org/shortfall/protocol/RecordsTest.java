@@ -3,6 +3,8 @@ package org.shortfall.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.io.InputStream;
 import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.List;
@@ -35,6 +37,14 @@ class RecordsTest {
     @Test
     void everyKindOfInputRoundTrips() {
         assertThat(Body.decode(SAMPLE.encode())).isEqualTo(SAMPLE);
+    }
+
+    /** Journals hold these bytes, so renaming a record or one of its components would make them unreadable. */
+    @Test
+    void storedRecordsStayReadable() throws IOException {
+        try (InputStream golden = RecordsTest.class.getResourceAsStream("records-v1.bin")) {
+            assertThat(Body.decode(golden.readAllBytes())).isEqualTo(SAMPLE);
+        }
     }
 
     @Test

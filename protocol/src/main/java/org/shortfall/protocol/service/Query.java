@@ -4,11 +4,9 @@ import org.shortfall.model.Movement;
 
 
 
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 
 /** A rare call to one node, answered with an {@code R}. Adding one needs no work on the wire. */
-@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "query")
 public sealed interface Query<R> {
     Class<R> resultType();
 

@@ -1,0 +1,63 @@
+package org.shortfall.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.shortfall.model.Outcome;
+import org.shortfall.model.SettledRange;
+import org.shortfall.protocol.NameSpace;
+import org.shortfall.protocol.Postings;
+
+class SettledRangesTest {
+    private final SettledRanges settled = new SettledRanges(2);
+
+    @Test
+    void fullPagesGoAtOnceAndTheRestWhenIdle() {
+        List<Long> numbers = new ArrayList<>(LongStream.range(1, 5000).boxed().toList());
+        Collections.shuffle(numbers, new Random(1));
+        numbers.forEach(number -> settled.add("venue", number));
+
+        assertThat(settled.take()).containsExactly(new SettledRange("venue", 1024, 4095));
+        assertThat(takeUntilIdle())
+                .containsExactly(new SettledRange("venue", 1, 1023), new SettledRange("venue", 4096, 4999));
+    }
+
+    @Test
+    void aRefusedNumberIsLeftOutAndSoIsAShortRun() {
+        Dictionary dictionary = new Dictionary(1);
+        Postings fills = new Postings(Postings.Type.FILLS, 0);
+        LongStream.range(0, 100)
+                .forEach(i -> fills.addFill(dictionary.ref(NameSpace.SOURCE, "venue"), i, 0, 0, 0, 1, 1, 1));
+        Outcome[] outcomes = new Outcome[100];
+        Arrays.fill(outcomes, Outcome.SAVED);
+        outcomes[10] = Outcome.DUPLICATE;
+        outcomes[90] = Outcome.REFUSED;
+        settled.add(fills, outcomes, dictionary);
+
+        assertThat(takeUntilIdle()).containsExactly(new SettledRange("venue", 0, 89));
+    }
+
+    @Test
+    void scatteredNumbersTakeBoundedRoom() {
+        LongStream.range(0, SettledRanges.MAX_PAGES).forEach(page -> settled.add("venue", page << 20));
+        LongStream.range(0, 2048).forEach(number -> settled.add("late", number));
+        assertThat(takeUntilIdle()).isEmpty();
+
+        LongStream.range(0, 2048).forEach(number -> settled.add("later", number));
+        assertThat(settled.take()).containsExactly(new SettledRange("later", 0, 2047));
+    }
+
+    private List<SettledRange> takeUntilIdle() {
+        List<SettledRange> all = new ArrayList<>();
+        for (int round = 0; round <= SettledRanges.IDLE_ROUNDS; round++) {
+            all.addAll(settled.take());
+        }
+        return all;
+    }
+}

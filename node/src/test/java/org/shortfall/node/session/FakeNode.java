@@ -1,0 +1,210 @@
+package org.shortfall.node.session;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.shortfall.cluster.Access;
+import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.cluster.NodeConfig;
+import org.shortfall.model.Answer;
+import org.shortfall.protocol.Body;
+import org.shortfall.protocol.FeedMessage;
+import org.shortfall.protocol.FeedOutcome;
+import org.shortfall.protocol.service.Failure;
+import org.shortfall.protocol.service.Gate;
+import org.shortfall.protocol.service.Listing;
+import org.shortfall.protocol.service.NameIds;
+import org.shortfall.protocol.service.NodeStatus;
+import org.shortfall.protocol.service.Query;
+import org.shortfall.protocol.service.Receipt;
+import org.shortfall.protocol.service.Reply;
+import org.shortfall.protocol.service.ShardService;
+import org.shortfall.protocol.service.StreamSink;
+import org.shortfall.transport.ClientPort;
+import org.shortfall.transport.NetworkLoop;
+
+/** Real sessions on a real port, in front of a replica that a test controls. */
+class FakeNode implements ShardService {
+    record Follower(OptionalLong afterEpoch, StreamSink sink, CompletableFuture<Boolean> cancelled) {}
+
+    final FakeShard state;
+    final List<Gate> gates = new CopyOnWriteArrayList<>();
+    final AtomicInteger inputsTaken = new AtomicInteger();
+    final BlockingQueue<Follower> followers = new LinkedBlockingQueue<>();
+    final BlockingQueue<Runnable> heldReplies = new LinkedBlockingQueue<>();
+    final Map<String, Long> marks = new ConcurrentHashMap<>();
+    final AtomicInteger images = new AtomicInteger();
+    volatile long watermarkNs;
+    volatile long nextFeedSequence = -1;
+    volatile boolean serving = true;
+    volatile boolean declining;
+    volatile boolean holding;
+
+    private final ClusterFolder folder;
+    private final NodeConfig config;
+    private final Access access;
+    private CompletableFuture<Boolean> awake = CompletableFuture.completedFuture(true);
+    private NetworkLoop loop;
+    private ClientPort port;
+
+    FakeNode(ClusterFolder folder, NodeConfig config, FakeShard state, Access access) {
+        this.folder = folder;
+        this.config = config;
+        this.state = state;
+        this.access = access;
+    }
+
+    /** Starts with no prices, as a restarted node does. */
+    void start() {
+        marks.clear();
+        watermarkNs = 0;
+        nextFeedSequence = -1;
+        loop = new NetworkLoop(config.name());
+        port = ClientPort.listen(folder, config, List.of(loop), new Sessions(folder.config(), config, this, access));
+    }
+
+    void stop() {
+        if (port != null) {
+            wake();
+            port.close();
+            loop.close();
+            port = null;
+        }
+    }
+
+    /** Its sockets stay open, and nothing comes out of them. */
+    void freeze() {
+        CompletableFuture<Boolean> frozen = new CompletableFuture<>();
+        CompletableFuture<Boolean> woken = new CompletableFuture<>();
+        awake = woken;
+        loop.execute(() -> {
+            frozen.complete(true);
+            woken.join();
+        });
+        frozen.join();
+    }
+
+    void wake() {
+        awake.complete(true);
+    }
+
+    @Override
+    public int shard() {
+        return state.shard;
+    }
+
+    @Override
+    public NameIds names() {
+        return state;
+    }
+
+    @Override
+    public boolean isServing() {
+        return serving;
+    }
+
+    @Override
+    public void submit(Body body, boolean withAnswers, Reply<Receipt> reply) {
+        if (declining) {
+            reply.fail(Failure.unavailable("no leader"));
+            return;
+        }
+        answer(reply, state.apply(body, withAnswers));
+        inputsTaken.addAndGet(body.inputCount());
+    }
+
+    @Override
+    public void read(String[] accounts, int[] ids, Gate gate, Reply<Answer[]> reply) {
+        gates.add(gate);
+        answer(reply, Arrays.stream(accounts).map(state::answer).toArray(Answer[]::new));
+    }
+
+    @Override
+    public void publish(FeedMessage message, Consumer<FeedOutcome> reply) {
+        if (message.image() && message.part() == 0) {
+            images.incrementAndGet();
+        } else if (message.sequence() != nextFeedSequence) {
+            reply.accept(FeedOutcome.gap("send an image"));
+            return;
+        }
+        FeedMessage.Ticks ticks = message.ticks();
+        for (int row = 0; row < ticks.size(); row++) {
+            int ref = ticks.ref(row);
+            marks.put(state.name(ref < 0 ? state.intern(ticks.literal(ref)) : ref), ticks.price(row));
+        }
+        nextFeedSequence = message.sequence() + (message.last() ? 1 : 0);
+        if (message.last()) {
+            watermarkNs = message.watermarkNs();
+        }
+        reply.accept(FeedOutcome.ACCEPTED);
+    }
+
+    @Override
+    public Runnable subscribe(OptionalLong afterEpoch, Gate gate, StreamSink sink) {
+        Follower follower = new Follower(afterEpoch, sink, new CompletableFuture<>());
+        followers.add(follower);
+        return () -> follower.cancelled.complete(true);
+    }
+
+    @Override
+    public <R> void query(Query<R> query, Gate gate, Reply<R> reply) {
+        Object result = switch (query) {
+            case Query.Export _ -> listing(state.everyone(), Integer.MAX_VALUE);
+            case Query.Shortfalls worst ->
+                listing(
+                        state.everyone().stream()
+                                .filter(answer -> answer.margin().inShortfall())
+                                .sorted(Comparator.comparing(
+                                        answer -> answer.margin().excess()))
+                                .toList(),
+                        worst.limit());
+            case Query.Status _, Query.HandOver _ -> status();
+            default -> null;
+        };
+        if (result == null) {
+            reply.fail(Failure.notFound("there is no such thing"));
+        } else {
+            answer(reply, query.resultType().cast(result));
+        }
+    }
+
+    private Listing listing(List<Answer> answers, int limit) {
+        return new Listing(state.tag(), answers.stream().limit(limit).toList(), answers.size(), 1, false);
+    }
+
+    private NodeStatus status() {
+        return new NodeStatus(
+                config.name(),
+                config.site(),
+                shard(),
+                "follower",
+                1,
+                null,
+                true,
+                serving,
+                "",
+                0,
+                0,
+                List.of(),
+                List.of(),
+                Map.of("leader_changes", 1L),
+                Map.of());
+    }
+
+    private <T> void answer(Reply<T> reply, T result) {
+        if (holding) {
+            heldReplies.add(() -> reply.succeed(result));
+        } else {
+            reply.succeed(result);
+        }
+    }
+}

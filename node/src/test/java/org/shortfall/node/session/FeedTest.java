@@ -1,0 +1,101 @@
+package org.shortfall.node.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.shortfall.node.session.FakeCluster.assertFails;
+import static org.shortfall.node.session.FakeCluster.await;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.shortfall.client.FeedPublisher;
+import org.shortfall.client.ShortfallClient;
+import org.shortfall.client.ShortfallException.Reason;
+import org.shortfall.model.Clock;
+import org.shortfall.model.Tick;
+import org.shortfall.protocol.FeedOutcome;
+
+class FeedTest extends WithCluster {
+    private static final int INSTRUMENTS = 50_000;
+
+    private final Map<String, Long> prices = new HashMap<>();
+    private long timeNs;
+
+    @Test
+    void aWatermarkArrivesOnlyWithEveryTickThatItCovers() {
+        FeedPublisher feed = cluster.roaming().feed("main");
+        SplittableRandom random = new SplittableRandom(1);
+        for (int round = 0; round < 5; round++) {
+            random.ints(INSTRUMENTS, 0, INSTRUMENTS).forEach(instrument -> tick(feed, instrument));
+            assertComplete(feed, "a1", "a2");
+        }
+        assertThat(cluster.node("a1").images).hasValue(1);
+        assertThat(cluster.node("b1").marks).isEmpty();
+    }
+
+    @Test
+    void aRestartOrAGapBringsAnImageToThatNodeAlone() {
+        FeedPublisher feed = cluster.roaming().feed("main");
+        IntStream.range(0, INSTRUMENTS).forEach(instrument -> tick(feed, instrument));
+        assertComplete(feed, "a1", "a2");
+
+        cluster.node("a1").stop();
+        tick(feed, 7);
+        assertComplete(feed, "a2");
+        await(() -> feed.problem().isPresent());
+        cluster.node("a1").start();
+        assertComplete(feed, "a1", "a2");
+
+        cluster.node("a1").marks.clear();
+        cluster.node("a1").nextFeedSequence = -1;
+        assertComplete(feed, "a1", "a2");
+        assertThat(cluster.node("a1").images).hasValue(3);
+        assertThat(cluster.node("a2").images).hasValue(1);
+        await(() -> feed.problem().isEmpty());
+    }
+
+    @Test
+    void aLateTickLosesAndAFutureOneIsRefused() {
+        FeedPublisher feed = cluster.roaming().feed("main");
+        tick(feed, 1);
+        feed.tick("I1", 999, timeNs - 1);
+        long tomorrowNs = Clock.SYSTEM.wallNs() + Duration.ofDays(1).toNanos();
+        assertThatThrownBy(() -> feed.tick("I1", 999, tomorrowNs)).hasMessageContaining("in the future");
+        assertComplete(feed, "a1");
+    }
+
+    @Test
+    void aRawMessageReportsAGapAtAnyShard() {
+        ShortfallClient client = cluster.roaming();
+        List<Tick> image = IntStream.range(0, 10_000)
+                .mapToObj(i -> new Tick("I" + i, i, 1))
+                .toList();
+        assertThat(client.publish("main", 5, true, 1, image).join()).isEqualTo(FeedOutcome.ACCEPTED);
+        assertThat(cluster.node("a2").marks).hasSize(10_000);
+        assertThat(client.publish("main", 6, false, 2, List.of()).join()).isEqualTo(FeedOutcome.ACCEPTED);
+
+        cluster.node("a2").nextFeedSequence = -1;
+        assertThat(client.publish("main", 7, false, 3, List.of()).join().status())
+                .isEqualTo(FeedOutcome.Status.GAP);
+        cluster.node("a2").stop();
+        assertFails(client.publish("main", 8, true, 4, image), Reason.UNAVAILABLE, "a2");
+    }
+
+    private void tick(FeedPublisher feed, int instrument) {
+        timeNs++;
+        prices.put("I" + instrument, timeNs);
+        feed.tick("I" + instrument, timeNs, timeNs);
+    }
+
+    private void assertComplete(FeedPublisher feed, String... nodes) {
+        feed.completeTo(++timeNs);
+        for (String node : nodes) {
+            await(() -> cluster.node(node).watermarkNs == timeNs);
+            assertThat(cluster.node(node).marks).isEqualTo(prices);
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package org.shortfall.node.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.shortfall.node.session.FakeCluster.assertFails;
+import static org.shortfall.node.session.FakeCluster.fill;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.shortfall.client.Consistency;
+import org.shortfall.client.NodeReport;
+import org.shortfall.client.Seen;
+import org.shortfall.client.ShortfallClient;
+import org.shortfall.client.ShortfallException.Reason;
+import org.shortfall.client.ShortfallPage;
+import org.shortfall.model.Answer;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Token;
+import org.shortfall.protocol.service.Gate;
+import org.shortfall.protocol.service.Listing;
+import org.shortfall.protocol.service.Query;
+
+class ReadTest extends WithCluster {
+    @Test
+    void theFirstReadConfirmsAndLaterOnesFollowTheToken() {
+        cluster.pinned().submit(fill(1, first, 1)).join();
+        ShortfallClient client = cluster.pinned();
+        client.read(first, Consistency.STALE_OK).join();
+        client.read(first).join();
+        client.read(first).join();
+        client.submit(fill(2, first, 1)).join();
+        client.read(first).join();
+        client.read(first, Consistency.CONFIRMED).join();
+
+        assertThat(cluster.node("a1").gates)
+                .containsExactly(Gate.STALE_OK, Gate.CONFIRMED, Gate.after(1), Gate.after(2), Gate.CONFIRMED);
+    }
+
+    @Test
+    void aCallersTokenGatesItsReadAndComesBackMerged() {
+        ShortfallClient client = cluster.pinned();
+        Token saved = client.submit(fill(1, second, 1)).join().token();
+        client.submit(fill(2, first, 1)).join();
+
+        Token after = client.read(first, Consistency.after(saved)).join().token();
+        assertThat(cluster.node("a1").gates).containsExactly(Gate.CONFIRMED);
+        assertThat(after).isEqualTo(saved.including(1, 1));
+        client.read(second, Consistency.after(Token.parse(after.toString()))).join();
+        assertThat(cluster.node("a2").gates).containsExactly(Gate.after(1));
+
+        assertThatThrownBy(() -> client.read(first, Consistency.after(Token.empty("another", 2))))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContaining("another cluster");
+    }
+
+    @Test
+    void anOvertakenReadDoesNotGoBack() throws Exception {
+        ShortfallClient client = cluster.pinned();
+        FakeNode node = cluster.node("a1");
+        client.submit(fill(1, first, 1)).join();
+        node.holding = true;
+        var overtaken = client.read(first);
+        Runnable oldReply = node.heldReplies.take();
+        node.holding = false;
+        Answer newer = client.submitAndRead(fill(2, first, 1)).join().answer();
+        Thread.sleep(300);
+        oldReply.run();
+
+        Answer late = overtaken.join().orElseThrow();
+        assertThat(late.tag()).isEqualTo(newer.tag());
+        assertThat(late.margin()).isEqualTo(newer.margin());
+        assertThat(late.stale()).isTrue();
+    }
+
+    @Test
+    void aSlowReadIsStale() throws Exception {
+        ShortfallClient client = cluster.pinned();
+        client.submit(fill(1, first, 1)).join();
+        cluster.node("a1").holding = true;
+        var read = client.read(first);
+        var export = client.export(Consistency.SESSION);
+        List<Runnable> replies = List.of(
+                cluster.node("a1").heldReplies.take(),
+                cluster.node("a1").heldReplies.take());
+        Thread.sleep(300);
+        replies.forEach(Runnable::run);
+
+        assertThat(read.join().orElseThrow().stale()).isTrue();
+        assertThat(export.join().value().getFirst().answers().getFirst().stale())
+                .isTrue();
+    }
+
+    @Test
+    void longListsArriveWholeAndShortfallsAreMergedWorstFirst() {
+        ShortfallClient client = cluster.pinned();
+        client.submitAll(LongStream.range(0, 40_000)
+                        .mapToObj(i -> fill(2 * i, "a rather long name " + i, i - 100))
+                        .toList())
+                .join();
+
+        Seen<List<Listing>> export = client.export(Consistency.SESSION).join();
+        assertThat(export.value().stream().mapToInt(it -> it.answers().size()).sum())
+                .isEqualTo(40_000);
+        assertThat(export.token()).isEqualTo(client.token());
+
+        ShortfallPage page =
+                client.shortfalls(10, 3, Consistency.CONFIRMED).join().value();
+        assertThat(page.total()).isEqualTo(100);
+        assertThat(page.accounts())
+                .extracting(answer -> answer.margin().shortfall().intValue())
+                .containsExactly(90, 89, 88);
+    }
+
+    @Test
+    void statusNamesTheNodesThatAreDown() {
+        cluster.node("b2").stop();
+        List<NodeReport> reports = cluster.pinned().status().join();
+        assertThat(reports).hasSize(6);
+        for (NodeReport report : reports) {
+            if (report.node().name().equals("b2")) {
+                assertThat(report.problem()).contains("can't reach b2");
+            } else {
+                assertThat(report.status().name()).isEqualTo(report.node().name());
+            }
+        }
+    }
+
+    @Test
+    void aNodesRefusalEndsAQuery() {
+        assertFails(
+                cluster.roaming().query(1, new Query.Detail("nobody", 1), Consistency.SESSION),
+                Reason.NOT_FOUND,
+                "no such thing");
+    }
+}

@@ -1,0 +1,146 @@
+package org.shortfall.node.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.shortfall.client.Consistency;
+import org.shortfall.client.ShortfallClient;
+import org.shortfall.client.ShortfallException.Reason;
+import org.shortfall.client.StreamCursor;
+import org.shortfall.client.StreamEvent;
+import org.shortfall.client.Subscription;
+import org.shortfall.model.Answer;
+import org.shortfall.model.Tag;
+
+class StreamTest extends WithCluster {
+    private final BlockingQueue<StreamEvent> events = new LinkedBlockingQueue<>();
+
+    @Test
+    void theStreamResumesAtAnotherSiteWithNothingRepeated() throws Exception {
+        cluster.node("b1").stop();
+        cluster.node("c1").stop();
+        cluster.roaming().subscribe(events::add);
+        FakeNode.Follower home = cluster.node("a1").followers.take();
+        assertThat(home.afterEpoch()).isEmpty();
+        home.sink().onList(tag(1, 4), answers(1, 4), System.nanoTime());
+        home.sink().onChanges(tag(1, 5), answers(1, 5), System.nanoTime());
+        assertThat(next(StreamEvent.Listed.class).tag()).isEqualTo(tag(1, 4));
+        assertThat(next(StreamEvent.Changed.class).tag()).isEqualTo(tag(1, 5));
+
+        cluster.node("a1").stop();
+        cluster.node("b1").start();
+        FakeNode.Follower away = cluster.node("b1").followers.take();
+        assertThat(away.afterEpoch()).hasValue(5);
+        away.sink().onChanges(tag(1, 5), answers(1, 5), System.nanoTime());
+        away.sink().onChanges(tag(1, 9), answers(1, 9), System.nanoTime());
+        StreamEvent.Changed changed = next(StreamEvent.Changed.class);
+        assertThat(changed.tag()).isEqualTo(tag(1, 9));
+        assertThat(changed.token().position(1)).isEqualTo(tag(1, 9).position());
+    }
+
+    @Test
+    void aCursorResumesInAnotherClientAndAGapBringsTheListAgain() throws Exception {
+        Subscription earlier = cluster.pinned().subscribe(events::add);
+        FakeNode.Follower follower = cluster.node("a1").followers.take();
+        follower.sink().onList(tag(1, 0), List.of(), System.nanoTime());
+        String cursor = next(StreamEvent.Listed.class).cursor().toString();
+        earlier.close();
+        follower.cancelled().join();
+
+        ShortfallClient client = cluster.pinned();
+        client.subscribe(StreamCursor.parse(client.cluster(), cursor), Consistency.CONFIRMED, events::add);
+        follower = cluster.node("a1").followers.take();
+        assertThat(follower.afterEpoch()).hasValue(0);
+        follower.sink().onGap("too old");
+        assertThat(next(StreamEvent.Gap.class).reason()).isEqualTo("too old");
+        assertThat(cluster.node("a1").followers.take().afterEpoch()).isEmpty();
+    }
+
+    @Test
+    void heartbeatsAreFreshOnlyWhileEveryShardSpeaks() throws Exception {
+        cluster.pinned().subscribe(events::add);
+        var one = cluster.node("a1").followers.take().sink();
+        var two = cluster.node("a2").followers.take().sink();
+        assertThat(next(StreamEvent.Heartbeat.class).stale()).isTrue();
+        one.onList(tag(1, 1), List.of(), System.nanoTime());
+        two.onList(tag(2, 1), List.of(), System.nanoTime());
+        do {
+            one.onHeartbeat(tag(1, 1), 1, false, System.nanoTime());
+            two.onHeartbeat(tag(2, 1), 1, false, System.nanoTime());
+        } while (next(StreamEvent.Heartbeat.class).stale());
+
+        StreamEvent.Heartbeat heartbeat;
+        do {
+            one.onHeartbeat(tag(1, 1), 1, false, System.nanoTime());
+            heartbeat = next(StreamEvent.Heartbeat.class);
+        } while (!heartbeat.stale());
+        assertThat(heartbeat.priceAgeMs()).isGreaterThan(250);
+    }
+
+    @Test
+    void aDelayedEventIsStale() throws Exception {
+        cluster.pinned().subscribe(events::add);
+        long longAgoNs = System.nanoTime() - Duration.ofMillis(300).toNanos();
+        cluster.node("a1").followers.take().sink().onList(tag(1, 1), answers(1, 1), longAgoNs);
+        assertThat(next(StreamEvent.Listed.class).accounts().getFirst().stale()).isTrue();
+    }
+
+    @Test
+    void aSubscriberThatStopsReadingIsCutOffAndResumesWithNothingMissed() throws Exception {
+        CompletableFuture<Boolean> unblocked = new CompletableFuture<>();
+        cluster.pinned().subscribe(event -> {
+            if (event instanceof StreamEvent.Listed) {
+                unblocked.join();
+            }
+            events.add(event);
+        });
+        FakeNode.Follower follower = cluster.node("a1").followers.take();
+        follower.sink().onList(tag(1, 0), List.of(), System.nanoTime());
+        List<Answer> many = Collections.nCopies(10_000, FakeShard.answer("A".repeat(100), -1, tag(1, 1)));
+        for (long epoch = 1; !follower.cancelled().isDone(); epoch++) {
+            follower.sink().onChanges(tag(1, epoch), many, System.nanoTime());
+            Thread.sleep(1);
+        }
+        unblocked.complete(true);
+
+        long resumedAfter = cluster.node("a1").followers.take().afterEpoch().orElseThrow();
+        assertThat(events.stream()
+                        .filter(StreamEvent.Changed.class::isInstance)
+                        .map(event -> ((StreamEvent.Changed) event).tag().epoch()))
+                .isEqualTo(LongStream.rangeClosed(1, resumedAfter).boxed().toList());
+    }
+
+    @Test
+    void revokingTheTokenEndsTheStream() throws Exception {
+        cluster.pinned().subscribe(events::add);
+        FakeNode.Follower follower = cluster.node("a1").followers.take();
+        cluster.roles.clear();
+        follower.sink().onList(tag(1, 1), answers(1, 1), System.nanoTime());
+        assertThat(next(StreamEvent.Ended.class).cause().reason()).isEqualTo(Reason.FORBIDDEN);
+        follower.cancelled().join();
+    }
+
+    /** Passes over heartbeats, unless one is wanted, in which case it passes over all else. */
+    private <T extends StreamEvent> T next(Class<T> type) throws InterruptedException {
+        StreamEvent event = events.take();
+        while ((event instanceof StreamEvent.Heartbeat) != (type == StreamEvent.Heartbeat.class)) {
+            event = events.take();
+        }
+        return type.cast(event);
+    }
+
+    private static Tag tag(int shard, long epoch) {
+        return new Tag(shard, 100 + epoch, epoch);
+    }
+
+    private List<Answer> answers(int shard, long epoch) {
+        return List.of(FakeShard.answer(first, -1, tag(shard, epoch)));
+    }
+}

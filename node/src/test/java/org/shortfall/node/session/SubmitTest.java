@@ -1,0 +1,147 @@
+package org.shortfall.node.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.node.session.FakeCluster.ADMIN;
+import static org.shortfall.node.session.FakeCluster.assertFails;
+import static org.shortfall.node.session.FakeCluster.await;
+import static org.shortfall.node.session.FakeCluster.fill;
+
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.shortfall.client.Ack;
+import org.shortfall.client.ShortfallClient;
+import org.shortfall.client.ShortfallException.Reason;
+import org.shortfall.model.Account;
+import org.shortfall.model.CashMovement;
+import org.shortfall.model.CloseSource;
+import org.shortfall.model.Input;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.Method;
+import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.Outcome;
+import org.shortfall.model.SettledRange;
+
+class SubmitTest extends WithCluster {
+    @Test
+    void mixedInputsReachTheirShardsIntactAndInOrder() {
+        SplittableRandom random = new SplittableRandom(1);
+        List<Input> inputs = new ArrayList<>();
+        for (int i = 0; i < 20_000; i++) {
+            String account = "Zürich " + random.nextInt(3000);
+            inputs.add(
+                    switch (random.nextInt(200)) {
+                        case 0 -> Instrument.stock("S" + i, i);
+                        case 1 -> new CashMovement("bank", i, account, BigDecimal.TEN, "USD");
+                        case 2 -> new OpeningPosition(account, "book", "S" + i, i);
+                        default -> fill(2L * i, account, random.nextInt(-500, 500));
+                    });
+        }
+        ShortfallClient client =
+                cluster.open(cluster.options(ADMIN).pinnedToSite().withMaxInFlight(3000));
+
+        assertThat(client.submitAll(inputs).join()).extracting(Ack::outcome).containsOnly(Outcome.SAVED);
+        for (int shard : List.of(1, 2)) {
+            assertThat(cluster.shard(shard).saved())
+                    .isEqualTo(inputs.stream()
+                            .filter(input -> !(input instanceof Input.ForAccount owned)
+                                    || client.cluster().shardOf(owned.account()) == shard)
+                            .toList());
+        }
+    }
+
+    @Test
+    void anAcknowledgementBringsItsOutcomeTokenAndAnswer() {
+        ShortfallClient client = cluster.pinned();
+        Ack saved = client.submitAndRead(fill(1, first, -5)).join();
+        assertThat(saved.answer().account()).isEqualTo(first);
+        assertThat(saved.answer().margin().shortfall()).isEqualTo("5.00");
+        assertThat(saved.token()).isEqualTo(client.token());
+        assertThat(saved.token().position(1)).isEqualTo(1);
+        assertThat(client.submit(fill(1, first, -5)).join().outcome()).isEqualTo(Outcome.DUPLICATE);
+
+        client.submit(new CloseSource("venue")).join();
+        Ack refused = client.submit(fill(2, first, 1)).join();
+        assertThat(refused.outcome()).isEqualTo(Outcome.REFUSED);
+        assertThat(refused.reason()).isEqualTo("the source is closed");
+    }
+
+    @Test
+    void aDelayedAcknowledgementMakesItsAnswerStale() throws Exception {
+        cluster.node("a1").holding = true;
+        CompletableFuture<Ack> ack = cluster.pinned().submitAndRead(fill(1, first, 1));
+        Runnable valuedAlready = cluster.node("a1").heldReplies.take();
+        Thread.sleep(300);
+        valuedAlready.run();
+        assertThat(ack.join().answer().priceAgeMs()).isGreaterThan(300);
+        assertThat(ack.join().answer().stale()).isTrue();
+    }
+
+    @Test
+    void anInputForEveryShardWaitsForTheLast() throws Exception {
+        ShortfallClient client = cluster.pinned();
+        cluster.node("a2").holding = true;
+        CompletableFuture<Ack> ack = client.submit(Instrument.stock("XYZ", 1));
+        await(() -> client.token().position(1) == 1);
+        assertThat(ack).isNotDone();
+
+        cluster.node("a2").heldReplies.take().run();
+        assertThat(ack.join().token().position(2)).isEqualTo(1);
+    }
+
+    @Test
+    void aFullWindowPushesBackAndLeavesReadsAlone() throws Exception {
+        ShortfallClient client = cluster.open(
+                cluster.options(ADMIN).pinnedToSite().withMaxInFlight(1).failingWhenFull());
+        cluster.node("a1").holding = true;
+        CompletableFuture<Ack> held = client.submit(fill(1, first, 1));
+        assertFails(client.submit(fill(2, first, 1)), Reason.OVERLOADED, "limit of 1 inputs");
+        assertThat(client.read(second).join()).isEmpty();
+
+        cluster.node("a1").heldReplies.take().run();
+        held.join();
+        assertThat(client.submit(fill(3, second, 1)).join().outcome()).isEqualTo(Outcome.SAVED);
+    }
+
+    @Test
+    void aNameThatIsNotUnicodeFailsAlone() {
+        ShortfallClient client = cluster.pinned();
+        String half = "A" + Character.MIN_HIGH_SURROGATE;
+        CompletableFuture<Ack> bad = client.submit(fill(1, half, 1));
+        CompletableFuture<Ack> good = client.submit(fill(2, first, 1));
+        assertFails(bad, Reason.INVALID, "not valid Unicode");
+        assertFails(client.submit(new Account(half, Method.RULES, BigDecimal.ONE)), Reason.INVALID, "urrogate");
+        assertThat(good.join().outcome()).isEqualTo(Outcome.SAVED);
+    }
+
+    @Test
+    void everyShardHearsOfTheAcknowledgedRange() {
+        cluster.pinned()
+                .submitAll(LongStream.range(0, 2048)
+                        .mapToObj(i -> fill(i, "A" + i, 1))
+                        .toList())
+                .join();
+        await(() -> settledNumbers(1) == 2048 && settledNumbers(2) == 2048);
+    }
+
+    @Test
+    void closingFailsWhatIsUnanswered() throws Exception {
+        ShortfallClient client = cluster.pinned();
+        cluster.node("a1").holding = true;
+        CompletableFuture<Ack> held = client.submit(fill(1, first, 1));
+        cluster.node("a1").heldReplies.take();
+        client.close();
+        assertFails(held, Reason.UNAVAILABLE, "closed");
+        assertFails(client.submit(fill(2, first, 1)), Reason.UNAVAILABLE, "closed");
+    }
+
+    private long settledNumbers(int shard) {
+        return cluster.shard(shard).saved().stream()
+                .mapToLong(input -> input instanceof SettledRange range ? range.last() - range.first() + 1 : 0)
+                .sum();
+    }
+}

@@ -1,0 +1,89 @@
+package org.shortfall.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Limits;
+
+class PostingsTest {
+    /** Journals hold these bytes. A new layout needs a new code in {@link Body}, and must still read them. */
+    private static final String GOLDEN_FILLS =
+            "010301034e45571101000082a91b0000102200004eea0000010002010602830203c7008e"
+                    + "06e53a47200080040282038080c489e5c5b20624e8074d0002";
+
+    private static final String GOLDEN_POSITIONS = "02010100001200220001800409";
+
+    @Test
+    void theStoredLayoutStaysTheSame() {
+        Postings fills = new Postings(Postings.Type.FILLS, 0);
+        fills.addFill(3, 1000, fills.addLiteral("NEW"), 0, 17, 500, 4_500_000_000L, 1_800_000_000_000_000_000L);
+        fills.addFill(4, 77, 120_000, 1, 59_999, -200, -3_763_000_000L, 1_800_000_000_000_001_000L);
+        fills.addFill(3, 1001, 5, 0, 17, 100, 4_501_000_000L, 1_800_000_000_000_002_000L);
+        Postings positions = new Postings(Postings.Type.OPENING_POSITIONS, 0);
+        positions.addOpeningPosition(9, positions.addLiteral(""), 17, -50_000);
+
+        assertThat(HexFormat.of().formatHex(fills.encode())).isEqualTo(GOLDEN_FILLS);
+        assertThat(HexFormat.of().formatHex(positions.encode())).isEqualTo(GOLDEN_POSITIONS);
+        assertSameRows((Postings) Body.decode(HexFormat.of().parseHex(GOLDEN_FILLS)), fills);
+        assertSameRows((Postings) Body.decode(HexFormat.of().parseHex(GOLDEN_POSITIONS)), positions);
+    }
+
+    @Test
+    void valuesAtTheLimitsRoundTrip() {
+        SplittableRandom random = new SplittableRandom(1);
+        for (int rows : List.of(0, 1, 2, 63, 500, Postings.MAX_ROWS)) {
+            Postings fills = new Postings(Postings.Type.FILLS, 0);
+            for (int row = 0; row < rows; row++) {
+                fills.addFill(
+                        random.nextInt(200),
+                        random.nextBoolean() ? row : Long.MAX_VALUE - 1 - row,
+                        random.nextBoolean() ? Integer.MAX_VALUE : fills.addLiteral("A" + row),
+                        random.nextInt(3),
+                        random.nextInt(Integer.MAX_VALUE),
+                        random.nextLong(-Limits.MAX_QUANTITY, Limits.MAX_QUANTITY + 1),
+                        random.nextLong(-Limits.MAX_PRICE, Limits.MAX_PRICE + 1),
+                        random.nextLong());
+            }
+            assertSameRows((Postings) Body.decode(fills.encode()), fills);
+        }
+    }
+
+    @Test
+    void aDamagedBodyIsReadOrRefusedAndNothingElse() {
+        SplittableRandom random = new SplittableRandom(2);
+        int refused = 0;
+        for (byte[] good : List.of(HexFormat.of().parseHex(GOLDEN_FILLS), RecordsTest.SAMPLE.encode())) {
+            for (int trial = 0; trial < 5000; trial++) {
+                byte[] damaged = good.clone();
+                damaged[random.nextInt(damaged.length)] = (byte) random.nextInt();
+                try {
+                    Body.decode(damaged);
+                } catch (InvalidInputException e) {
+                    refused++;
+                }
+            }
+        }
+        assertThat(refused).isGreaterThan(1000);
+    }
+
+    private static void assertSameRows(Postings actual, Postings expected) {
+        assertThat(actual.type()).isEqualTo(expected.type());
+        assertThat(actual.size()).isEqualTo(expected.size());
+        for (int row = 0; row < expected.size(); row++) {
+            assertThat(row(actual, row)).isEqualTo(row(expected, row));
+        }
+    }
+
+    private static List<Object> row(Postings postings, int row) {
+        List<Object> names = postings.type().spaces().stream()
+                .map(space -> postings.ref(space, row))
+                .<Object>map(ref -> ref < 0 ? postings.literal(ref) : ref)
+                .toList();
+        return List.of(
+                names, postings.sequence(row), postings.quantity(row), postings.price(row), postings.timeNs(row));
+    }
+}
