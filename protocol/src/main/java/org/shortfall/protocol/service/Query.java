@@ -1,10 +1,7 @@
 package org.shortfall.protocol.service;
 
-import org.shortfall.model.Movement;
-
-
-
 import java.util.List;
+import org.shortfall.model.Movement;
 
 /** A rare call to one node, answered with an {@code R}. Adding one needs no work on the wire. */
 public sealed interface Query<R> {

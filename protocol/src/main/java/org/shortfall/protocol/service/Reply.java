@@ -1,6 +1,5 @@
 package org.shortfall.protocol.service;
 
-
 import java.util.function.Consumer;
 
 /** Hears how one call ended. Exactly one method is called, on any thread, and it must not block. */
