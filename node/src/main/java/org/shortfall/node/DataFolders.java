@@ -1,19 +1,18 @@
 package org.shortfall.node;
 
-
-
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.cluster.NodeConfig;
 import org.shortfall.storage.DataFolder;
 import org.shortfall.storage.Disk;
 import org.shortfall.storage.FileDisk;
-import java.nio.file.Files;
 import org.shortfall.storage.FolderIdentity;
-import java.io.IOException;
-import org.shortfall.cluster.NodeConfig;
-import java.nio.file.Path;
 import org.shortfall.storage.StorageOptions;
-import java.util.stream.Stream;
-import java.io.UncheckedIOException;
+
 /** A node's data folder on the real disk. */
 final class DataFolders {
     private DataFolders() {}
@@ -23,7 +22,8 @@ final class DataFolders {
     }
 
     static DataFolder open(ClusterFolder cluster, NodeConfig node) {
-        StorageOptions options = StorageOptions.DEFAULTS.withArchive(cluster.archiveFolder(node).map(FileDisk::open).orElse(null));
+        StorageOptions options = StorageOptions.DEFAULTS.withArchive(
+                cluster.archiveFolder(node).map(FileDisk::open).orElse(null));
         return DataFolder.open(FileDisk.open(cluster.dataFolder(node)), identity(cluster, node), options);
     }
 

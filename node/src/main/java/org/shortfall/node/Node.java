@@ -1,15 +1,13 @@
 package org.shortfall.node;
 
-
-
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.shortfall.cluster.ClusterFolder;
-import java.util.concurrent.CompletableFuture;
+import org.shortfall.cluster.NodeConfig;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.shortfall.cluster.NodeConfig;
-import java.nio.file.Path;
-import java.util.concurrent.ExecutionException;
 
 /** A running node. It ends when it is closed, or at a fault that it must not outlive, such as a failed fsync. */
 public final class Node implements AutoCloseable {
@@ -66,7 +64,10 @@ public final class Node implements AutoCloseable {
     private RunningReplica startReplica() {
         return new RunningReplica(cluster, config, this::fail, reason -> {
             if (rebuilding.compareAndSet(false, true)) {
-                Thread.ofPlatform().name(config.name() + "-rebuild").uncaughtExceptionHandler((_, e) -> fail(e)).start(() -> rebuild(reason));
+                Thread.ofPlatform()
+                        .name(config.name() + "-rebuild")
+                        .uncaughtExceptionHandler((_, e) -> fail(e))
+                        .start(() -> rebuild(reason));
             }
         });
     }
@@ -75,7 +76,8 @@ public final class Node implements AutoCloseable {
         if (!ended.isDone()) {
             running.close();
             Path evidence = DataFolders.setAside(cluster, config);
-            LOG.error("{} rebuilds from its peers, because {}. Its old files are in {}", config.name(), reason, evidence);
+            LOG.error(
+                    "{} rebuilds from its peers, because {}. Its old files are in {}", config.name(), reason, evidence);
             rebuilding.set(false);
             running = startReplica();
         }

@@ -1,24 +1,23 @@
 package org.shortfall.node;
 
-
-
-import org.shortfall.cluster.ClusterConfig;
-import java.util.function.Consumer;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.time.Instant;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import org.shortfall.transport.PeerMesh;
-import org.shortfall.replica.Replica;
-import org.shortfall.replica.Surroundings;
-import java.io.UncheckedIOException;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.cluster.ClusterConfig;
+import org.shortfall.replica.Replica;
+import org.shortfall.replica.Surroundings;
+import org.shortfall.transport.PeerMesh;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The real world around a replica: its peers' sockets, the log and the audit file. Confined to the sequencer's loop. */
 final class PeerLinks implements Surroundings, PeerMesh.Listener {

@@ -1,13 +1,11 @@
 package org.shortfall.node;
 
-
-
-import java.nio.file.Files;
 import java.io.IOException;
-import java.util.Map;
-import java.nio.file.Path;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
 
 /** What this process uses of its machine. */
 final class ProcessFigures {
@@ -19,7 +17,9 @@ final class ProcessFigures {
     static void addTo(Map<String, Long> counters, Map<String, Long> gauges) {
         var system = ManagementFactory.getPlatformMXBean(com.sun.management.OperatingSystemMXBean.class);
         counters.put("cpu_ns", system.getProcessCpuTime());
-        gauges.put("heap_bytes", Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory());
+        gauges.put(
+                "heap_bytes",
+                Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory());
         if (Files.exists(STATM)) {
             gauges.put("resident_bytes", residentPages() * PAGE_BYTES);
         }

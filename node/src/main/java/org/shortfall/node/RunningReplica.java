@@ -1,33 +1,31 @@
 package org.shortfall.node;
 
-import org.shortfall.audit.Audit;
-
-
-import java.util.ArrayDeque;
-import org.shortfall.transport.ClientPort;
-import org.shortfall.model.Clock;
-import org.shortfall.cluster.ClusterConfig;
-import org.shortfall.cluster.ClusterFolder;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import org.shortfall.storage.DataFolder;
-import java.util.Deque;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.stream.IntStream;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
-import org.slf4j.LoggerFactory;
-import org.shortfall.transport.NetworkLoop;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.shortfall.audit.Audit;
+import org.shortfall.cluster.ClusterConfig;
+import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
-import org.shortfall.transport.PeerMesh;
+import org.shortfall.consensus.Settings;
+import org.shortfall.model.Clock;
+import org.shortfall.node.session.Sessions;
 import org.shortfall.replica.Replica;
 import org.shortfall.replica.ReplicaSettings;
-import java.security.SecureRandom;
-import org.shortfall.node.session.Sessions;
 import org.shortfall.replica.Stages;
-import java.util.function.Supplier;
-import java.util.concurrent.TimeUnit;
-import org.shortfall.consensus.Settings;
+import org.shortfall.storage.DataFolder;
+import org.shortfall.transport.ClientPort;
+import org.shortfall.transport.NetworkLoop;
+import org.shortfall.transport.PeerMesh;
+import org.slf4j.LoggerFactory;
 
 /** A replica with its threads, sockets and files, from one start to its stop. */
 final class RunningReplica implements AutoCloseable {
@@ -48,10 +46,20 @@ final class RunningReplica implements AutoCloseable {
             threads = new StageThreads(node.name(), onFailure);
             Sizing sizing = Sizing.of(cluster.config(), node);
             Stages stages = threads.start(loop, sizing.partitions());
-            PeerLinks links = new PeerLinks(node.name(), cluster.path().resolve(node.name() + ".audit.log"), threads, onDiverged);
-            Supplier<Audit> files = () -> Audit.of(cluster.dataFolder(node), cluster.archiveFolder(node).orElse(null));
+            PeerLinks links =
+                    new PeerLinks(node.name(), cluster.path().resolve(node.name() + ".audit.log"), threads, onDiverged);
+            Supplier<Audit> files = () -> Audit.of(
+                    cluster.dataFolder(node), cluster.archiveFolder(node).orElse(null));
             replica = CompletableFuture.supplyAsync(
-                            () -> new Replica(settings(cluster.config(), node), folder, files, stages, Clock.SYSTEM, new SecureRandom(), links), loop)
+                            () -> new Replica(
+                                    settings(cluster.config(), node),
+                                    folder,
+                                    files,
+                                    stages,
+                                    Clock.SYSTEM,
+                                    new SecureRandom(),
+                                    links),
+                            loop)
                     .join();
             keep(replica::close);
             keep(threads);
@@ -66,13 +74,18 @@ final class RunningReplica implements AutoCloseable {
             keep(ClientPort.listen(cluster, node, clientLoops, new Sessions(cluster, node, replica.service())));
         } catch (RuntimeException e) {
             close();
-            throw e instanceof java.util.concurrent.CompletionException && e.getCause() instanceof RuntimeException cause ? cause : e;
+            throw e instanceof java.util.concurrent.CompletionException
+                            && e.getCause() instanceof RuntimeException cause
+                    ? cause
+                    : e;
         }
     }
 
     private static ReplicaSettings settings(ClusterConfig config, NodeConfig node) {
         List<NodeConfig> members = config.members(node.shard());
-        List<Integer> priorities = members.stream().map(member -> config.isPreferredLeader(member) ? 1 : 0).toList();
+        List<Integer> priorities = members.stream()
+                .map(member -> config.isPreferredLeader(member) ? 1 : 0)
+                .toList();
         return new ReplicaSettings(
                 node.shard(),
                 node.site(),
@@ -90,7 +103,8 @@ final class RunningReplica implements AutoCloseable {
     void retire() throws InterruptedException {
         loop.execute(() -> threads.run(replica::retire));
         Instant deadline = Instant.now().plus(HAND_OVER_PATIENCE);
-        while (CompletableFuture.supplyAsync(replica::isLeader, loop).join() && Instant.now().isBefore(deadline)) {
+        while (CompletableFuture.supplyAsync(replica::isLeader, loop).join()
+                && Instant.now().isBefore(deadline)) {
             Thread.sleep(5);
         }
         Thread.sleep(DRAIN);

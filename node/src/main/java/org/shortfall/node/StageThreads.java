@@ -1,16 +1,15 @@
 package org.shortfall.node;
 
-
-
 import java.util.ArrayList;
-import java.util.function.Consumer;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.stream.IntStream;
-import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.shortfall.replica.Stages;
+
 /** A thread for each of a replica's stages. After any task fails, no other runs, so a failed fsync is never retried. */
 final class StageThreads implements AutoCloseable {
     private final String node;
@@ -29,7 +28,9 @@ final class StageThreads implements AutoCloseable {
                 thread("journal"),
                 thread("snapshots"),
                 thread("ledger"),
-                IntStream.range(0, partitions).mapToObj(i -> thread("book-" + i)).toList(),
+                IntStream.range(0, partitions)
+                        .mapToObj(i -> thread("book-" + i))
+                        .toList(),
                 thread("prices"),
                 thread("queries"));
     }

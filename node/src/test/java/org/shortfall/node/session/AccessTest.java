@@ -38,7 +38,7 @@ class AccessTest extends WithCluster {
 
         cluster.roles.put("desk", Set.of(Role.READ));
         assertThat(client.read(first).join()).isPresent();
-        assertFails(client.queryNode("a1", new Query.HandOver()), Reason.FORBIDDEN, "role admin");
+        assertFails(client.queryNode("a1", new Query.Attest("me", "why")), Reason.FORBIDDEN, "role admin");
 
         cluster.roles.remove("desk");
         assertFails(client.read(first), Reason.FORBIDDEN, "revoked");

@@ -167,7 +167,7 @@ class FakeNode implements ShardService {
                                         answer -> answer.margin().excess()))
                                 .toList(),
                         worst.limit());
-            case Query.Status _, Query.HandOver _ -> status();
+            case Query.Status _ -> status();
             default -> null;
         };
         if (result == null) {
