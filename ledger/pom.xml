@@ -28,4 +28,17 @@
       <artifactId>agrona</artifactId>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <!-- The audit's tests use the same journals and plain model. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals><goal>test-jar</goal></goals>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

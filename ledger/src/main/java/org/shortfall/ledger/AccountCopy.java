@@ -1,5 +1,7 @@
 package org.shortfall.ledger;
 
+import java.nio.ByteBuffer;
+import org.shortfall.margin.Book;
 import org.shortfall.margin.Holdings;
 import org.shortfall.model.Tag;
 
@@ -7,4 +9,27 @@ import org.shortfall.model.Tag;
  * An account and the market at one tag, for a breakdown or a what-if by {@link org.shortfall.margin.Reference}. That
  * takes long for a large account, so do it away from the ledger's executors. Ids are those of {@link Ledger#names}.
  */
-public record AccountCopy(Tag tag, Holdings holdings, FrozenMarket market) {}
+public final class AccountCopy {
+    private final Tag tag;
+    private final byte[] packed;
+    private final FrozenMarket market;
+
+    AccountCopy(Tag tag, byte[] packed, FrozenMarket market) {
+        this.tag = tag;
+        this.packed = packed;
+        this.market = market;
+    }
+
+    public Tag tag() {
+        return tag;
+    }
+
+    /** Unpacks the account, anew on each call. */
+    public Holdings holdings() {
+        return Book.decode(ByteBuffer.wrap(packed));
+    }
+
+    public FrozenMarket market() {
+        return market;
+    }
+}

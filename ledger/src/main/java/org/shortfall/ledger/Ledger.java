@@ -152,9 +152,7 @@ public final class Ledger {
                             tag,
                             false,
                             book -> done.accept(
-                                    book.hasAccount(local)
-                                            ? new AccountCopy(tag, book.holdings(local), market)
-                                            : null));
+                                    book.hasAccount(local) ? new AccountCopy(tag, book.write(local), market) : null));
         });
     }
 

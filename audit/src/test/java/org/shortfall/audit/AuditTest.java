@@ -1,0 +1,173 @@
+package org.shortfall.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.shortfall.ledger.Inputs.account;
+import static org.shortfall.ledger.Inputs.cash;
+import static org.shortfall.ledger.Inputs.epoch;
+import static org.shortfall.ledger.Inputs.fill;
+import static org.shortfall.ledger.Inputs.instrument;
+import static org.shortfall.ledger.Inputs.longRate;
+import static org.shortfall.ledger.Inputs.stock;
+
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.shortfall.ledger.Census;
+import org.shortfall.ledger.PlainShard;
+import org.shortfall.ledger.RandomJournal;
+import org.shortfall.ledger.Valuation;
+import org.shortfall.model.Input;
+import org.shortfall.model.Kind;
+import org.shortfall.model.Margin;
+import org.shortfall.model.Movement;
+import org.shortfall.model.Tag;
+import org.shortfall.protocol.Records;
+import org.shortfall.protocol.service.AccountAt;
+import org.shortfall.storage.FileDisk;
+import org.shortfall.storage.StorageException;
+import org.shortfall.storage.StorageOptions;
+
+class AuditTest {
+    @TempDir
+    Path data;
+
+    @TempDir
+    Path archive;
+
+    private long requests;
+
+    private Records records(Input... inputs) {
+        return new Records(++requests, List.of(inputs));
+    }
+
+    /** Writes a random journal with a snapshot every 40 bodies, and returns what it should come to. */
+    private PlainShard write(long seed, StorageOptions options) {
+        List<RandomJournal.Item> journal = RandomJournal.of(seed, 200);
+        try (NodeFiles files = new NodeFiles(data, options)) {
+            for (int i = 0; i < journal.size(); i++) {
+                if (i % 17 == 3) {
+                    files.abandon(records(account("A", 1_000_000)));
+                }
+                files.commit(journal.get(i).body());
+                if (i % 40 == 30) {
+                    files.snapshot();
+                }
+            }
+        }
+        return new PlainShard(journal);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void everyAccountAtEveryPositionEqualsThePlainModel(long seed) {
+        PlainShard model = write(seed, StorageOptions.DEFAULTS);
+        List<AccountAt> wanted = new ArrayList<>();
+        for (int position = 0; position < model.marginsAt.size(); position++) {
+            for (String account : RandomJournal.ACCOUNTS.subList(0, 6)) {
+                wanted.add(new AccountAt(account, position));
+            }
+        }
+        Collections.shuffle(wanted, new Random(seed));
+        Audit audit = Audit.of(data, null);
+
+        List<Valuation> answers = audit.asOf(wanted);
+
+        for (int i = 0; i < wanted.size(); i++) {
+            Margin expected = model.marginsAt
+                    .get((int) wanted.get(i).position())
+                    .get(wanted.get(i).account());
+            assertThat(answers.get(i) == null ? null : answers.get(i).margin()).isEqualTo(expected);
+        }
+        assertThat(margins(audit.recompute())).isEqualTo(model.marginsAt.getLast());
+        for (int epoch = 0; epoch < model.epochPositions.size(); epoch += 7) {
+            int position = model.epochPositions.get(epoch);
+            Census census = audit.recompute(position);
+            assertThat(census.tag()).isEqualTo(new Tag(1, position, epoch));
+            assertThat(margins(census)).isEqualTo(model.marginsAt.get(position));
+        }
+    }
+
+    @Test
+    void droppedHistoryIsReadFromTheArchive() {
+        PlainShard model = write(4, StorageOptions.DEFAULTS.withHistoryBytes(0).withArchive(FileDisk.open(archive)));
+
+        assertThatThrownBy(() -> Audit.of(data, null).recompute(40))
+                .isInstanceOf(StorageException.class)
+                .hasMessageContaining("no longer kept");
+        assertThat(margins(Audit.of(data, archive).recompute(40))).isEqualTo(model.marginsAt.get(40));
+        assertThat(margins(Audit.of(archive, null).recompute(40))).isEqualTo(model.marginsAt.get(40));
+    }
+
+    @Test
+    void whatIsNotCommittedIsNotSeen() {
+        try (NodeFiles files = new NodeFiles(data, StorageOptions.DEFAULTS)) {
+            files.commit(records(account("A", 5)));
+            files.abandon(records(cash(1, "A", 100, "USD")));
+            Audit audit = Audit.of(data, null);
+
+            assertThat(margins(audit.recompute()).get("A").equity()).isEqualByComparingTo("5");
+            assertThatThrownBy(() -> audit.recompute(2))
+                    .isInstanceOf(NotRecordedException.class)
+                    .hasMessageContaining("break off at 1");
+        }
+    }
+
+    @Test
+    void bothSidesOfACatchUpAreAnsweredButNotWhatWasMissed() {
+        try (NodeFiles files = new NodeFiles(data, StorageOptions.DEFAULTS)) {
+            files.commit(records(account("A", 5)));
+            files.miss(records(cash(1, "A", 10, "USD"), cash(2, "A", 20, "USD")));
+            files.catchUpFromPeer();
+            files.commit(records(cash(3, "A", 40, "USD")));
+        }
+        Audit audit = Audit.of(data, null);
+
+        assertThat(audit.asOf(List.of(new AccountAt("A", 4), new AccountAt("A", 1))))
+                .map(answer -> answer.margin().equity().intValueExact())
+                .containsExactly(75, 5);
+        assertThatThrownBy(() -> audit.recompute(2)).isInstanceOf(NotRecordedException.class);
+        assertThatThrownBy(() -> audit.why("A", 1, 4)).isInstanceOf(NotRecordedException.class);
+    }
+
+    @Test
+    void aMoveIsSplitByCause() {
+        long from;
+        long to;
+        try (NodeFiles files = new NodeFiles(data, StorageOptions.DEFAULTS)) {
+            from = files.commit(records(stock("ACME", 10), account("A", 2000), fill(1, "A", "ACME", 100, 10)));
+            files.commit(records(fill(2, "A", "ACME", 50, 11), cash(3, "A", -300, "USD")));
+            files.snapshot();
+            files.commit(epoch(0, 12, 1));
+            to = files.commit(records(instrument("ACME", Kind.STOCK, 10, longRate(50), "USD", "main")));
+        }
+        Audit audit = Audit.of(data, null);
+
+        Movement moved = audit.why("A", from, to);
+
+        assertThat(moved.prices()).isEqualTo(change(200, 50));
+        assertThat(moved.terms()).isEqualTo(change(0, 300));
+        assertThat(moved.cash()).isEqualTo(change(-300, 0));
+        assertThat(moved.trades()).isEqualTo(change(50, 300));
+        assertThat(Movement.Change.between(moved.before(), moved.after())).isEqualTo(change(-50, 650));
+        assertThat(audit.why("A", 0, from).cash()).isEqualTo(change(2000, 0));
+        assertThat(audit.why("B", from, to)).isNull();
+    }
+
+    private static Movement.Change change(long equity, long requirement) {
+        return new Movement.Change(BigDecimal.valueOf(100 * equity, 2), BigDecimal.valueOf(100 * requirement, 2));
+    }
+
+    private static Map<String, Margin> margins(Census census) {
+        return census.accounts().stream().collect(Collectors.toMap(Valuation::account, Valuation::margin));
+    }
+}

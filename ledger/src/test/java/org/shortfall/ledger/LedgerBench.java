@@ -1,0 +1,194 @@
+package org.shortfall.ledger;
+
+import static org.shortfall.model.Decimals.ONE;
+
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.shortfall.model.Account;
+import org.shortfall.model.Input;
+import org.shortfall.model.Method;
+import org.shortfall.model.Tag;
+import org.shortfall.protocol.Epoch;
+import org.shortfall.protocol.Marks;
+import org.shortfall.protocol.Postings;
+import org.shortfall.protocol.Records;
+
+/**
+ * Times a ledger alone, on 120,000 accounts with 9 million positions in 60,000 stocks. The argument is the number of
+ * partitions; with 0, one partition shares the front's thread.
+ */
+public final class LedgerBench {
+    private static final int ACCOUNTS = 120_000;
+    private static final int INSTRUMENTS = 60_000;
+    private static final int ROWS = 500;
+    private static final int FILLS = 10_000_000;
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final int partitions;
+    private final Ledger ledger;
+    private long sequence;
+
+    private LedgerBench(int partitions) {
+        this.partitions = partitions;
+        ledger = newLedger();
+    }
+
+    public static void main(String[] args) {
+        new LedgerBench(Integer.parseInt(args[0])).run();
+    }
+
+    private void run() {
+        List<ByteBuffer> book = book();
+        time("load", 9_000_000, () -> apply(book, false));
+        apply(List.of(Rig.bytes(Epoch.of(1, Marks.NONE))), false);
+        for (int round = 0; round < 3; round++) {
+            List<ByteBuffer> fills = fills();
+            time("fills", FILLS, () -> apply(fills, false));
+            time("repeats (the front alone)", FILLS, () -> apply(fills, false));
+            List<ByteBuffer> more = fills().subList(0, FILLS / ROWS / 10);
+            time("fills with answers", FILLS / 10, () -> apply(more, true));
+            time("reads", FILLS / 10, this::read);
+            time("census", ACCOUNTS, () -> await(ledger::census));
+            snapshotAndRestore();
+        }
+    }
+
+    private void snapshotAndRestore() {
+        List<byte[]> chunks = new ArrayList<>();
+        time(
+                "snapshot",
+                9_000_000,
+                () -> await(done -> ledger.snapshot(new SnapshotSink() {
+                    @Override
+                    public void begin(Tag tag) {}
+
+                    @Override
+                    public void write(byte[] chunk, Runnable written) {
+                        chunks.add(chunk);
+                        written.run();
+                    }
+
+                    @Override
+                    public void finish(Tag tag, long stateHash) {
+                        done.accept(tag);
+                    }
+                })));
+        System.out.println(chunks.stream().mapToLong(chunk -> chunk.length).sum() + " bytes");
+        time("restore", 9_000_000, () -> {
+            Ledger copy = newLedger();
+            chunks.forEach(chunk -> copy.restore(chunk, () -> {}));
+            await(copy::finishRestore);
+        });
+    }
+
+    private Ledger newLedger() {
+        Executor front = thread();
+        List<Executor> others =
+                Stream.generate(LedgerBench::thread).limit(partitions).toList();
+        return new Ledger(1, front, partitions == 0 ? List.of(front) : others, new LedgerListener() {});
+    }
+
+    private List<ByteBuffer> book() {
+        List<Input> definitions = new ArrayList<>();
+        IntStream.range(0, INSTRUMENTS).forEach(n -> definitions.add(Inputs.stock("S" + n, 50)));
+        IntStream.range(0, ACCOUNTS)
+                .forEach(n -> definitions.add(
+                        new Account("A" + n, n % 5 == 0 ? Method.PORTFOLIO : Method.RULES, BigDecimal.TEN)));
+        definitions.add(Inputs.fill(sequence++, "A0", "S0", 1, 50));
+        List<ByteBuffer> bodies = new ArrayList<>();
+        definitions.stream()
+                .gather(Gatherers.windowFixed(ROWS))
+                .forEach(inputs -> bodies.add(Rig.bytes(new Records(bodies.size(), inputs))));
+        Postings batch = new Postings(Postings.Type.OPENING_POSITIONS, ROWS);
+        for (int account = 0; account < ACCOUNTS; account++) {
+            for (int slot = 0; slot < size(account); slot++) {
+                batch.addOpeningPosition(account, 0, instrument(account, slot), random.nextInt(-500, 1000));
+                if (batch.size() == ROWS) {
+                    bodies.add(Rig.bytes(batch));
+                    batch.clear();
+                }
+            }
+        }
+        return bodies;
+    }
+
+    private List<ByteBuffer> fills() {
+        List<ByteBuffer> bodies = new ArrayList<>();
+        Postings batch = new Postings(Postings.Type.FILLS, ROWS);
+        while (bodies.size() < FILLS / ROWS) {
+            int account = skewedAccount();
+            int instrument = instrument(account, random.nextInt(size(account)));
+            batch.addFill(0, sequence++, account, 0, instrument, random.nextInt(-100, 100), 50 * ONE, 0);
+            if (batch.size() == ROWS) {
+                bodies.add(Rig.bytes(batch));
+                batch.clear();
+            }
+        }
+        return bodies;
+    }
+
+    private static int size(int account) {
+        return Math.min(INSTRUMENTS, 49 + 300_000 / (account + 1));
+    }
+
+    private static int instrument(int account, int slot) {
+        return (int) ((account * 31L + slot * 7919L) % INSTRUMENTS);
+    }
+
+    private int skewedAccount() {
+        return (int) Math.pow(ACCOUNTS, random.nextDouble()) - 1;
+    }
+
+    private void apply(List<ByteBuffer> bodies, boolean withAnswers) {
+        Semaphore window = new Semaphore(8);
+        for (int i = 0; i < bodies.size(); i++) {
+            ledger.apply(bodies.get(i), withAnswers, _ -> {});
+            if (i % 16 == 0) {
+                window.acquireUninterruptibly();
+                ledger.whenApplied(_ -> window.release());
+            }
+        }
+        await(ledger::whenApplied);
+    }
+
+    private void read() {
+        List<List<String>> batches = Stream.generate(() ->
+                        Stream.generate(() -> "A" + skewedAccount()).limit(ROWS).toList())
+                .limit(200)
+                .toList();
+        Semaphore window = new Semaphore(32);
+        for (int i = 0; i < FILLS / ROWS / 10; i++) {
+            window.acquireUninterruptibly();
+            ledger.read(batches.get(i % batches.size()), 0, _ -> window.release());
+        }
+        window.acquireUninterruptibly(32);
+    }
+
+    private static Executor thread() {
+        return Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory());
+    }
+
+    private static <T> T await(Consumer<Consumer<T>> call) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        call.accept(result::complete);
+        return result.join();
+    }
+
+    private static void time(String what, long count, Runnable work) {
+        long startNs = System.nanoTime();
+        work.run();
+        double seconds = (System.nanoTime() - startNs) / 1e9;
+        System.out.printf("%-26s %7.3f s %6.2f M/s%n", what, seconds, count / seconds / 1e6);
+    }
+}

@@ -1,0 +1,211 @@
+package org.shortfall.ledger;
+
+import static org.shortfall.ledger.RandomJournal.INSTRUMENTS;
+import static org.shortfall.model.Outcome.CONFLICT;
+import static org.shortfall.model.Outcome.DUPLICATE;
+import static org.shortfall.model.Outcome.REFUSED;
+import static org.shortfall.model.Outcome.SAVED;
+
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.shortfall.margin.Holdings;
+import org.shortfall.margin.Lot;
+import org.shortfall.margin.Reference;
+import org.shortfall.margin.Terms;
+import org.shortfall.model.Account;
+import org.shortfall.model.CashMovement;
+import org.shortfall.model.CloseSource;
+import org.shortfall.model.Fill;
+import org.shortfall.model.Input;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.Margin;
+import org.shortfall.model.Method;
+import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.Outcome;
+import org.shortfall.model.Scenarios;
+import org.shortfall.model.SettledRange;
+import org.shortfall.model.Tick;
+import org.shortfall.protocol.Epoch;
+import org.shortfall.protocol.Records;
+
+/** What a {@link RandomJournal} should come to, worked out with plain maps and none of the ledger's code. */
+public final class PlainShard {
+    /** The known accounts' margins at each position, from 0. */
+    public final List<Map<String, Margin>> marginsAt = new ArrayList<>(List.of(Map.of()));
+    /** The position of each epoch, from epoch 0. */
+    public final List<Integer> epochPositions = new ArrayList<>(List.of(0));
+    /** The outcome of each position's input. Whether a definition changed anything is not modelled. */
+    final Map<Integer, Outcome> outcomes = new HashMap<>();
+
+    private final Map<String, Holdings> accounts = new HashMap<>();
+    private final Map<String, Instrument> instruments = new HashMap<>();
+    private final Map<String, List<Long>> scenarios = new HashMap<>();
+    private final Map<String, Tick> ticks = new HashMap<>();
+    private final Map<List<Object>, Object> contents = new HashMap<>();
+    private final Set<Object> seen = new HashSet<>();
+    private final List<Input> waiting = new ArrayList<>();
+
+    public PlainShard(List<RandomJournal.Item> journal) {
+        for (RandomJournal.Item item : journal) {
+            if (item.body() instanceof Epoch epoch) {
+                apply(epoch);
+            }
+            boolean repeat = item.body() instanceof Records records && !seen.add(records.requestId());
+            for (Input input : item.inputs()) {
+                outcomes.put(marginsAt.size(), apply(input, repeat));
+                while (waiting.removeIf(this::place)) {}
+                marginsAt.add(margins());
+            }
+        }
+    }
+
+    private void apply(Epoch epoch) {
+        for (int row = 0; row < epoch.marks().size(); row++) {
+            int id = epoch.marks().instrument(row);
+            if (id < INSTRUMENTS.size()) {
+                tick(new Tick(
+                        INSTRUMENTS.get(id),
+                        epoch.marks().price(row),
+                        epoch.marks().timeNs(row)));
+            }
+        }
+        epochPositions.add(marginsAt.size());
+        marginsAt.add(margins());
+    }
+
+    private Outcome apply(Input input, boolean repeatedRequest) {
+        return switch (input) {
+            case Fill f ->
+                identified(
+                        f,
+                        f.source(),
+                        f.sequence(),
+                        List.of(f.account(), f.book(), f.instrument(), f.quantity(), f.price()));
+            case CashMovement cash -> identified(cash, cash.source(), cash.sequence(), cash);
+            case OpeningPosition o -> seen.add(List.of(o.account(), o.book(), o.instrument())) ? save(o) : DUPLICATE;
+            case Tick tick -> tick(tick);
+            case CloseSource close -> seen.add(close) ? SAVED : DUPLICATE;
+            case SettledRange range -> {
+                LongStream.rangeClosed(range.first(), range.last()).forEach(n -> seen.add(List.of(range.source(), n)));
+                yield null;
+            }
+            default -> {
+                if (!repeatedRequest) {
+                    save(input);
+                }
+                yield null;
+            }
+        };
+    }
+
+    private Outcome identified(Input input, String source, long sequence, Object content) {
+        List<Object> identity = List.of(source, sequence);
+        if (seen.contains(new CloseSource(source))) {
+            return REFUSED;
+        }
+        if (seen.contains(identity)) {
+            return contents.getOrDefault(identity, content).equals(content) ? DUPLICATE : CONFLICT;
+        }
+        if (input instanceof Fill f && instruments.containsKey(f.instrument()) && !admits(f.instrument(), f.price())) {
+            return REFUSED;
+        }
+        seen.add(identity);
+        contents.put(identity, content);
+        return save(input);
+    }
+
+    private Outcome save(Input input) {
+        waiting.add(input);
+        return SAVED;
+    }
+
+    private Outcome tick(Tick tick) {
+        Tick old = ticks.get(tick.instrument());
+        if (!admits(tick.instrument(), tick.price())) {
+            return REFUSED;
+        }
+        if (old != null && !Tick.supersedes(tick.timeNs(), tick.price(), old.timeNs(), old.price())) {
+            return DUPLICATE;
+        }
+        ticks.put(tick.instrument(), tick);
+        return SAVED;
+    }
+
+    /** Waiting inputs are tried oldest first, so the latest terms are applied last. */
+    private boolean place(Input input) {
+        switch (input) {
+            case Account a -> {
+                Holdings old = accounts.getOrDefault(
+                        a.account(), new Holdings(a.method(), false, Map.of(Terms.USD, a.cash()), List.of()));
+                accounts.put(a.account(), new Holdings(a.method(), false, old.cash(), old.lots()));
+            }
+            case Instrument i
+            when isCurrency(i.currency()) && (i.underlying() == null || admits(i.underlying(), 0)) ->
+                instruments.put(i.instrument(), i);
+            case Scenarios s -> scenarios.put(s.instrument(), s.gains());
+            case Fill f
+            when accounts.containsKey(f.account()) && admits(f.instrument(), f.price()) -> {
+                int id = INSTRUMENTS.indexOf(f.instrument());
+                accounts.compute(
+                        f.account(),
+                        (_, held) -> held.withFill(0, id, listing(id).terms(), f.quantity(), f.price()));
+            }
+            case OpeningPosition o
+            when accounts.containsKey(o.account()) && admits(o.instrument(), 0) -> {
+                Holdings held = accounts.get(o.account());
+                List<Lot> lots = new ArrayList<>(held.lots());
+                lots.add(new Lot(INSTRUMENTS.indexOf(o.instrument()), 0, BigInteger.valueOf(o.quantity())));
+                accounts.put(o.account(), new Holdings(held.method(), false, held.cash(), lots));
+            }
+            case CashMovement c
+            when accounts.containsKey(c.account()) && isCurrency(c.currency()) ->
+                accounts.compute(
+                        c.account(), (_, held) -> held.withCash(INSTRUMENTS.indexOf(c.currency()), c.amount()));
+            default -> {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean admits(String instrument, long price) {
+        return instruments.containsKey(instrument) && (price >= 0 || instrument.equals("OIL"));
+    }
+
+    private boolean isCurrency(String name) {
+        return name.equals("USD") || instruments.containsKey(name);
+    }
+
+    private org.shortfall.margin.Listing listing(int id) {
+        String name = INSTRUMENTS.get(id);
+        Instrument given = instruments.get(name);
+        int underlying = given.underlying() == null ? -1 : INSTRUMENTS.indexOf(given.underlying());
+        return new org.shortfall.margin.Listing(
+                Terms.of(given, underlying, INSTRUMENTS.indexOf(given.currency()), 0),
+                ticks.containsKey(name) ? ticks.get(name).price() : given.price(),
+                scenarios.getOrDefault(name, List.of()),
+                false);
+    }
+
+    private Map<String, Margin> margins() {
+        Map<String, Margin> margins = new TreeMap<>();
+        for (String name : RandomJournal.ACCOUNTS) {
+            boolean incomplete = waiting.stream()
+                    .anyMatch(input -> input instanceof Input.ForAccount named
+                            && named.account().equals(name));
+            if (incomplete || accounts.containsKey(name)) {
+                Holdings held = accounts.getOrDefault(name, new Holdings(Method.RULES, false, Map.of(), List.of()));
+                Holdings flagged = new Holdings(held.method(), incomplete, held.cash(), held.lots());
+                margins.put(name, Reference.value(flagged, this::listing).margin());
+            }
+        }
+        return margins;
+    }
+}

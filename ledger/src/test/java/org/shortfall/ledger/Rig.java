@@ -1,0 +1,158 @@
+package org.shortfall.ledger;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.shortfall.model.Input;
+import org.shortfall.model.Margin;
+import org.shortfall.model.Tag;
+import org.shortfall.protocol.Body;
+import org.shortfall.protocol.Records;
+
+/** A ledger whose executors take turns on the test's thread, in an order drawn from a seed. */
+public final class Rig implements LedgerListener {
+    public final Ledger ledger;
+    final List<Crossings> swept = new ArrayList<>();
+    final List<Listing> listed = new ArrayList<>();
+    int breaks;
+    private final List<Queue<Runnable>> queues = new ArrayList<>();
+    private final Random random;
+
+    /** Keeps a snapshot, and takes its chunks at once unless it is stalled. */
+    public static final class Saved implements SnapshotSink {
+        public final List<byte[]> chunks = new ArrayList<>();
+        final List<Runnable> owed = new ArrayList<>();
+        public Tag tag;
+        Long hash;
+        boolean stalled;
+
+        @Override
+        public void begin(Tag at) {
+            tag = at;
+        }
+
+        @Override
+        public void write(byte[] chunk, Runnable written) {
+            chunks.add(chunk);
+            owed.add(written);
+            if (!stalled) {
+                resume();
+            }
+        }
+
+        void resume() {
+            stalled = false;
+            owed.forEach(Runnable::run);
+            owed.clear();
+        }
+
+        @Override
+        public void finish(Tag at, long stateHash) {
+            hash = stateHash;
+        }
+    }
+
+    public Rig(int partitions, long seed) {
+        random = new Random(seed);
+        ledger = new Ledger(
+                1, executor(), Stream.generate(this::executor).limit(partitions).toList(), this);
+    }
+
+    static Rig restored(List<byte[]> chunks, int partitions, long seed) {
+        Rig rig = new Rig(partitions, seed);
+        chunks.forEach(chunk -> rig.ledger.restore(chunk, () -> {}));
+        rig.<Tag>await(rig.ledger::finishRestore);
+        return rig;
+    }
+
+    private Executor executor() {
+        Queue<Runnable> queue = new ArrayDeque<>();
+        queues.add(queue);
+        return queue::add;
+    }
+
+    /** Runs one task, if there is any. */
+    boolean step() {
+        List<Queue<Runnable>> busy =
+                queues.stream().filter(queue -> !queue.isEmpty()).toList();
+        if (busy.isEmpty()) {
+            return false;
+        }
+        busy.get(random.nextInt(busy.size())).remove().run();
+        return true;
+    }
+
+    void runFront() {
+        while (!queues.getFirst().isEmpty()) {
+            queues.getFirst().remove().run();
+        }
+    }
+
+    void settle() {
+        while (step()) {}
+    }
+
+    /** Makes a call and runs everything to its end. */
+    public <T> T await(Consumer<Consumer<T>> call) {
+        List<T> results = new ArrayList<>();
+        call.accept(results::add);
+        settle();
+        if (results.size() != 1) {
+            throw new AssertionError("a call was answered " + results.size() + " times");
+        }
+        return results.getFirst();
+    }
+
+    static ByteBuffer bytes(Body body) {
+        return ByteBuffer.wrap(body.encode());
+    }
+
+    public Receipt apply(Body body) {
+        return await(done -> ledger.apply(bytes(body), true, done));
+    }
+
+    Receipt apply(Input... inputs) {
+        return apply(new Records(random.nextLong(), List.of(inputs)));
+    }
+
+    Valuation read(String account) {
+        return this.<List<Valuation>>await(done -> ledger.read(List.of(account), 0, done))
+                .getFirst();
+    }
+
+    Margin margin(String account) {
+        return read(account).margin();
+    }
+
+    List<Suspended> suspense() {
+        return await(done -> ledger.suspense(100, done));
+    }
+
+    public Saved snapshot() {
+        Saved saved = new Saved();
+        ledger.snapshot(saved);
+        settle();
+        return saved;
+    }
+
+    @Override
+    public void listed(Listing listing) {
+        listed.add(listing);
+    }
+
+    @Override
+    public void swept(Crossings crossings) {
+        swept.add(crossings);
+    }
+
+    @Override
+    public void streamBroken() {
+        breaks++;
+    }
+}

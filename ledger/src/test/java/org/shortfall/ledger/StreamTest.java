@@ -1,0 +1,93 @@
+package org.shortfall.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.ledger.Inputs.account;
+import static org.shortfall.ledger.Inputs.epoch;
+import static org.shortfall.ledger.Inputs.stock;
+import static org.shortfall.model.Decimals.ONE;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.Tick;
+import org.shortfall.protocol.Epoch;
+import org.shortfall.protocol.Marks;
+
+class StreamTest {
+    private final Rig rig = new Rig(2, 1);
+
+    /** Accounts that are short of margin at a price of 10, and have enough at 20. */
+    private void define(int accounts) {
+        rig.apply(stock("ACME", 20));
+        for (int n = 0; n < accounts; n++) {
+            rig.apply(account("A" + n, -1000), new OpeningPosition("A" + n, "", "ACME", 100));
+        }
+    }
+
+    private List<Crossings> after(long epoch) {
+        return rig.await(done -> rig.ledger.crossingsAfter(epoch, done));
+    }
+
+    @Test
+    void aMarkFromARecordIsSeenByTheNextSweep() {
+        define(1);
+        rig.apply(new Tick("ACME", 10 * ONE, 1));
+        assertThat(rig.<Census>await(rig.ledger::shortfalls).accounts()).hasSize(1);
+        assertThat(rig.swept).isEmpty();
+
+        rig.apply(Epoch.of(2, Marks.NONE));
+        rig.apply(Epoch.of(3, Marks.NONE));
+
+        assertThat(rig.swept).map(crossings -> crossings.accounts().size()).containsExactly(1, 0);
+    }
+
+    @Test
+    void aCursorFromBeforeACatchUpMustTakeTheListAgain() {
+        define(1);
+        rig.apply(epoch(0, 10, 1));
+        rig.ledger.catchingUp(true);
+        rig.apply(epoch(0, 20, 2));
+        assertThat(rig.breaks).isOne();
+        assertThat(after(1)).isNull();
+        assertThat(rig.margin("A0").inShortfall()).isFalse();
+
+        rig.ledger.catchingUp(false);
+        rig.apply(epoch(0, 20, 3));
+        rig.apply(epoch(0, 10, 4));
+
+        assertThat(after(2)).isNull();
+        assertThat(after(3)).map(crossings -> crossings.tag().epoch()).containsExactly(4L);
+    }
+
+    @Test
+    void theHistoryIsBounded() {
+        int accounts = 1024;
+        define(accounts);
+        int epochs = ShortfallStream.REMEMBERED_CROSSINGS / accounts + 2;
+        LongStream.rangeClosed(1, epochs).forEach(epoch -> rig.apply(epoch(0, epoch % 2 == 1 ? 10 : 20, epoch)));
+
+        assertThat(after(1)).isNull();
+        assertThat(after(2)).hasSize(epochs - 2);
+    }
+
+    @Test
+    void aReadGoesAheadOfASweepAndOfTheEpochThatWaitsForIt() {
+        define(5000);
+        long before = rig.ledger.applied().position();
+        rig.ledger.apply(Rig.bytes(epoch(0, 10, 1)));
+        rig.ledger.apply(Rig.bytes(epoch(0, 20, 2)));
+        rig.runFront();
+        assertThat(rig.ledger.unsweptEpochs()).isEqualTo(2);
+
+        List<Valuation> atOnce = new ArrayList<>();
+        List<Valuation> behind = new ArrayList<>();
+        rig.ledger.read(List.of("A0"), before + 2, behind::addAll);
+        rig.ledger.read(List.of("A0"), before + 1, atOnce::addAll);
+        rig.settle();
+
+        assertThat(atOnce).map(answer -> answer.tag().epoch()).containsExactly(1L);
+        assertThat(behind).map(answer -> answer.tag().epoch()).containsExactly(2L);
+    }
+}
