@@ -104,7 +104,7 @@ final class Link {
         return peerTrust;
     }
 
-    private static long linkId(long senderBoot, long recipientBoot) {
+    static long linkId(long senderBoot, long recipientBoot) {
         return senderBoot ^ Long.rotateLeft(recipientBoot, 1);
     }
 }

@@ -16,6 +16,9 @@ import org.shortfall.consensus.Message.ChunkRequest;
 final class SnapshotServer {
     static final long PIN_NS = 3000 * MS;
 
+    /** A snapshot frees some 100,000 entries, too many to drop without holding up new ones. */
+    private static final int DROPS_PER_TICK = 512;
+
     /** A snapshot that a peer is fetching, and after which it will need the log. */
     private record Pin(Snapshot snapshot, long askedAt) {}
 
@@ -87,13 +90,16 @@ final class SnapshotServer {
     void trimLog(List<Progress> followers) {
         pins.values().removeIf(pin -> voter.clock().since(pin.askedAt()) >= PIN_NS);
         Settings settings = voter.settings();
-        while (log.bytesBetween(log.baseIndex(), latest.index()) > settings.slackBytes()) {
-            boolean affordable = log.bytesBetween(log.baseIndex(), latest.index()) <= settings.maxRetainedBytes();
-            if (affordable && peerResumesAt(log.baseIndex(), followers)) {
+        for (int dropped = 0; dropped < DROPS_PER_TICK && retainedBytes() > settings.slackBytes(); dropped++) {
+            if (retainedBytes() <= settings.maxRetainedBytes() && peerResumesAt(log.baseIndex(), followers)) {
                 return;
             }
             log.dropFirst();
         }
+    }
+
+    private long retainedBytes() {
+        return log.bytesBetween(log.baseIndex(), latest.index());
     }
 
     private boolean peerResumesAt(long index, List<Progress> followers) {

@@ -86,19 +86,11 @@ final class SimNode implements Host {
     }
 
     void read() {
-        run(() -> {
-            reads.add(new Read(Long.MAX_VALUE, time.nowNs()));
-            long ticket = sequencer.requestRead(clockNs());
-            reads.add(new Read(ticket, reads.removeLast().requestedAtNs()));
-        });
+        run(() -> reads.add(new Read(sequencer.requestRead(clockNs()), time.nowNs())));
     }
 
     int waitingReads() {
         return reads.size();
-    }
-
-    int unsyncedWrites() {
-        return unsynced.size();
     }
 
     long contactAgeNs() {

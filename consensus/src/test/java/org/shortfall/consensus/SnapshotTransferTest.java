@@ -95,8 +95,9 @@ class SnapshotTransferTest {
             cluster.restart(B);
             assertThat(cluster.status(B).damaged()).isFalse();
             cluster.awaitHealthy();
+            long durableIndex = cluster.status(B).durableIndex();
             cluster.restart(B);
-            assertThat(cluster.status(B).damaged()).isFalse();
+            assertThat(cluster.status(B).lastIndex()).isGreaterThanOrEqualTo(durableIndex);
             cluster.awaitHealthy();
             cluster.runMs(3000);
         }

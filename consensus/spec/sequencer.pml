@@ -1,0 +1,319 @@
+/*
+ * Elections, commit and the restart rule of the sequencer, for three voters. Run it with ./check.
+ *
+ * Checked: no term has two leaders, and every leader holds all that is ever committed in earlier terms.
+ * Assumed: at most one disk has lost state, until its node is verified again.
+ *
+ * Whatever was sent stays available to its recipient for ever, or until the recipient meets the sender's next boot,
+ * so loss, delay, duplication and reordering need no steps of their own. There are no timers: a node may vote for any
+ * peer at any moment, which covers canvassing, ranking and hand-over.
+ *
+ * Left out: snapshots, reads, and the nonces of the boot handshake, which is one step here. A new term reaches the
+ * disk at once, with all earlier writes. An empty or damaged disk is just an old one that nobody knows about.
+ */
+
+#ifndef TERMS /* the last has only its election, since no later leader could miss its entries */
+#define TERMS 2
+#endif
+#ifndef ENTRIES /* in each term, counting the leader's first, empty one; at most 3 */
+#define ENTRIES 2
+#endif
+#ifndef RESTARTS /* 0 means any number */
+#define RESTARTS 0
+#endif
+
+#define NOBODY 3
+
+/* A log is two bits a term, saying how many entries it has of that term. The larger log is the more up to date. */
+#define SHIFT(t) (2 * ((t) - 1))
+#define COUNT(log, t) (((log) >> SHIFT(t)) & 3)
+#define BEFORE(log, t) ((log) & ((1 << SHIFT(t)) - 1))
+
+typedef Node {
+    byte log;
+    byte disk;             /* the log as far as it is synced */
+    unsigned term : 3;
+    unsigned unheard : 3;  /* a bit for each peer whose term this boot has yet to hear */
+    unsigned unmet : 3;    /* a bit for each peer whose current boot this boot has yet to meet */
+    bit spent = true;      /* it may not vote or win in its current term */
+    bit verified = true;
+    bit leading
+}
+
+/* What one node has sent, and may still be sent, in one term. */
+typedef Traffic {
+    byte voteLog;
+    unsigned voteFor : 2 = NOBODY;
+    bit voteVerified;
+    unsigned acked : 2;    /* entries of this term that the leader may count as being on this node's disk */
+    unsigned barrier : 2   /* entries of this term that verify this boot; 0 if the leader's messages can't reach it */
+}
+
+typedef Term {
+    byte log;
+    unsigned leader : 2 = NOBODY;
+    unsigned synced : 2;   /* entries of this term that the leader has announced as durable */
+    unsigned committed : 2;
+    Traffic at[3]
+}
+
+Node node[3];
+Term terms[TERMS];
+byte badDisk = NOBODY;
+byte restarts;
+hidden byte i, u, k, copies, prefix;
+
+#define TERM(t) terms[(t) - 1]
+#define MET(n, p) (!(node[n].unmet & (1 << (p))))
+#define LEADS(n, t) (node[n].leading && node[n].term == (t))
+#define FREE_IN(n, t) (!node[n].unheard && (node[n].term < (t) || (node[n].term == (t) && !node[n].spent)))
+#define FOLLOWS(n, t) (node[n].term == (t) && !node[n].unheard && TERM(t).at[n].barrier > 0)
+#define SUPPORTS(v, n, t) (TERM(t).at[v].voteFor == (n) && TERM(t).at[v].voteLog <= node[n].log)
+
+#ifdef UNVERIFIED_VOTE_COUNTS
+#define TRUSTED(v, t) true
+#else
+#define TRUSTED(v, t) TERM(t).at[v].voteVerified
+#endif
+
+#ifdef UNVERIFIED_ACK_COUNTS
+#define COUNTS(n, t) (node[n].term == (t) && TERM(t).at[n].barrier > 0)
+#else
+#define COUNTS(n, t) (FOLLOWS(n, t) && node[n].verified)
+#endif
+
+inline withdrawVote(v, t) {
+    TERM(t).at[v].voteFor = NOBODY;
+    TERM(t).at[v].voteLog = 0;
+    TERM(t).at[v].voteVerified = false
+}
+
+inline enter(n, t) {
+    if
+    :: node[n].term < t -> node[n].term = t; node[n].disk = node[n].log; node[n].spent = false; node[n].leading = false
+    :: else
+    fi
+}
+
+inline verify(n) {
+    node[n].verified = true;
+    badDisk = (badDisk == n -> NOBODY : badDisk)
+}
+
+inline commit(t, count) {
+    TERM(t).committed = (count > TERM(t).committed -> count : TERM(t).committed)
+}
+
+/* Acks and commits happen as early as they can, which is the worst case. Traffic that nobody can use is dropped. */
+inline settle() {
+    for (u : 1 .. TERMS) {
+        k = TERM(u).leader;
+        if
+        :: k != NOBODY && LEADS(k, u) -> TERM(u).synced = COUNT(node[k].disk, u)
+        :: else
+        fi;
+        for (i : 0 .. 2) {
+            if
+            :: k != NOBODY && COUNTS(i, u) ->
+                copies = COUNT(node[i].log, u);
+                TERM(u).at[i].acked = copies;
+                copies = (copies < TERM(u).synced -> copies : TERM(u).synced);
+                commit(u, copies) /* the follower's own inference */
+            :: else
+            fi;
+            if
+            :: k == NOBODY || !LEADS(k, u) -> TERM(u).at[i].acked = 0
+            :: else
+            fi;
+            if
+            :: node[i].term > u -> TERM(u).at[i].barrier = 0
+            :: else
+            fi;
+            copies = TERM(u).at[i].voteFor;
+            if
+            :: copies != NOBODY && (node[copies].term > u || (node[copies].term == u && node[copies].spent)) ->
+                withdrawVote(i, u)
+            :: else
+            fi;
+            if /* a vote whose log the candidate has once matched stays good: laxer than the code, and fewer states */
+            :: copies != NOBODY && (k != NOBODY || TERM(u).at[i].voteLog <= node[copies].log) -> TERM(u).at[i].voteLog = 0
+            :: else
+            fi
+        }
+        for (prefix : 1 .. ENTRIES) { /* the leader's count, where its own disk is one of three */
+            copies = (k != NOBODY && LEADS(k, u) && TERM(u).synced >= prefix);
+            for (i : 0 .. 2) {
+                copies = copies + (TERM(u).at[i].acked >= prefix)
+            }
+            copies = (copies >= 2 -> prefix : 0);
+            commit(u, copies)
+        }
+    }
+    for (u : 2 .. TERMS) {
+        for (k : 1 .. u - 1) {
+            assert(TERM(u).leader == NOBODY || TERM(k).committed == 0
+                || (COUNT(TERM(u).log, k) >= TERM(k).committed && BEFORE(TERM(u).log, k) == BEFORE(TERM(k).log, k)))
+        }
+    }
+    skip
+}
+
+/* What its earlier boot sent is still on its way. What was sent to that boot is lost. */
+inline restart(n) {
+    restarts = (RESTARTS > 0 -> restarts + 1 : 0);
+    node[n].log = node[n].disk;
+    node[n].spent = true;
+    node[n].verified = false;
+    node[n].leading = false;
+    node[n].unheard = 7 - (1 << n);
+    for (i : 0 .. 2) {
+        node[i].unmet = (i == n -> node[n].unheard : node[i].unmet | (1 << n))
+    }
+    for (u : 1 .. TERMS) {
+        TERM(u).at[n].barrier = 0;
+        for (i : 0 .. 2) {
+            if
+            :: TERM(u).at[i].voteFor == n -> withdrawVote(i, u)
+            :: else
+            fi
+        }
+    }
+    settle()
+}
+
+inline spoil(n, old) {
+    badDisk = n;
+    node[n].disk = old;
+    node[n].log = old
+}
+
+/* n meets p's current boot: it forgets the earlier ones, and hears p's term. */
+inline meet(n, p) {
+    node[n].unmet = node[n].unmet & ~(1 << p);
+    for (u : 1 .. TERMS) {
+#ifndef OLD_BOOT_REMEMBERED
+        if
+        :: TERM(u).at[p].voteFor == n -> withdrawVote(p, u)
+        :: else
+        fi;
+        TERM(u).at[p].acked = (TERM(u).leader == n -> 0 : TERM(u).at[p].acked);
+#endif
+        TERM(u).at[n].barrier = (TERM(u).leader == p -> 0 : TERM(u).at[n].barrier)
+    }
+#ifndef NO_TERM_FLOOR
+    k = node[p].term;
+    enter(n, k);
+#endif
+    if
+    :: node[n].unheard == (1 << p) -> node[n].spent = true
+    :: else
+    fi;
+    node[n].unheard = node[n].unheard & ~(1 << p)
+}
+
+inline setBarrier(n, p) {
+    if
+    :: node[n].leading && MET(n, p) && node[n].term < TERMS -> TERM(node[n].term).at[p].barrier = COUNT(node[n].log, node[n].term)
+    :: else
+    fi
+}
+
+inline append(n, t) {
+    node[n].log = node[n].log + (1 << SHIFT(t));
+    TERM(t).log = node[n].log
+}
+
+/* The follower takes the leader's first entry that it lacks, in place of whatever it had from there on. */
+inline takeEntry(n, t) {
+    prefix = 0;
+    u = 1;
+    do
+    :: COUNT(prefix, u) == COUNT(TERM(t).log, u) -> u++
+    :: else ->
+        prefix = prefix + (1 << SHIFT(u));
+        if
+        :: BEFORE(node[n].log, u) != BEFORE(prefix, u) || COUNT(node[n].log, u) < COUNT(prefix, u) -> break
+        :: else
+        fi
+    od;
+    node[n].log = prefix;
+#ifndef ACK_BEFORE_FSYNC
+    node[n].disk = prefix /* until its fsync, an entry has no effect at a follower */
+#endif
+}
+
+inline vote(n, p, t) {
+    enter(n, t);
+    node[n].spent = true;
+    node[n].disk = node[n].log;
+    TERM(t).at[n].voteFor = p;
+    TERM(t).at[n].voteLog = node[n].log;
+    TERM(t).at[n].voteVerified = node[n].verified;
+    settle()
+}
+
+#define MAY_RESTART (RESTARTS == 0 || restarts < RESTARTS)
+#define MAY_SPOIL(n) (node[n].unheard == 7 - (1 << (n)) && (badDisk == NOBODY || badDisk == (n)))
+
+#define ME (_pid % 3)
+#define NEXT ((_pid + 1) % 3)
+#define OTHER ((_pid + 2) % 3)
+
+active [3] proctype Machine() {
+    do
+    :: d_step { node[ME].disk != node[ME].log -> node[ME].disk = node[ME].log; settle() }
+    :: d_step { MAY_RESTART -> restart(ME) }
+    :: d_step { !MET(ME, NEXT) ->
+            meet(ME, NEXT); meet(NEXT, ME); setBarrier(ME, NEXT); setBarrier(NEXT, ME); settle() }
+#ifdef OPERATOR
+    :: d_step { !node[ME].verified && badDisk != ME -> /* a truthful operator attests */
+            node[ME].unheard = 0; node[ME].spent = true; verify(ME); settle() }
+#endif
+    od
+}
+
+#define T (_pid / 3)
+
+#ifdef NO_BARRIER
+#define BARRIER 0
+#else
+#define BARRIER TERM(T).at[ME].barrier
+#endif
+
+/* The nodes are alike, so only node 0 stands in the first term until it has led it. */
+#define MAY_STAND(p) (T > 1 || (p) == 0 || TERM(1).leader != NOBODY)
+
+active [3 * TERMS] proctype InTerm() {
+    do
+    :: d_step { FREE_IN(ME, T) && MET(ME, NEXT) && MAY_STAND(NEXT) -> vote(ME, NEXT, T) }
+    :: d_step { FREE_IN(ME, T) && MET(ME, OTHER) && MAY_STAND(OTHER) -> vote(ME, OTHER, T) }
+    :: d_step { FREE_IN(ME, T) && ((SUPPORTS(NEXT, ME, T) && SUPPORTS(OTHER, ME, T)) || (node[ME].verified
+                && ((SUPPORTS(NEXT, ME, T) && TRUSTED(NEXT, T)) || (SUPPORTS(OTHER, ME, T) && TRUSTED(OTHER, T))))) ->
+            assert(TERM(T).leader == NOBODY);
+            enter(ME, T);
+            node[ME].disk = node[ME].log;
+            node[ME].spent = true;
+            node[ME].leading = true;
+            TERM(T).leader = ME;
+            verify(ME);
+            TERM(T).log = node[ME].log;
+            if
+            :: T < TERMS -> append(ME, T)
+            :: else
+            fi;
+            setBarrier(ME, NEXT);
+            setBarrier(ME, OTHER);
+            settle() }
+    :: d_step { LEADS(ME, T) && T < TERMS && COUNT(node[ME].log, T) < ENTRIES -> append(ME, T); settle() }
+    :: d_step { TERM(T).at[ME].barrier > 0 && !node[ME].unheard && node[ME].log != TERM(T).log ->
+            enter(ME, T); node[ME].spent = true; takeEntry(ME, T); settle() }
+    :: d_step { FOLLOWS(ME, T) && !node[ME].verified && COUNT(node[ME].disk, T) >= BARRIER -> verify(ME); settle() }
+    /* Old disks: this term with any log that could have been held in it, shortened an entry at a time. */
+    :: d_step { MAY_SPOIL(ME) && node[ME].term >= T && T < TERMS && TERM(T).leader != NOBODY ->
+            prefix = TERM(T).log; spoil(ME, prefix) }
+    :: d_step { MAY_SPOIL(ME) && (node[ME].disk >> SHIFT(T)) > 0 && (node[ME].disk >> SHIFT(T)) < 4 ->
+            prefix = node[ME].disk - (1 << SHIFT(T)); spoil(ME, prefix) }
+    :: d_step { MAY_SPOIL(ME) && node[ME].term == T && COUNT(node[ME].disk, T) == 0 ->
+            badDisk = ME; node[ME].term = T - 1 }
+    od
+}

@@ -1,0 +1,104 @@
+package org.shortfall.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.shortfall.consensus.SimCluster.B;
+import static org.shortfall.consensus.SimCluster.C;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.shortfall.consensus.Message.Ack;
+import org.shortfall.consensus.Message.Append;
+import org.shortfall.consensus.Message.Notice;
+import org.shortfall.consensus.Message.Stage;
+import org.shortfall.consensus.Message.Vote;
+
+/** Which votes and copies count. The voter starts in term 3, with one uncommitted entry from term 1. */
+class CountingRulesTest {
+    private static final Entry OLD = new Entry(1, 1, new byte[0]);
+    private static final Vote VOTE = new Vote(new LogEnd(1, 1), 0, Trust.VERIFIED);
+
+    private final ScriptedPeers peers = new ScriptedPeers(3, new LogRecord.Appended(OLD, 0));
+    private final Sequencer voter = peers.sequencer;
+
+    @Test
+    void votesAtOrBelowTheTermFloorElectNobody() {
+        peers.deliver(B, 3, VOTE);
+        peers.deliver(C, 3, VOTE);
+        assertThat(voter.isLeader()).isFalse();
+    }
+
+    @Test
+    void anUnverifiedCandidateNeedsBothVotes() {
+        peers.deliver(B, 4, VOTE);
+        assertThat(voter.isLeader()).isFalse();
+        peers.deliver(C, 4, VOTE);
+        assertThat(voter.isLeader()).isTrue();
+        assertThat(voter.status().verified()).isTrue();
+    }
+
+    @Test
+    void aVoteFromABetterLogDoesNotCount() {
+        voter.attestDiskIsCurrent();
+        peers.deliver(B, 4, new Vote(new LogEnd(2, 1), 0, Trust.VERIFIED));
+        assertThat(voter.isLeader()).isFalse();
+        peers.deliver(C, 4, VOTE);
+        assertThat(voter.isLeader()).isTrue();
+    }
+
+    @Test
+    void aLeaderCommitsAnEarlierTermsEntryOnlyBehindOneOfItsOwn() {
+        elect();
+        peers.deliver(B, 4, ack(1, 1, Stage.VERIFIED));
+        assertThat(voter.commitIndex()).isZero();
+        peers.deliver(B, 4, ack(2, 2, Stage.VERIFIED));
+        assertThat(voter.commitIndex()).isEqualTo(2);
+    }
+
+    @Test
+    void anUnverifiedFollowersCopyDoesNotCount() {
+        elect();
+        peers.deliver(B, 4, ack(1, 2, Stage.UNVERIFIED));
+        assertThat(voter.commitIndex()).isZero();
+        peers.deliver(B, 4, ack(2, 2, Stage.VERIFIED));
+        assertThat(voter.commitIndex()).isEqualTo(2);
+    }
+
+    @Test
+    void aFollowerInfersACommitOnlyFromAnEntryOfTheCurrentTerm() {
+        voter.attestDiskIsCurrent();
+        peers.deliver(B, 3, new Notice(0, 2));
+        peers.deliver(B, 3, new Append(new LogEnd(0, 0), 0, 0, List.of(OLD)));
+        assertThat(voter.commitIndex()).isZero();
+        peers.deliver(B, 3, new Append(new LogEnd(1, 1), 0, 0, List.of(new Entry(2, 3, new byte[0]))));
+        assertThat(voter.commitIndex()).isEqualTo(2);
+    }
+
+    @Test
+    void aNoticeThatOvertakesItsEntriesCommitsNothingElseInTheirPlace() {
+        peers.deliver(B, 3, new Notice(1, 1));
+        assertThat(voter.nextCommitted()).isNull();
+        peers.deliver(B, 3, new Append(new LogEnd(0, 0), 0, 0, List.of(new Entry(1, 3, new byte[0]))));
+        assertThat(voter.nextCommitted().term()).isEqualTo(3);
+    }
+
+    @Test
+    void aMalformedMessageChangesNothing() {
+        byte[] whole = new Envelope(0, 9, VOTE).encode();
+        Status before = voter.status();
+        assertThatThrownBy(() -> voter.onMessage(B, ByteBuffer.wrap(whole, 0, whole.length - 1), 1_000_000))
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageContaining("cut short");
+        assertThat(voter.status()).isEqualTo(before);
+    }
+
+    private void elect() {
+        peers.deliver(B, 4, VOTE);
+        peers.deliver(C, 4, VOTE);
+    }
+
+    private static Ack ack(long stamp, long durableIndex, Stage stage) {
+        return new Ack(stamp, 0, durableIndex, durableIndex, 0, 0, stage, false);
+    }
+}

@@ -1,0 +1,68 @@
+package org.shortfall.consensus;
+
+import java.nio.ByteBuffer;
+import java.util.SplittableRandom;
+import org.shortfall.consensus.Message.Hello;
+
+/** Plays the two peers of voter A by hand, for orders of events that random runs hardly ever reach. */
+final class ScriptedPeers implements Host {
+    final Sequencer sequencer;
+
+    private final Hello[] greetings = new Hello[3];
+    private long lastWrite;
+    private long nowNs;
+
+    /** Starts A on a disk with these records, and has both peers greet it in the given term. */
+    ScriptedPeers(long term, LogRecord... records) {
+        StartState start = new StartState(Snapshot.NONE);
+        for (LogRecord record : records) {
+            start.accept(ByteBuffer.wrap(record.encode()));
+        }
+        Settings settings = Settings.of(SimCluster.A, SimCluster.PRIORITIES);
+        sequencer = new Sequencer(settings, DiskState.INTACT, start, new SplittableRandom(0), this, nowNs);
+        sequencer.tick(nowNs);
+        for (int peer : settings.peers()) {
+            deliver(peer, term, new Hello(peer, 0, greetings[peer].nonce(), false, Trust.VERIFIED));
+        }
+    }
+
+    /** Delivers a message, and then syncs the disk. A peer's boot id is its number. */
+    void deliver(int from, long term, Message message) {
+        byte[] bytes = new Envelope(Link.linkId(from, greetings[from].boot()), term, message).encode();
+        sequencer.onMessage(from, ByteBuffer.wrap(bytes), ++nowNs);
+        for (long synced = 0; synced < lastWrite; ) {
+            synced = lastWrite;
+            sequencer.onPersisted(synced, ++nowNs);
+        }
+    }
+
+    @Override
+    public void send(int to, byte[] message, boolean urgent) {
+        if (Envelope.decode(ByteBuffer.wrap(message)).message() instanceof Hello hello) {
+            greetings[to] = hello;
+        }
+    }
+
+    @Override
+    public void write(long writeNumber, byte[] record, long entryIndex) {
+        lastWrite = writeNumber;
+    }
+
+    @Override
+    public void onLeaderChanged(int leader, long term) {}
+
+    @Override
+    public void onReadConfirmed(long ticket, long index) {}
+
+    @Override
+    public void readChunk(ChunkRead read) {}
+
+    @Override
+    public void writeChunk(Snapshot snapshot, long offset, byte[] bytes) {}
+
+    @Override
+    public void installSnapshot(Snapshot snapshot) {}
+
+    @Override
+    public void onEvent(String description) {}
+}
