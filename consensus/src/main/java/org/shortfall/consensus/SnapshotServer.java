@@ -83,6 +83,9 @@ final class SnapshotServer {
         readingBytes -= read.length();
         if (bytes != null) {
             voter.link(read.peer()).send(new Chunk(read.snapshot().index(), read.offset(), bytes));
+        } else {
+            // The file is gone, and the peer's requests would keep it on offer for ever.
+            pins.values().removeIf(pin -> pin.snapshot().equals(read.snapshot()));
         }
     }
 

@@ -1,34 +1,33 @@
 package org.shortfall.replica;
 
-
-
-import org.shortfall.ledger.AccountCopy;
-import org.shortfall.protocol.service.AccountDetail;
-import org.shortfall.model.Answer;
-import java.util.ArrayList;
 import java.math.BigDecimal;
-import org.shortfall.margin.Breakdown;
+import java.util.ArrayList;
 import java.util.Comparator;
-import org.shortfall.model.Decimals;
-import java.util.function.Function;
 import java.util.HashMap;
-import org.shortfall.model.Instrument;
-import org.shortfall.model.Kind;
 import java.util.List;
 import java.util.Locale;
-import org.shortfall.margin.Lot;
 import java.util.Map;
-import org.shortfall.ledger.NameTables;
+import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.shortfall.protocol.service.Query;
+import org.shortfall.ledger.AccountCopy;
+import org.shortfall.ledger.NameTables;
+import org.shortfall.ledger.Valuation;
+import org.shortfall.margin.Breakdown;
+import org.shortfall.margin.Lot;
 import org.shortfall.margin.Reference;
 import org.shortfall.margin.Terms;
-import java.util.TreeMap;
-import org.shortfall.ledger.Valuation;
+import org.shortfall.model.Answer;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.Kind;
+import org.shortfall.protocol.service.AccountDetail;
+import org.shortfall.protocol.service.Query;
 
 /** Puts names to the reference calculation's breakdown of one account. */
 final class AccountDetails {
-    private static final List<String> POINTS = List.of("down5", "down4", "down3", "down2", "down1", "up1", "up2", "up3", "up4", "up5");
+    private static final List<String> POINTS =
+            List.of("down5", "down4", "down3", "down2", "down1", "up1", "up2", "up3", "up4", "up5");
 
     private final AccountCopy copy;
     private final NameTables names;
@@ -41,10 +40,13 @@ final class AccountDetails {
         this.copy = copy;
         this.names = names;
         breakdown = Reference.explain(copy.holdings(), copy.market());
-        breakdown.currencies().forEach(each -> usdPerUnit.put(each.currency(), Decimals.toBigDecimal(each.usdPerUnit())));
+        breakdown
+                .currencies()
+                .forEach(each -> usdPerUnit.put(each.currency(), Decimals.toBigDecimal(each.usdPerUnit())));
     }
 
-    static AccountDetail of(Query.Detail query, @Nullable AccountCopy copy, NameTables names, Function<Valuation, Answer> aging) {
+    static AccountDetail of(
+            Query.Detail query, @Nullable AccountCopy copy, NameTables names, Function<Valuation, Answer> aging) {
         if (copy == null) {
             throw QueryException.noSuchAccount(query.account());
         }
@@ -58,8 +60,16 @@ final class AccountDetails {
         List<AccountDetail.BookTotal> books = books(positions);
         List<AccountDetail.Position> largestPositions = largest(positions, limit);
         List<AccountDetail.Charge> largestCharges = largest(charges(), limit);
-        Valuation value = new Valuation(account, breakdown.valuation().margin(), breakdown.valuation().feedMask(), copy.tag());
-        return new AccountDetail(aging.apply(value), copy.holdings().method(), cash, books, positions.size(), largestPositions, largestCharges);
+        Valuation value = new Valuation(
+                account, breakdown.valuation().margin(), breakdown.valuation().feedMask(), copy.tag());
+        return new AccountDetail(
+                aging.apply(value),
+                copy.holdings().method(),
+                cash,
+                books,
+                positions.size(),
+                largestPositions,
+                largestCharges);
     }
 
     private List<Ranked<AccountDetail.Position>> positions() {
@@ -69,9 +79,17 @@ final class AccountDetails {
                 org.shortfall.margin.Listing listing = copy.market().listing(lot.instrument());
                 BigDecimal quantity = new BigDecimal(lot.quantity());
                 BigDecimal mark = Decimals.toBigDecimal(listing.mark());
-                BigDecimal value = quantity.multiply(BigDecimal.valueOf(listing.terms().multiplier())).multiply(mark);
+                BigDecimal value = quantity.multiply(
+                                BigDecimal.valueOf(listing.terms().multiplier()))
+                        .multiply(mark);
                 int currency = listing.terms().currency();
-                var position = new AccountDetail.Position(names.books().name(lot.book()), names.instruments().name(lot.instrument()), quantity, mark, value, currency(currency));
+                var position = new AccountDetail.Position(
+                        names.books().name(lot.book()),
+                        names.instruments().name(lot.instrument()),
+                        quantity,
+                        mark,
+                        value,
+                        currency(currency));
                 positions.add(new Ranked<>(position, inUsd(value, currency)));
             }
         }
@@ -82,8 +100,11 @@ final class AccountDetails {
         Map<String, AccountDetail.BookTotal> books = new TreeMap<>();
         for (Ranked<AccountDetail.Position> position : positions) {
             String book = position.item().book();
-            books.merge(book, new AccountDetail.BookTotal(book, 1, position.usd()),
-                    (sum, one) -> new AccountDetail.BookTotal(book, sum.positions() + 1, sum.value().add(one.value())));
+            books.merge(
+                    book,
+                    new AccountDetail.BookTotal(book, 1, position.usd()),
+                    (sum, one) -> new AccountDetail.BookTotal(
+                            book, sum.positions() + 1, sum.value().add(one.value())));
         }
         return List.copyOf(books.values());
     }
@@ -92,13 +113,20 @@ final class AccountDetails {
         List<Ranked<AccountDetail.Charge>> charges = new ArrayList<>();
         for (Breakdown.Position position : breakdown.positions()) {
             Kind kind = copy.market().listing(position.instrument()).terms().kind();
-            String rule = (position.quantity().signum() > 0 ? "long " : "short ") + kind.name().toLowerCase(Locale.ROOT);
+            String rule = (position.quantity().signum() > 0 ? "long " : "short ")
+                    + kind.name().toLowerCase(Locale.ROOT);
             charges.add(charge(position.instrument(), rule, position.charge(), position.currency(), null));
-            charges.add(charge(position.instrument(), "concentration", position.concentration(), position.currency(), null));
+            charges.add(charge(
+                    position.instrument(), "concentration", position.concentration(), position.currency(), null));
         }
         for (Breakdown.RiskClass risk : breakdown.classes()) {
             boolean byLoss = risk.charge().compareTo(risk.minimum()) > 0;
-            charges.add(charge(risk.underlying(), byLoss ? "portfolio worst loss" : "portfolio minimum", risk.charge(), risk.currency(), byLoss ? POINTS.get(risk.worstPoint()) : null));
+            charges.add(charge(
+                    risk.underlying(),
+                    byLoss ? "portfolio worst loss" : "portfolio minimum",
+                    risk.charge(),
+                    risk.currency(),
+                    byLoss ? POINTS.get(risk.worstPoint()) : null));
         }
         for (Breakdown.Currency held : breakdown.currencies()) {
             if (held.currency() != Terms.USD) {
@@ -109,21 +137,34 @@ final class AccountDetails {
         return charges;
     }
 
-    private Ranked<AccountDetail.Charge> charge(int subject, String rule, BigDecimal amount, int currency, @Nullable String point) {
-        var charge = new AccountDetail.Charge(names.instruments().name(subject), rule, amount, currency(currency), point);
+    private Ranked<AccountDetail.Charge> charge(
+            int subject, String rule, BigDecimal amount, int currency, @Nullable String point) {
+        var charge =
+                new AccountDetail.Charge(names.instruments().name(subject), rule, amount, currency(currency), point);
         return new Ranked<>(charge, inUsd(amount, currency));
     }
 
     private static <T> List<T> largest(List<Ranked<T>> all, int limit) {
-        Comparator<Ranked<T>> bySize = Comparator.comparing(ranked -> ranked.usd().abs());
-        return all.stream().sorted(bySize.reversed()).limit(limit).map(Ranked::item).toList();
+        Comparator<Ranked<T>> bySize =
+                Comparator.comparing(ranked -> ranked.usd().abs());
+        return all.stream()
+                .sorted(bySize.reversed())
+                .limit(limit)
+                .map(Ranked::item)
+                .toList();
     }
 
     private BigDecimal inUsd(BigDecimal amount, int currency) {
-        return amount.multiply(usdPerUnit.computeIfAbsent(currency, id -> id == Terms.USD ? BigDecimal.ONE : Decimals.toBigDecimal(copy.market().listing(id).mark())));
+        return amount.multiply(usdPerUnit.computeIfAbsent(
+                currency,
+                id -> id == Terms.USD
+                        ? BigDecimal.ONE
+                        : Decimals.toBigDecimal(copy.market().listing(id).mark())));
     }
 
     private String currency(int currency) {
-        return currency == Terms.USD ? Instrument.BASE_CURRENCY : names.instruments().name(currency);
+        return currency == Terms.USD
+                ? Instrument.BASE_CURRENCY
+                : names.instruments().name(currency);
     }
 }

@@ -1,17 +1,15 @@
 package org.shortfall.replica;
 
-
-import org.shortfall.prices.Freshness;
-
-import org.shortfall.model.Answer;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.Valuation;
+import org.shortfall.model.Answer;
 import org.shortfall.model.Clock;
 import org.shortfall.model.Limits;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Tag;
-import org.shortfall.ledger.Valuation;
+import org.shortfall.prices.Freshness;
 import org.shortfall.protocol.service.Listing;
 import org.shortfall.protocol.service.Receipt;
 
@@ -54,7 +52,8 @@ final class Answers {
             return values.stream().map(this::answer).toList();
         }
 
-        @Nullable Answer[] answersOrNulls(List<@Nullable Valuation> values) {
+        @Nullable
+        Answer[] answersOrNulls(List<@Nullable Valuation> values) {
             @Nullable Answer[] answers = new Answer[values.size()];
             for (int i = 0; i < answers.length; i++) {
                 Valuation value = values.get(i);

@@ -1,18 +1,17 @@
 package org.shortfall.replica;
 
-
-
 import java.util.ArrayDeque;
-import org.shortfall.consensus.Contact;
 import java.util.Deque;
-import org.shortfall.consensus.Entry;
 import java.util.concurrent.Executor;
-import org.shortfall.ledger.Ledger;
 import org.jspecify.annotations.Nullable;
-import org.shortfall.protocol.Parcel;
-import org.shortfall.prices.PriceDesk;
+import org.shortfall.consensus.Contact;
+import org.shortfall.consensus.Entry;
 import org.shortfall.consensus.Sequencer;
 import org.shortfall.consensus.Snapshot;
+import org.shortfall.ledger.Ledger;
+import org.shortfall.prices.PriceDesk;
+import org.shortfall.protocol.Parcel;
+
 /** Feeds committed entries to the ledger at its pace, and works out from that whether this replica may answer. */
 final class Applier {
     private static final long MOST_UNAPPLIED_BYTES = 2 << 20;
@@ -54,7 +53,15 @@ final class Applier {
         }
     }
 
-    Applier(Sequencer sequencer, Submissions submissions, SnapshotTaker snapshots, Ledgers ledgers, PriceDesk desk, Answers answers, Progress progress, Executor sequencerThread) {
+    Applier(
+            Sequencer sequencer,
+            Submissions submissions,
+            SnapshotTaker snapshots,
+            Ledgers ledgers,
+            PriceDesk desk,
+            Answers answers,
+            Progress progress,
+            Executor sequencerThread) {
         this.sequencer = sequencer;
         this.submissions = submissions;
         this.snapshots = snapshots;
@@ -152,7 +159,9 @@ final class Applier {
 
     private void noteContact(Run current) {
         Contact newest = sequencer.lastContact();
-        if (newest != null && !newest.equals(unappliedContacts.peekLast()) && unappliedContacts.size() < MOST_CONTACTS) {
+        if (newest != null
+                && !newest.equals(unappliedContacts.peekLast())
+                && unappliedContacts.size() < MOST_CONTACTS) {
             unappliedContacts.add(newest);
         }
         while (!unappliedContacts.isEmpty() && unappliedContacts.element().index() <= current.appliedIndex) {

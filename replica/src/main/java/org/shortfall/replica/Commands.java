@@ -1,11 +1,10 @@
 package org.shortfall.replica;
 
-
-
+import org.shortfall.consensus.Sequencer;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.Query;
 import org.shortfall.protocol.service.Reply;
-import org.shortfall.consensus.Sequencer;
+
 /** An operator's commands. Confined to the sequencer's thread. */
 record Commands(Sequencer sequencer, StatusReport report, Surroundings surroundings) {
     void attest(Query.Attest attest, Reply<Object> reply) {

@@ -1,14 +1,13 @@
 package org.shortfall.replica;
 
-
-
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.nio.ByteBuffer;
 import java.util.Deque;
 import java.util.List;
-import org.shortfall.protocol.Parcel;
 import org.shortfall.consensus.Sequencer;
+import org.shortfall.protocol.Parcel;
+
 /** The leader's queue of parcels, packed into entries in the order in which they came. */
 final class Intake {
     private static final int ENTRY_BYTES = 256 << 10;

@@ -1,17 +1,16 @@
 package org.shortfall.replica;
 
-
-import java.util.ArrayList;
-import org.shortfall.storage.Journal;
-import java.util.List;
-
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
-import java.util.Queue;
 import org.shortfall.consensus.StartState;
+import org.shortfall.storage.Journal;
+
 /** Writes the sequencer's records in groups: all that arrived during one fsync share the next. */
 final class JournalWriter {
     private sealed interface Write {}

@@ -1,17 +1,16 @@
 package org.shortfall.replica;
 
-
-
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.consensus.Snapshot;
 import org.shortfall.ledger.Crossings;
-import org.shortfall.storage.DataFolder;
-import org.shortfall.protocol.Epoch;
 import org.shortfall.ledger.Ledger;
 import org.shortfall.ledger.LedgerListener;
-import org.jspecify.annotations.Nullable;
-import org.shortfall.prices.PriceDesk;
-import org.shortfall.consensus.Snapshot;
 import org.shortfall.model.Tag;
+import org.shortfall.prices.PriceDesk;
+import org.shortfall.protocol.Epoch;
+import org.shortfall.storage.DataFolder;
+
 /** Makes each ledger that a replica runs, and connects the newest to the price desk and the shortfall stream. */
 final class Ledgers {
     private final int shard;
@@ -41,7 +40,12 @@ final class Ledgers {
         if (snapshot.equals(Snapshot.NONE)) {
             announce.run();
         } else {
-            SnapshotLoader.load(folder.snapshots(), SnapshotTransfers.id(snapshot), ledger, stages.snapshots(), _ -> announce.run());
+            SnapshotLoader.load(
+                    folder.snapshots(),
+                    SnapshotTransfers.id(snapshot),
+                    ledger,
+                    stages.snapshots(),
+                    _ -> announce.run());
         }
     }
 

@@ -1,24 +1,22 @@
 package org.shortfall.replica;
 
-import org.shortfall.audit.Audit;
-import org.shortfall.model.Movement;
-import org.shortfall.audit.NotRecordedException;
-
-
-import org.shortfall.protocol.service.AccountAt;
-import org.shortfall.model.Answer;
 import java.util.ArrayList;
-import org.shortfall.protocol.service.Failure;
-import java.util.function.Function;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.audit.Audit;
+import org.shortfall.audit.NotRecordedException;
+import org.shortfall.ledger.Valuation;
+import org.shortfall.model.Answer;
+import org.shortfall.model.Movement;
+import org.shortfall.model.Tag;
+import org.shortfall.protocol.service.AccountAt;
+import org.shortfall.protocol.service.Failure;
+import org.shortfall.protocol.service.Listing;
 import org.shortfall.protocol.service.Query;
 import org.shortfall.storage.StorageException;
-import java.util.function.Supplier;
-import org.shortfall.model.Tag;
-import org.shortfall.ledger.Valuation;
-import org.shortfall.protocol.service.Listing;
 
 /** Questions about earlier positions, answered by replaying the node's files. Such answers are always stale. */
 record PastQueries(Supplier<Audit> files) {
@@ -45,8 +43,10 @@ record PastQueries(Supplier<Audit> files) {
 
     private static void requireReached(long position, Tag applied) {
         if (position < 0 || position > applied.position()) {
-            throw new QueryException(Failure.Cause.NOT_FOUND,
-                    "shard " + applied.shard() + " has no position " + position + ": it has reached " + applied.position());
+            throw new QueryException(
+                    Failure.Cause.NOT_FOUND,
+                    "shard " + applied.shard() + " has no position " + position + ": it has reached "
+                            + applied.position());
         }
     }
 

@@ -1,12 +1,11 @@
 package org.shortfall.replica;
 
-
-
-import org.shortfall.model.Answer;
-import org.shortfall.ledger.Ledger;
-import org.shortfall.model.Limits;
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.Ledger;
+import org.shortfall.model.Answer;
+import org.shortfall.model.Limits;
+
 /** How far this replica has come, as any thread may see it. Written on the sequencer's thread. */
 final class Progress {
     private static final long NEVER = Long.MIN_VALUE;
@@ -17,12 +16,14 @@ final class Progress {
     private volatile boolean retired;
 
     /** The newest whole ledger. Its names are good even while it is too far behind to answer. */
-    @Nullable Ledger latest() {
+    @Nullable
+    Ledger latest() {
         return latest;
     }
 
     /** The ledger to answer from; null while this replica catches up, or doubts its own state. */
-    @Nullable Ledger readable() {
+    @Nullable
+    Ledger readable() {
         return readable;
     }
 

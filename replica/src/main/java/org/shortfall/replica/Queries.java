@@ -1,19 +1,18 @@
 package org.shortfall.replica;
 
-
-
-import org.shortfall.model.Answer;
-import org.shortfall.protocol.service.Catalogue;
-import org.shortfall.ledger.Census;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.shortfall.ledger.Census;
+import org.shortfall.ledger.Ledger;
+import org.shortfall.model.Answer;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.protocol.service.Catalogue;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.Gate;
-import org.shortfall.model.InvalidInputException;
-import org.shortfall.ledger.Ledger;
 import org.shortfall.protocol.service.Query;
 import org.shortfall.protocol.service.Reply;
-import java.util.concurrent.Semaphore;
-import java.util.function.Supplier;
+
 /** Answers the rare calls. Whatever takes long runs on the queries' executor, a bounded number at a time. */
 final class Queries {
     private static final int MOST_RUNNING = 64;
@@ -39,12 +38,25 @@ final class Queries {
         switch (query) {
             case Query.Status _ -> stages.sequencer().execute(() -> report.status(reply::succeed));
             case Query.Attest attest -> stages.sequencer().execute(() -> commands.attest(attest, reply));
-            case Query.Export _ -> run(gate, reply, call -> call.ledger.census(all -> call.list(all, Integer.MAX_VALUE)));
-            case Query.Shortfalls(int limit) -> run(gate, reply, call -> call.ledger.shortfalls(worst -> call.list(worst, Math.max(0, limit))));
-            case Query.Detail detail -> run(gate, reply, call -> call.ledger.copy(detail.account(), copy ->
-                    call.finish(() -> AccountDetails.of(detail, copy, call.ledger.names(), call::answer))));
-            case Query.Instruments _ -> run(gate, reply, call -> call.ledger.catalogue(all ->
-                    call.finish(() -> new Catalogue(all.stream().map(org.shortfall.ledger.Listing::terms).toList()))));
+            case Query.Export _ ->
+                run(gate, reply, call -> call.ledger.census(all -> call.list(all, Integer.MAX_VALUE)));
+            case Query.Shortfalls(int limit) ->
+                run(gate, reply, call -> call.ledger.shortfalls(worst -> call.list(worst, Math.max(0, limit))));
+            case Query.Detail detail ->
+                run(
+                        gate,
+                        reply,
+                        call -> call.ledger.copy(
+                                detail.account(),
+                                copy -> call.finish(
+                                        () -> AccountDetails.of(detail, copy, call.ledger.names(), call::answer))));
+            case Query.Instruments _ ->
+                run(
+                        gate,
+                        reply,
+                        call -> call.ledger.catalogue(all -> call.finish(() -> new Catalogue(all.stream()
+                                .map(org.shortfall.ledger.Listing::terms)
+                                .toList()))));
             case Query.AsOf asOf -> run(gate, reply, call -> call.finish(() -> past.asOf(asOf, call.ledger.applied())));
             case Query.Why why -> run(gate, reply, call -> call.finish(() -> past.why(why, call.ledger.applied())));
         }

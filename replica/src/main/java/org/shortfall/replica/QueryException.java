@@ -1,8 +1,7 @@
 package org.shortfall.replica;
 
-
-
 import org.shortfall.protocol.service.Failure;
+
 /** Ends a query with a failure for its caller. */
 final class QueryException extends RuntimeException {
     private static final long serialVersionUID = 1L;

@@ -1,18 +1,17 @@
 package org.shortfall.replica;
 
-
-
 import java.util.ArrayDeque;
-import org.shortfall.model.Clock;
 import java.util.Deque;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.shortfall.consensus.Sequencer;
+import org.shortfall.ledger.Ledger;
+import org.shortfall.model.Clock;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.Gate;
-import org.shortfall.ledger.Ledger;
 import org.shortfall.protocol.service.Reply;
-import org.shortfall.consensus.Sequencer;
-import java.util.function.Supplier;
-import java.util.concurrent.TimeUnit;
+
 /** Holds each read until this replica's state is new enough for it, or refuses it. */
 final class ReadGates {
     private static final long PATIENCE_NS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -50,7 +49,12 @@ final class ReadGates {
     private final Deque<Waiter> waiting = new ArrayDeque<>();
 
     /** @param explanation why this replica is not serving */
-    ReadGates(Sequencer sequencer, Progress progress, Executor sequencerThread, Clock clock, Supplier<String> explanation) {
+    ReadGates(
+            Sequencer sequencer,
+            Progress progress,
+            Executor sequencerThread,
+            Clock clock,
+            Supplier<String> explanation) {
         this.sequencer = sequencer;
         this.progress = progress;
         this.sequencerThread = sequencerThread;

@@ -1,19 +1,18 @@
 package org.shortfall.replica;
 
-
-
-import java.util.function.Consumer;
-import org.shortfall.storage.DataFolder;
-import org.shortfall.consensus.DiskState;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.shortfall.consensus.DiskState;
+import org.shortfall.consensus.Snapshot;
+import org.shortfall.consensus.StartState;
+import org.shortfall.storage.DataFolder;
 import org.shortfall.storage.Journal;
 import org.shortfall.storage.JournalRecord;
 import org.shortfall.storage.Origin;
 import org.shortfall.storage.Recovery;
-import org.shortfall.consensus.Snapshot;
 import org.shortfall.storage.SnapshotId;
 import org.shortfall.storage.Snapshots;
-import org.shortfall.consensus.StartState;
+
 /** What a replica finds in its data folder when it starts. */
 record Recovered(Snapshot snapshot, StartState log, DiskState disk, Journal journal) {
     static Recovered from(DataFolder folder, Executor background, Consumer<String> events) {

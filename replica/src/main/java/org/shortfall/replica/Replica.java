@@ -1,23 +1,22 @@
 package org.shortfall.replica;
 
-import org.shortfall.audit.Audit;
-
-
 import java.nio.ByteBuffer;
-import org.shortfall.model.Clock;
-import org.shortfall.storage.DataFolder;
-import org.shortfall.protocol.Epoch;
 import java.util.concurrent.Executor;
-import org.shortfall.storage.Journal;
-import org.shortfall.ledger.Ledger;
-import org.shortfall.protocol.Parcel;
-import org.shortfall.prices.PriceDesk;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.shortfall.audit.Audit;
 import org.shortfall.consensus.Sequencer;
 import org.shortfall.consensus.Settings;
-import org.shortfall.protocol.service.ShardService;
 import org.shortfall.consensus.Snapshot;
-import java.util.function.Supplier;
-import java.util.concurrent.TimeUnit;
+import org.shortfall.ledger.Ledger;
+import org.shortfall.model.Clock;
+import org.shortfall.prices.PriceDesk;
+import org.shortfall.protocol.Epoch;
+import org.shortfall.protocol.Parcel;
+import org.shortfall.protocol.service.ShardService;
+import org.shortfall.storage.DataFolder;
+import org.shortfall.storage.Journal;
+
 /**
  * One replica of one shard: the sequencer, its journal, the ledger and the price desk, wired together. It has no
  * threads, sockets or clock of its own, so a node and the simulator run the same code. Drive it on {@link
@@ -25,6 +24,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class Replica {
     private static final long STREAM_HEARTBEAT_NS = TimeUnit.MILLISECONDS.toNanos(25);
+    private static final long BUSY_FOR_NS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long HASH_REPORT_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final int self;
@@ -47,6 +47,8 @@ public final class Replica {
     private final ShardService service;
 
     private boolean stepScheduled;
+    private long lastCommitIndex;
+    private long busyUntilNs;
     private long nextHeartbeatNs;
     private long nextHashReportNs;
 
@@ -75,22 +77,37 @@ public final class Replica {
         transfers = new SnapshotTransfers(folder);
         nextHeartbeatNs = clock.monotonicNs();
         nextHashReportNs = nextHeartbeatNs;
-        sequencer = new Sequencer(settings.sequencer(), recovered.disk(), recovered.log(), random, new Effects(writer), clock.monotonicNs());
+        busyUntilNs = nextHeartbeatNs;
+        sequencer = new Sequencer(
+                settings.sequencer(),
+                recovered.disk(),
+                recovered.log(),
+                random,
+                new Effects(writer),
+                clock.monotonicNs());
 
         long boot = random.nextLong() | 1;
         intake = new Intake(sequencer);
         submissions = new Submissions(boot, self, intake, surroundings);
-        desk = new PriceDesk(new PriceDesk.Options(self, Settings.VOTERS, boot), stages.prices(), clock, this::unsweptEpochs, new PriceEffects());
+        desk = new PriceDesk(
+                new PriceDesk.Options(self, Settings.VOTERS, boot),
+                stages.prices(),
+                clock,
+                this::unsweptEpochs,
+                new PriceEffects());
         Answers answers = new Answers(desk.freshness(), progress, clock);
         stream = new ShortfallStream(answers);
         Ledgers ledgers = new Ledgers(settings.shard(), stages, folder, desk, answers, stream);
-        SnapshotTaker taker = new SnapshotTaker(folder, writer, stages, settings.snapshotEveryBytes(), this::onSnapshotTaken);
+        SnapshotTaker taker =
+                new SnapshotTaker(folder, writer, stages, settings.snapshotEveryBytes(), this::onSnapshotTaken);
         applier = new Applier(sequencer, submissions, taker, ledgers, desk, answers, progress, stages.sequencer());
         hashes = new StateHashes(self);
         report = new StatusReport(settings, sequencer, progress, hashes, desk, surroundings, clock);
         gates = new ReadGates(sequencer, progress, stages.sequencer(), clock, report::explanation);
-        Queries queries = new Queries(gates, answers, new PastQueries(files), report, new Commands(sequencer, report, surroundings), stages);
-        service = new Service(settings.shard(), stages, clock, progress, submissions, gates, answers, desk, stream, queries);
+        Queries queries = new Queries(
+                gates, answers, new PastQueries(files), report, new Commands(sequencer, report, surroundings), stages);
+        service = new Service(
+                settings.shard(), stages, clock, progress, submissions, gates, answers, desk, stream, queries);
         applier.restore(recovered.snapshot());
     }
 
@@ -98,7 +115,7 @@ public final class Replica {
         return service;
     }
 
-    /** Returns the time by which it must be called again. */
+    /** Returns when to call again. Once a millisecond is always often enough. */
     public long tick() {
         long nowNs = clock.monotonicNs();
         long dueNs = sequencer.tick(nowNs);
@@ -113,12 +130,18 @@ public final class Replica {
             reportHashes();
         }
         step();
-        return dueNs;
+        if (sequencer.commitIndex() != lastCommitIndex) {
+            lastCommitIndex = sequencer.commitIndex();
+            busyUntilNs = nowNs + BUSY_FOR_NS;
+        }
+        // Epochs and elections want fine timers, and an idle node wants to sleep.
+        return nowNs - busyUntilNs < 0 ? nowNs : dueNs;
     }
 
     public void onPeerMessage(int member, byte[] message) {
         switch (Topic.of(message)) {
-            case SEQUENCER -> sequencer.onMessage(member, ByteBuffer.wrap(message, 1, message.length - 1), clock.monotonicNs());
+            case SEQUENCER ->
+                sequencer.onMessage(member, ByteBuffer.wrap(message, 1, message.length - 1), clock.monotonicNs());
             case PARCELS -> Parcel.unpack(Topic.content(message)).forEach(intake::offer);
             case PRICES -> desk.fromPeer(member, Topic.content(message));
             case STATE_HASHES -> {

@@ -1,11 +1,10 @@
 package org.shortfall.replica;
 
-
-
 import org.shortfall.consensus.ChunkRead;
 import org.shortfall.consensus.Host;
 import org.shortfall.consensus.Sequencer;
 import org.shortfall.consensus.Snapshot;
+
 /** Carries out the sequencer's effects on the network and the disk, and brings it the results. */
 abstract class SequencerHost implements Host {
     private final Surroundings surroundings;

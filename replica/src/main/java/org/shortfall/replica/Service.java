@@ -1,32 +1,30 @@
 package org.shortfall.replica;
 
-
-
-import org.shortfall.model.Answer;
 import java.util.Arrays;
-import org.shortfall.protocol.Body;
-import org.shortfall.model.Clock;
-import java.util.function.Consumer;
-import org.shortfall.protocol.service.Failure;
-import org.shortfall.protocol.FeedMessage;
-import org.shortfall.protocol.FeedOutcome;
-import org.shortfall.protocol.service.Gate;
-import org.shortfall.model.Input;
-import org.shortfall.model.InvalidInputException;
-import org.shortfall.ledger.Ledger;
 import java.util.List;
-import org.shortfall.protocol.service.NameIds;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.Ledger;
+import org.shortfall.model.Answer;
+import org.shortfall.model.Clock;
+import org.shortfall.model.Input;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Tick;
 import org.shortfall.prices.PriceDesk;
-import org.shortfall.protocol.service.Query;
+import org.shortfall.protocol.Body;
+import org.shortfall.protocol.FeedMessage;
+import org.shortfall.protocol.FeedOutcome;
 import org.shortfall.protocol.Records;
+import org.shortfall.protocol.service.Failure;
+import org.shortfall.protocol.service.Gate;
+import org.shortfall.protocol.service.NameIds;
+import org.shortfall.protocol.service.Query;
+import org.shortfall.protocol.service.Receipt;
 import org.shortfall.protocol.service.Reply;
 import org.shortfall.protocol.service.ShardService;
 import org.shortfall.protocol.service.StreamSink;
-import org.shortfall.model.Tick;
-import org.shortfall.protocol.service.Receipt;
 
 /** Takes a client session's calls to the stage that answers them. */
 record Service(
@@ -59,7 +57,8 @@ record Service(
     @Override
     public void submit(Body body, boolean withAnswers, Reply<Receipt> reply) {
         if (progress.readable() == null || progress.outOfTouchMs(clock.monotonicNs()) > CUT_OFF_MS) {
-            reply.fail(Failure.unavailable("this node is catching up, or is cut off from a majority, and takes no inputs"));
+            reply.fail(Failure.unavailable(
+                    "this node is catching up, or is cut off from a majority, and takes no inputs"));
             return;
         }
         try {
@@ -84,9 +83,14 @@ record Service(
 
     @Override
     public void read(String[] accounts, int[] ids, Gate gate, Reply<@Nullable Answer[]> reply) {
-        gates.pass(gate, reply.after(opening -> opening.ledger()
-                .read(Arrays.asList(accounts), opening.position(),
-                        values -> reply.succeed(answers.now(opening.unordered()).answersOrNulls(values)))));
+        gates.pass(
+                gate,
+                reply.after(opening -> opening.ledger()
+                        .read(
+                                Arrays.asList(accounts),
+                                opening.position(),
+                                values -> reply.succeed(
+                                        answers.now(opening.unordered()).answersOrNulls(values)))));
     }
 
     @Override
@@ -115,6 +119,7 @@ record Service(
 
     @Override
     public <R> void query(Query<R> query, Gate gate, Reply<R> reply) {
-        queries.answer(query, gate, Reply.of(result -> reply.succeed(query.resultType().cast(result)), reply::fail));
+        queries.answer(
+                query, gate, Reply.of(result -> reply.succeed(query.resultType().cast(result)), reply::fail));
     }
 }

@@ -1,17 +1,15 @@
 package org.shortfall.replica;
 
-
-
-import org.shortfall.model.Answer;
 import java.util.ArrayList;
-import org.shortfall.ledger.Crossings;
-import org.shortfall.protocol.service.Failure;
-import org.shortfall.ledger.Ledger;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.shortfall.protocol.service.StreamSink;
+import org.shortfall.ledger.Crossings;
+import org.shortfall.ledger.Ledger;
+import org.shortfall.model.Answer;
 import org.shortfall.model.Tag;
+import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.Listing;
+import org.shortfall.protocol.service.StreamSink;
 
 /** Gives each subscriber every epoch's crossings after its cursor, once. Confined to the ledger's front. */
 final class ShortfallStream {

@@ -1,15 +1,14 @@
 package org.shortfall.replica;
 
-
-
-import java.util.function.Consumer;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.shortfall.ledger.Ledger;
+import org.shortfall.model.Tag;
 import org.shortfall.protocol.SnapshotChunks;
 import org.shortfall.storage.SnapshotId;
 import org.shortfall.storage.SnapshotReader;
 import org.shortfall.storage.Snapshots;
-import org.shortfall.model.Tag;
+
 /** Reads a snapshot file into a new ledger, a few chunks ahead of it. Confined to the snapshots' executor. */
 final class SnapshotLoader {
     private static final int CHUNKS_AHEAD = 16;

@@ -1,18 +1,17 @@
 package org.shortfall.replica;
 
-
-
-import org.shortfall.storage.DataFolder;
-import org.shortfall.consensus.Entry;
-import org.shortfall.ledger.Ledger;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.consensus.Entry;
 import org.shortfall.consensus.Snapshot;
-import org.shortfall.protocol.SnapshotChunks;
-import org.shortfall.storage.SnapshotId;
+import org.shortfall.ledger.Ledger;
 import org.shortfall.ledger.SnapshotSink;
-import org.shortfall.storage.SnapshotWriter;
 import org.shortfall.model.Tag;
+import org.shortfall.protocol.SnapshotChunks;
+import org.shortfall.storage.DataFolder;
+import org.shortfall.storage.SnapshotId;
+import org.shortfall.storage.SnapshotWriter;
+
 /** Writes a snapshot whenever the journal has grown enough. Every replica picks the same entries to do so at. */
 final class SnapshotTaker {
     // Replaying and storing an entry costs something, however small it is.

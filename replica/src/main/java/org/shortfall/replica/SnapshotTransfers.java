@@ -1,21 +1,20 @@
 package org.shortfall.replica;
 
-
-
 import java.nio.ByteBuffer;
-import org.shortfall.consensus.ChunkRead;
-import org.shortfall.storage.DamagedFileException;
-import org.shortfall.storage.DataFolder;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.consensus.ChunkRead;
 import org.shortfall.consensus.Snapshot;
+import org.shortfall.storage.DamagedFileException;
+import org.shortfall.storage.DataFolder;
 import org.shortfall.storage.SnapshotId;
 import org.shortfall.storage.SnapshotReceiver;
 import org.shortfall.storage.SnapshotSource;
 import org.shortfall.storage.Snapshots;
+
 /** The files behind snapshots that go to or come from a peer. Confined to the snapshots' executor. */
 final class SnapshotTransfers {
     private record Outgoing(Snapshot snapshot, SnapshotSource file) {}
@@ -48,7 +47,8 @@ final class SnapshotTransfers {
                 return null;
             }
             if (!folder.snapshots().isIntact(id(read.snapshot()))) {
-                throw new IllegalStateException("the snapshot at position " + read.snapshot().position() + " is damaged");
+                throw new IllegalStateException(
+                        "the snapshot at position " + read.snapshot().position() + " is damaged");
             }
             outgoing = new Outgoing(read.snapshot(), folder.snapshots().send(id(read.snapshot())));
             outgoingByPeer.put(read.peer(), outgoing);

@@ -1,9 +1,8 @@
 package org.shortfall.replica;
 
-
-
-import java.util.concurrent.Executor;
 import java.util.List;
+import java.util.concurrent.Executor;
+
 /**
  * Where a replica's work runs. Each executor runs one task at a time, in order. A task that throws must end the replica.
  *

@@ -1,15 +1,14 @@
 package org.shortfall.replica;
 
-
-
-import org.shortfall.protocol.ByteReader;
-import org.shortfall.protocol.ByteWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import org.shortfall.consensus.Settings;
 import java.util.TreeMap;
+import org.shortfall.consensus.Settings;
+import org.shortfall.protocol.ByteReader;
+import org.shortfall.protocol.ByteWriter;
+
 /** Compares this replica's state with its peers' at each snapshot, which all three take at the same entries. */
 final class StateHashes {
     private static final int REMEMBERED = 8;

@@ -1,21 +1,20 @@
 package org.shortfall.replica;
 
-
-
-import org.shortfall.model.Clock;
-import java.util.function.Consumer;
-import org.shortfall.ledger.Counts;
-import org.shortfall.ledger.Ledger;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.shortfall.protocol.service.NodeStatus;
-import org.shortfall.prices.PriceDesk;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.shortfall.consensus.Sequencer;
 import org.shortfall.consensus.Status;
+import org.shortfall.ledger.Counts;
+import org.shortfall.ledger.Ledger;
+import org.shortfall.model.Clock;
 import org.shortfall.model.Tag;
-import java.util.concurrent.TimeUnit;
-import java.util.TreeMap;
+import org.shortfall.prices.PriceDesk;
+import org.shortfall.protocol.service.NodeStatus;
+
 /** This replica's account of itself. Confined to the sequencer's thread. */
 final class StatusReport {
     private final ReplicaSettings settings;
@@ -25,10 +24,17 @@ final class StatusReport {
     private final PriceDesk desk;
     private final Surroundings surroundings;
     private final Clock clock;
-    private final Map<String, Long> counters = new TreeMap<>(
-            Map.of("leader_changes", 0L, "snapshots", 0L, "snapshots_received", 0L, "epoch_bytes", 0L));
+    private final Map<String, Long> counters =
+            new TreeMap<>(Map.of("leader_changes", 0L, "snapshots", 0L, "snapshots_received", 0L, "epoch_bytes", 0L));
 
-    StatusReport(ReplicaSettings settings, Sequencer sequencer, Progress progress, StateHashes hashes, PriceDesk desk, Surroundings surroundings, Clock clock) {
+    StatusReport(
+            ReplicaSettings settings,
+            Sequencer sequencer,
+            Progress progress,
+            StateHashes hashes,
+            PriceDesk desk,
+            Surroundings surroundings,
+            Clock clock) {
         this.settings = settings;
         this.sequencer = sequencer;
         this.progress = progress;
@@ -63,7 +69,8 @@ final class StatusReport {
     void status(Consumer<NodeStatus> done) {
         Status core = sequencer.status();
         String explanation = explanation();
-        List<NodeStatus.Peer> peers = core.peers().stream().map(peer -> describe(peer, core)).toList();
+        List<NodeStatus.Peer> peers =
+                core.peers().stream().map(peer -> describe(peer, core)).toList();
         Map<String, Long> totals = new TreeMap<>(counters);
         Map<String, Long> gauges = new TreeMap<>();
         totals.put("entries", core.commitIndex());
@@ -83,7 +90,9 @@ final class StatusReport {
                     settings.shard(),
                     core.role().name().toLowerCase(Locale.ROOT),
                     core.term(),
-                    core.leader() == Sequencer.NOBODY ? null : settings.members().get(core.leader()),
+                    core.leader() == Sequencer.NOBODY
+                            ? null
+                            : settings.members().get(core.leader()),
                     core.verified(),
                     progress.isServing(clock.monotonicNs()),
                     explanation,

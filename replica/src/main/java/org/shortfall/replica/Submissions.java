@@ -1,20 +1,18 @@
 package org.shortfall.replica;
 
-
-
-import java.util.ArrayDeque;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.Deque;
-import org.shortfall.protocol.service.Failure;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import org.shortfall.protocol.Parcel;
-import org.shortfall.protocol.service.Reply;
-import org.shortfall.consensus.Sequencer;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.consensus.Sequencer;
+import org.shortfall.protocol.Parcel;
+import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.Receipt;
+import org.shortfall.protocol.service.Reply;
 
 /** The bodies that this node's clients wait on: sent to each new leader until this replica meets them in the journal. */
 final class Submissions {
@@ -56,7 +54,8 @@ final class Submissions {
     }
 
     /** Whoever waits for this committed parcel here. A second copy finds nobody. */
-    @Nullable Pending claim(Parcel parcel) {
+    @Nullable
+    Pending claim(Parcel parcel) {
         Pending claimed = parcel.origin() == origin ? pending.remove(parcel.request()) : null;
         if (claimed != null) {
             pendingBytes -= OVERHEAD_BYTES + claimed.parcel().sizeBytes();
@@ -106,7 +105,8 @@ final class Submissions {
                 return;
             }
             claim(oldest.parcel());
-            oldest.reply().fail(Failure.unavailable("no majority confirmed the inputs in time; their outcome is unknown"));
+            oldest.reply()
+                    .fail(Failure.unavailable("no majority confirmed the inputs in time; their outcome is unknown"));
         }
     }
 }

@@ -1,10 +1,9 @@
 package org.shortfall.replica;
 
-
-
 import java.util.Arrays;
-import org.shortfall.model.InvalidInputException;
 import java.util.List;
+import org.shortfall.model.InvalidInputException;
+
 /** What a message between replicas is about. Its ordinal is the message's first byte. */
 enum Topic {
     SEQUENCER,

@@ -121,6 +121,7 @@ final class Faults {
     private void damage(Machine machine, Runnable harm) {
         if (damaged == null || damaged.equals(machine)) {
             damaged = machine;
+            machine.historyHasHoles = true;
             machine.log("has its disk damaged");
             stop(machine, Machine::losePower);
             harm.run();

@@ -28,6 +28,9 @@ final class Judge {
     private final Map<Long, List<String>> crossingsByEpoch = new HashMap<>();
     private long newestPosition;
     private long lastAcknowledgedNs;
+    /** A site can't know the age of a tick that its feed left out, but the promise must hold all the same. */
+    boolean feedsClaimTooMuch;
+
     long longestGapNs;
     int staleAnswers;
     int freshAnswers;
@@ -106,6 +109,16 @@ final class Judge {
         newestPosition = Math.max(newestPosition, answer.tag().position());
     }
 
+    /** Only direct answers are counted: a subscriber that comes back late is rightly told that what it missed is old. */
+    void count(Answer answer) {
+        if (answer.stale()) {
+            staleAnswers++;
+            timeline.trace("stale: " + answer);
+        } else {
+            freshAnswers++;
+        }
+    }
+
     void onCrossings(long epoch, List<String> accounts) {
         List<String> earlier = crossingsByEpoch.putIfAbsent(epoch, accounts);
         require(
@@ -152,14 +165,13 @@ final class Judge {
 
     private void checkAge(List<Long> timesNs, Answer answer) {
         if (answer.stale()) {
-            staleAnswers++;
             return;
         }
-        freshAnswers++;
         int missed = Firm.tickIn(answer.margin()) + 1;
         long missedAgeNs = missed < timesNs.size() ? timeline.nowNs() - timesNs.get(missed) : 0;
+        int boundMs = feedsClaimTooMuch ? Limits.FRESH_MS : answer.priceAgeMs();
         require(
-                answer.priceAgeMs() <= Limits.FRESH_MS && missedAgeNs <= answer.priceAgeMs() * MS,
+                answer.priceAgeMs() <= Limits.FRESH_MS && missedAgeNs <= boundMs * MS,
                 "Fresh",
                 () -> answer + " lacks a tick that is " + missedAgeNs / MS + " ms old");
     }

@@ -36,6 +36,9 @@ final class Machine implements Surroundings {
     /** A storage error is a bug unless the disk was told to fail. */
     boolean diskMayFail;
 
+    /** Its disk was damaged, or it skipped ahead to a peer's snapshot. */
+    boolean historyHasHoles;
+
     int rebuilds;
 
     private final Timeline timeline;
@@ -97,7 +100,8 @@ final class Machine implements Surroundings {
     private void tick(Incarnation clock, Stages its, Replica ticked) {
         its.sequencer()
                 .execute(() -> timeline.after(
-                        Math.max(MS, ticked.tick() - clock.monotonicNs()), () -> tick(clock, its, ticked)));
+                        Math.max(timeline.between(MS, 4 * MS), ticked.tick() - clock.monotonicNs()),
+                        () -> tick(clock, its, ticked)));
     }
 
     /** Runs a step of the process, which a disk fault ends. */
@@ -169,6 +173,7 @@ final class Machine implements Surroundings {
 
     @Override
     public void log(String event) {
+        historyHasHoles |= event.startsWith("fetching the snapshot");
         timeline.trace(NAMES.get(site) + " " + event);
     }
 

@@ -111,7 +111,11 @@ final class Network {
     }
 
     void throttleTo(int site, long bytesPerMs) {
-        Arrays.stream(links).forEach(from -> from[site].bytesPerMs = bytesPerMs);
+        for (Link[] from : links) {
+            from[site].bytesPerMs = bytesPerMs;
+            // What is queued at the old rate must not hold up what follows.
+            from[site].bulkFreeAtNs = 0;
+        }
     }
 
     /** Stands for a fault that no checksum sees, such as bad memory. */

@@ -10,16 +10,20 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import org.shortfall.ledger.Valuation;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Limits;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.Records;
+import org.shortfall.protocol.service.AccountAt;
 import org.shortfall.protocol.service.Gate;
 import org.shortfall.protocol.service.Listing;
 import org.shortfall.protocol.service.NodeStatus;
 import org.shortfall.protocol.service.Query;
 import org.shortfall.protocol.service.Reply;
 import org.shortfall.protocol.service.ShardService;
+import org.shortfall.storage.History;
+import org.shortfall.storage.SnapshotId;
 
 /** One shard at three sites, running the shipped replica, with its book loaded and its clients and feeds at work. */
 final class Simulation {
@@ -113,6 +117,37 @@ final class Simulation {
             await(
                     "site " + machine.site + " to be fresh",
                     () -> export(machine).stream().noneMatch(Answer::stale));
+        }
+        checkAgainstRecomputation(timeline.any(machines));
+    }
+
+    /** Answers from every site, against the reference calculation over what one disk has kept. */
+    private void checkAgainstRecomputation(Machine machine) {
+        List<Answer> soFar = judge.answers();
+        run(300 * MS);
+        List<SnapshotId> snapshots = History.open(machine.disk, null).snapshots();
+        long keptFrom = snapshots.isEmpty() ? 0 : snapshots.getFirst().position();
+        List<Answer> given = soFar.stream()
+                .filter(answer -> answer.tag().position() >= keptFrom)
+                .toList();
+        if (!machine.historyHasHoles) {
+            List<Valuation> recomputed = machine.audit()
+                    .asOf(given.stream()
+                            .map(answer ->
+                                    new AccountAt(answer.account(), answer.tag().position()))
+                            .toList());
+            for (int i = 0; i < given.size(); i++) {
+                Answer answer = given.get(i);
+                Valuation reference = recomputed.get(i);
+                Judge.require(
+                        answer.margin().equals(reference.margin())
+                                && answer.tag().equals(reference.tag()),
+                        "Exact",
+                        () -> answer + " recomputes as " + reference);
+            }
+        }
+        for (Valuation value : machine.audit().recompute().accounts()) {
+            judge.onAnswer(new Answer(value.account(), value.margin(), value.tag(), Answer.UNKNOWN_AGE, true), 0);
         }
     }
 

@@ -123,6 +123,7 @@ final class Trader {
         }
         for (Answer answer : receipt.answers()) {
             judge.onAnswer(answer, receipt.position());
+            judge.count(answer);
         }
     }
 
@@ -163,6 +164,7 @@ final class Trader {
                                     judge.onAnswer(
                                             answer,
                                             gate.mode() == Gate.Mode.STALE_OK && answer.stale() ? 0 : leastPosition);
+                                    judge.count(answer);
                                     token = Math.max(token, answer.tag().position());
                                 },
                                 Trader::requireRetriable)));

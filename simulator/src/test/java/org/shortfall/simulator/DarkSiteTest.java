@@ -1,0 +1,115 @@
+package org.shortfall.simulator;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.simulator.Scenario.play;
+import static org.shortfall.simulator.Timeline.MS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.shortfall.model.Answer;
+import org.shortfall.model.CloseSource;
+import org.shortfall.protocol.Records;
+import org.shortfall.protocol.service.Gate;
+import org.shortfall.protocol.service.NameIds;
+import org.shortfall.protocol.service.NodeStatus;
+import org.shortfall.protocol.service.Query;
+import org.shortfall.protocol.service.Reply;
+
+/** What clients and operators see when a site, a feed or a replica's state goes wrong. */
+class DarkSiteTest {
+    @Test
+    void theLeadersSiteGoesDarkAndNoAnswerElsewhereTurnsStale() {
+        IntStream.rangeClosed(1, 20)
+                .forEach(seed -> play(seed, s -> {
+                    s.clientsUse(s.b, s.c);
+                    s.run(700);
+                    s.judge.startCounting();
+                    s.network.isolate(s.a.site);
+                    s.a.pauseFor(1500 * MS);
+                    s.run(1000);
+                    assertThat(s.judge.longestGapNs).isBetween(70 * MS, 200 * MS);
+                    assertThat(s.judge.staleAnswers).isZero();
+                    assertThat(s.judge.freshAnswers).isPositive();
+                }));
+    }
+
+    @Test
+    void aCutOffSiteTakesNoFillsAndMarksItsAnswersStale() {
+        play(s -> {
+            s.clientsUse(s.a);
+            s.run(700);
+            s.network.isolate(s.a.site);
+            s.expectNoAcknowledgements();
+            List<Answer> answers = new ArrayList<>();
+            s.a.call(service -> service.read(
+                    new String[] {Firm.account(0)},
+                    new int[] {NameIds.UNKNOWN},
+                    Gate.STALE_OK,
+                    Reply.of(read -> answers.add(read[0]), _ -> {})));
+            s.run(50);
+            assertThat(answers).singleElement().matches(Answer::stale);
+        });
+    }
+
+    @Test
+    void otherSitesCoverADeadOrPartialFeedAtTheLeaders() {
+        play(s -> {
+            s.judge.feedsClaimTooMuch = true;
+            s.simulation.feeds.get(0).lines.get(s.a.site).dead = true;
+            s.simulation.feeds.get(1).lines.get(s.a.site).lostShare = 1;
+            s.countAnswers();
+            assertThat(s.judge.staleAnswers).isZero();
+            assertThat(s.judge.freshAnswers).isPositive();
+        });
+    }
+
+    @Test
+    void aFeedThatDiesEverywhereMakesOnlyItsAccountsStale() {
+        play(s -> {
+            s.simulation.feeds.get(1).lines.forEach(line -> line.dead = true);
+            s.countAnswers();
+            assertThat(s.judge.staleAnswers).isPositive();
+            assertThat(s.judge.freshAnswers).isPositive();
+        });
+    }
+
+    @Test
+    void anOperatorEndsTheWaitOfANodeThatRestartedWhileASiteIsDark() {
+        play(s -> {
+            s.network.isolate(s.a.site);
+            s.expectAcknowledgements();
+            s.restart(s.c, () -> {});
+            s.expectNoAcknowledgements();
+            assertThat(s.simulation.status(s.c).verified()).isFalse();
+            s.simulation.<NodeStatus>ask(
+                    s.c,
+                    "the override",
+                    (service, reply) ->
+                            service.query(new Query.Attest("operator", "a plain restart"), Gate.CONFIRMED, reply));
+            s.expectAcknowledgements();
+        });
+    }
+
+    @Test
+    void aReplicaWhoseStateDiffersRebuildsFromItsPeers() {
+        play(s -> {
+            s.network.corruptTo(
+                    s.c.site,
+                    message -> new String(message, ISO_8859_1)
+                            .replace("source-x", "source-y")
+                            .getBytes(ISO_8859_1));
+            s.simulation.submit(new Records(2, List.of(new CloseSource("source-x"))));
+            s.run(200);
+            s.network.corruptTo(s.c.site, message -> message);
+            s.simulation.await("the rebuild", () -> s.c.rebuilds > 0);
+            s.simulation.awaitServing();
+            s.awaitSnapshots(s.c, 2);
+            assertThat(s.simulation.machines)
+                    .extracting(machine -> machine.rebuilds)
+                    .containsExactly(0, 0, 1);
+        });
+    }
+}

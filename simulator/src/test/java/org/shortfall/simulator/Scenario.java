@@ -1,0 +1,97 @@
+package org.shortfall.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.simulator.Timeline.MS;
+import static org.shortfall.simulator.Timeline.SECOND;
+
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A scripted run. It starts with {@code a} leading, and ends by healing everything and checking every promise. */
+final class Scenario {
+    private static final int SEEDS = 3;
+
+    final Simulation simulation;
+    final Network network;
+    final Judge judge;
+    final Machine a;
+    final Machine b;
+    final Machine c;
+
+    private Scenario(long seed) {
+        simulation = new Simulation(seed);
+        network = simulation.network;
+        judge = simulation.judge;
+        a = simulation.machines.get(0);
+        b = simulation.machines.get(1);
+        c = simulation.machines.get(2);
+    }
+
+    static void play(Consumer<Scenario> script) {
+        for (long seed = 1; seed <= SEEDS; seed++) {
+            play(seed, script);
+        }
+    }
+
+    static void play(long seed, Consumer<Scenario> script) {
+        Scenario scenario = new Scenario(seed);
+        scenario.run(400);
+        assertThat(scenario.simulation.leader()).isSameAs(scenario.a);
+        script.accept(scenario);
+        scenario.simulation.healAndCheck();
+    }
+
+    void run(long ms) {
+        simulation.run(ms * MS);
+    }
+
+    void clientsUse(Machine... sites) {
+        simulation.traders.forEach(trader -> trader.sites = List.of(sites));
+    }
+
+    void expectAcknowledgements() {
+        judge.startCounting();
+        assertThat(simulation.timeline.runUntil(() -> judge.acknowledgements > 20, 3 * SECOND))
+                .as("fills are acknowledged")
+                .isTrue();
+    }
+
+    void expectNoAcknowledgements() {
+        run(100);
+        judge.startCounting();
+        run(1500);
+        assertThat(judge.acknowledgements).as("acknowledgements").isZero();
+    }
+
+    /** Counts over the next second, after the fault has had time to show. */
+    void countAnswers() {
+        run(600);
+        judge.startCounting();
+        run(1000);
+    }
+
+    long counter(Machine machine, String name) {
+        return simulation.status(machine).counters().get(name);
+    }
+
+    void awaitSnapshots(Machine machine, int more) {
+        long before = counter(machine, "snapshots");
+        simulation.await("snapshots", () -> counter(machine, "snapshots") >= before + more);
+    }
+
+    void restart(Machine machine, Runnable whileDown) {
+        machine.losePower();
+        machine.historyHasHoles = true;
+        whileDown.run();
+        machine.start();
+    }
+
+    void cutAllPower() {
+        simulation.machines.forEach(Machine::losePower);
+        simulation.machines.forEach(Machine::start);
+    }
+
+    void resendEverything() {
+        simulation.traders.forEach(Trader::resendEverything);
+    }
+}
