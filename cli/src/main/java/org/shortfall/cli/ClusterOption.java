@@ -1,0 +1,21 @@
+package org.shortfall.cli;
+
+import java.nio.file.Path;
+import org.shortfall.cluster.ClusterFolder;
+import picocli.CommandLine.Option;
+
+/** Names the cluster that a command is for. */
+@SuppressWarnings("NullAway.Init")
+final class ClusterOption {
+    @Option(
+            names = "--cluster",
+            paramLabel = "DIR",
+            defaultValue = "${env:SHORTFALL_CLUSTER}",
+            required = true,
+            description = "The cluster's folder. Default: $$SHORTFALL_CLUSTER.")
+    private Path path;
+
+    ClusterFolder open() {
+        return ClusterFolder.open(path);
+    }
+}

@@ -1,0 +1,67 @@
+package org.shortfall.cli;
+
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.cluster.ClusterConfig;
+import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.cluster.NodeConfig;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.node.Node;
+import org.shortfall.provision.Provisioner;
+import org.shortfall.provision.Topologies;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "init", description = "Create a cluster, on this machine or for real hosts.")
+@SuppressWarnings("NullAway.Init")
+final class InitCommand extends Subcommand {
+    @Parameters(paramLabel = "DIR", description = "A new or empty folder.")
+    private Path path;
+
+    @Option(names = "--local", description = "Three sites, a, b and c, on loopback.")
+    private boolean local;
+
+    @Option(names = "--shards", paramLabel = "N", description = "With --local: how many shards. Default: 1.")
+    private @Nullable Integer shards;
+
+    @Option(
+            names = "--base-port",
+            paramLabel = "P",
+            description = "With --local: the first of 100 ports. Default: " + Topologies.DEFAULT_BASE_PORT + ".")
+    private @Nullable Integer basePort;
+
+    @Option(names = "--topology", paramLabel = "FILE", description = "The sites and hosts of a real cluster.")
+    private @Nullable Path topology;
+
+    @Override
+    void run() {
+        ClusterFolder folder = Provisioner.create(path, config());
+        for (NodeConfig node : folder.config().nodes()) {
+            Node.initialise(folder, node);
+        }
+        out().printf(
+                        "Created a cluster of %d nodes in %s, with its API token in %s%n",
+                        folder.config().nodes().size(), path, folder.adminTokenFile());
+        out().println(
+                        local
+                                ? "Start it with: shortfall up --cluster " + path
+                                : "Give each host " + ClusterFolder.CONFIG_FILE
+                                        + ", admin.token, tls/ca.crt, its tls/nodes/NAME.* and its data/NAME, then run:"
+                                        + " shortfall node NAME --cluster DIR");
+    }
+
+    private ClusterConfig config() {
+        if (local == (topology != null)) {
+            throw new InvalidInputException("give either --local or --topology FILE");
+        }
+        if (topology == null) {
+            return Topologies.local(
+                    shards == null ? 1 : shards, basePort == null ? Topologies.DEFAULT_BASE_PORT : basePort, false);
+        }
+        if (shards != null || basePort != null) {
+            throw new InvalidInputException("--shards and --base-port go with --local; a topology file sets its own");
+        }
+        return Topologies.read(topology);
+    }
+}

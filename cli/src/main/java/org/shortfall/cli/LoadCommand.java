@@ -1,0 +1,154 @@
+package org.shortfall.cli;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.cli.csv.BadRows;
+import org.shortfall.cli.csv.FileCheck;
+import org.shortfall.cli.csv.FileKind;
+import org.shortfall.cli.csv.InputFile;
+import org.shortfall.cli.csv.Spelling;
+import org.shortfall.client.Consistency;
+import org.shortfall.client.ShortfallClient;
+import org.shortfall.model.Input;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Kind;
+import org.shortfall.model.Outcome;
+import org.shortfall.model.Times;
+import org.shortfall.protocol.service.Query;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "load", description = "Load a CSV file. A bad file loads nothing; loading again doubles nothing.")
+@SuppressWarnings("NullAway.Init")
+final class LoadCommand extends Subcommand {
+    private static final List<Predicate<Input>> ONE_ROUND = List.of(_ -> true);
+
+    /** Currencies, then underlyings, then options, so that no instrument waits for a later row. */
+    private static final List<Predicate<Input>> INSTRUMENT_ROUNDS = List.of(
+            input -> kindOf(input) == Kind.FX,
+            input -> kindOf(input) != Kind.FX && !kindOf(input).isOption(),
+            input -> kindOf(input).isOption());
+
+    @Parameters(index = "0", paramLabel = "KIND", description = "One of: ${COMPLETION-CANDIDATES}.")
+    private FileKind kind;
+
+    @Parameters(index = "1", paramLabel = "FILE", description = "A UTF-8 CSV file, or - for standard input.")
+    private Path path;
+
+    @Mixin
+    private ClientOption client;
+
+    @Option(names = "--decimal", paramLabel = "point|comma", description = "The decimal mark, if the file is unclear.")
+    private Spelling.@Nullable DecimalMark decimalMark;
+
+    @Option(names = "--date-order", paramLabel = "dmy|mdy", description = "Day or month first, if the file is unclear.")
+    private Spelling.@Nullable DateOrder dateOrder;
+
+    @Option(names = "--time-zone", paramLabel = "ZONE", description = "For times with none, such as America/New_York.")
+    private @Nullable ZoneId timeZone;
+
+    @Override
+    void run() throws IOException {
+        if (Files.isDirectory(path)) {
+            throw new InvalidInputException(path + " is a folder, not a CSV file");
+        }
+        if (Files.isRegularFile(path)) {
+            load(path);
+            return;
+        }
+        // A pipe can be read only once, and the file is read to check it and again to send it.
+        try (InputStream pipe = path.toString().equals("-") ? System.in : Files.newInputStream(path)) {
+            Path copy = Files.createTempFile("shortfall-load", ".csv");
+            copy.toFile().deleteOnExit();
+            try (OutputStream out = Files.newOutputStream(copy)) {
+                pipe.transferTo(out);
+            }
+            load(copy);
+        }
+    }
+
+    private void load(Path source) {
+        try (ShortfallClient cluster = client.connect()) {
+            InputFile file;
+            FileCheck check;
+            try (Progress progress = new Progress("Checking", Progress.UNKNOWN_TOTAL)) {
+                Spelling spelling = new Spelling(decimalMark, dateOrder, timeZone);
+                file = new InputFile(source, kind, spelling, Times.toNs(Instant.now()));
+                check = FileCheck.of(file, kind == FileKind.ACCOUNTS ? List.of() : instrumentsOf(cluster), progress);
+            } catch (InvalidInputException e) {
+                throw new InvalidInputException("nothing was loaded from " + path + ": " + e.getMessage());
+            }
+            requireNone(check.badRows(), "nothing was loaded from " + path + ", which has");
+            report(file, check, send(cluster, file, check.rows()));
+        }
+    }
+
+    private static List<Instrument> instrumentsOf(ShortfallClient cluster) {
+        return cluster.query(1, new Query.Instruments(), Consistency.CONFIRMED)
+                .join()
+                .value()
+                .instruments();
+    }
+
+    private Upload send(ShortfallClient cluster, InputFile file, long rows) {
+        try (Progress progress = new Progress("Loading", rows)) {
+            Upload upload = new Upload(cluster, progress);
+            for (Predicate<Input> round : kind == FileKind.INSTRUMENTS ? INSTRUMENT_ROUNDS : ONE_ROUND) {
+                BadRows changed = new BadRows();
+                file.forEach(
+                        (input, line) -> {
+                            if (round.test(input)) {
+                                upload.add(input, line);
+                            }
+                        },
+                        changed);
+                upload.awaitAll();
+                requireNone(changed, path + " changed while it was loaded, and now has");
+            }
+            return upload;
+        }
+    }
+
+    private void report(InputFile file, FileCheck check, Upload upload) {
+        out().printf(
+                        Locale.ROOT,
+                        "%s: %,d saved, %,d duplicate, %,d conflict, %,d refused%n",
+                        kind,
+                        upload.count(Outcome.SAVED),
+                        upload.count(Outcome.DUPLICATE),
+                        upload.count(Outcome.CONFLICT),
+                        upload.count(Outcome.REFUSED));
+        if (!file.ignoredColumns().isEmpty()) {
+            err().println(TextTable.printable("Columns not used: " + String.join(", ", file.ignoredColumns())));
+        }
+        if (check.waitingRows() > 0) {
+            err().println("Rows that wait in suspense for an undefined instrument: " + check.waitingRows());
+        }
+        requireNone(upload.unsaved(), path + " was loaded, except for");
+    }
+
+    private static void requireNone(BadRows rows, String introduction) {
+        if (rows.count() > 0) {
+            StringBuilder message = new StringBuilder(introduction)
+                    .append(rows.count() == 1 ? " 1 bad row:" : " " + rows.count() + " bad rows:");
+            rows.describe().forEach(row -> message.append("\n  ").append(TextTable.printable(row)));
+            throw new InvalidInputException(message.toString());
+        }
+    }
+
+    private static Kind kindOf(Input input) {
+        return ((Instrument) input).kind();
+    }
+}

@@ -1,0 +1,38 @@
+package org.shortfall.cli;
+
+import org.jspecify.annotations.Nullable;
+import org.shortfall.node.Node;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "node",
+        description = "Run one node in the foreground. With a missing or empty data folder it rebuilds from its peers.")
+@SuppressWarnings("NullAway.Init")
+final class NodeCommand extends Subcommand {
+    @Parameters(paramLabel = "NAME", description = "The node, such as a1.")
+    private String name;
+
+    @Mixin
+    private ClusterOption cluster;
+
+    @Option(names = "--stop-with", paramLabel = "PID", description = "Stop when this process has ended.")
+    private @Nullable Long ownerPid;
+
+    @Override
+    void run() throws InterruptedException {
+        Node node = Node.start(cluster.open(), name);
+        Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop"));
+        if (ownerPid != null) {
+            ProcessHandle.of(ownerPid)
+                    .ifPresentOrElse(
+                            owner -> {
+                                var _ = owner.onExit().thenRun(node::close);
+                            },
+                            node::close);
+        }
+        node.awaitEnd();
+    }
+}

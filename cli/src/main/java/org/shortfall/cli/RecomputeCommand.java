@@ -1,0 +1,38 @@
+package org.shortfall.cli;
+
+import java.nio.file.Path;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.audit.Audit;
+import org.shortfall.cli.csv.TableWriter;
+import org.shortfall.ledger.Census;
+import org.shortfall.ledger.Valuation;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "recompute",
+        description = "Print every account's answer as CSV, from one node's files, by the reference calculation.")
+@SuppressWarnings("NullAway.Init")
+final class RecomputeCommand extends Subcommand {
+    @Parameters(paramLabel = "DATA_FOLDER", description = "A node's data folder or archive. The node may be running.")
+    private Path folder;
+
+    @Option(names = "--position", paramLabel = "P", description = "Stop here. Default: the last committed position.")
+    private @Nullable Long position;
+
+    @Option(names = "--archive", paramLabel = "DIR", description = "The node's archive, for older positions.")
+    private @Nullable Path archive;
+
+    @Override
+    void run() {
+        Audit audit = Audit.of(folder, archive);
+        Census census = position == null ? audit.recompute() : audit.recompute(position);
+        try (TableWriter table = new TableWriter(out(), AnswerFields.REPLICATED)) {
+            census.accounts().stream()
+                    .sorted(Comparator.comparing(Valuation::account))
+                    .forEach(value -> table.write(AnswerFields.of(value.account(), value.margin(), census.tag())));
+        }
+    }
+}

@@ -1,0 +1,96 @@
+package org.shortfall.cli;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.shortfall.client.NodeReport;
+import org.shortfall.client.ShortfallClient;
+import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.cluster.NodeConfig;
+import org.shortfall.model.InvalidInputException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(name = "up", description = "Run every node of a local cluster, each as its own process, until stopped.")
+final class UpCommand extends Subcommand {
+    private static final Duration POLL = Duration.ofMillis(100);
+    private static final Duration GRACE = Duration.ofSeconds(8);
+
+    @Mixin
+    private ClusterOption cluster = new ClusterOption();
+
+    private final List<NodeProcess> nodes = new CopyOnWriteArrayList<>();
+    private volatile boolean stopping;
+
+    @Override
+    void run() throws IOException, InterruptedException {
+        ClusterFolder folder = cluster.open();
+        List<NodeConfig> configs = folder.config().nodes();
+        for (NodeConfig node : configs) {
+            if (!node.peerAddress().isLoopback()) {
+                throw new InvalidInputException("node %s belongs on %s; run 'shortfall node %s' there"
+                        .formatted(node.name(), node.host(), node.name()));
+            }
+        }
+        Runtime.getRuntime().addShutdownHook(new Thread(this::stopAll, "stop"));
+        for (NodeConfig node : configs) {
+            nodes.add(NodeProcess.start(folder, node.name(), err()));
+            out().printf(
+                            "%s  pid %d  %s%n",
+                            node.name(),
+                            nodes.getLast().process().pid(),
+                            folder.config().url(node));
+        }
+        awaitReady(folder);
+        for (NodeProcess node : nodes) {
+            node.relay().join();
+        }
+        if (!stopping) {
+            throw new IllegalStateException("every node has stopped");
+        }
+    }
+
+    private void awaitReady(ClusterFolder folder) throws InterruptedException {
+        try (ShortfallClient client = ShortfallClient.open(ClientOption.defaultsFor(folder, null))) {
+            while (nodes.stream().anyMatch(node -> node.process().isAlive())) {
+                Thread.sleep(POLL);
+                boolean ready = client.status().join().stream().allMatch(UpCommand::isServing);
+                requireNoneFailed();
+                if (ready) {
+                    out().println("The cluster is ready. Stop it with Ctrl-C.");
+                    return;
+                }
+            }
+        }
+    }
+
+    private static boolean isServing(NodeReport report) {
+        return report.status() != null && report.status().serving();
+    }
+
+    private void requireNoneFailed() throws InterruptedException {
+        for (NodeProcess node : nodes) {
+            if (node.hasFailed()) {
+                node.relay().join();
+                throw new IllegalStateException("node " + node.name() + " could not start");
+            }
+        }
+    }
+
+    private void stopAll() {
+        stopping = true;
+        // The handle only sends the signal; Process.destroy would also close the log.
+        nodes.forEach(node -> node.process().toHandle().destroy());
+        long deadlineNs = System.nanoTime() + GRACE.toNanos();
+        try {
+            for (NodeProcess node : nodes) {
+                if (!node.relay().join(Duration.ofNanos(deadlineNs - System.nanoTime()))) {
+                    node.process().toHandle().destroyForcibly();
+                }
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

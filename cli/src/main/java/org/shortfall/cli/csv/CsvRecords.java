@@ -1,0 +1,125 @@
+package org.shortfall.cli.csv;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.dataformat.csv.CsvFactory;
+import com.fasterxml.jackson.dataformat.csv.CsvParser;
+import com.fasterxml.jackson.dataformat.csv.CsvSchema;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.model.InvalidInputException;
+
+/** A UTF-8 file's records, as trimmed cells. Records with nothing in them are passed over. */
+final class CsvRecords implements AutoCloseable {
+    private static final int MAX_CELLS = 16_384;
+    private static final CsvFactory FACTORY =
+            CsvFactory.builder().enable(CsvParser.Feature.TRIM_SPACES).build();
+
+    private final CsvParser parser;
+    private final List<String> cells = new ArrayList<>();
+    private int line = 1;
+
+    /** The text is not CSV with this separator. */
+    static final class Malformed extends RuntimeException {
+        private static final long serialVersionUID = 1L;
+
+        Malformed(String message, Throwable cause) {
+            super(message, cause);
+        }
+    }
+
+    CsvRecords(Path file, char separator) {
+        try {
+            parser = FACTORY.createParser(withoutByteOrderMark(Files.newBufferedReader(file)));
+            parser.setSchema(CsvSchema.emptySchema().withColumnSeparator(separator));
+        } catch (IOException e) {
+            throw explain(e);
+        }
+    }
+
+    /** The next record, valid until the next call, or null at the end. */
+    @Nullable
+    List<String> next() {
+        try {
+            while (parser.nextToken() != null) {
+                if (readCells()) {
+                    return cells;
+                }
+            }
+            return null;
+        } catch (IOException e) {
+            throw explain(e);
+        }
+    }
+
+    /** Where the latest record starts, counting from 1. */
+    int line() {
+        return line;
+    }
+
+    @Override
+    public void close() {
+        try {
+            parser.close();
+        } catch (IOException e) {
+            throw explain(e);
+        }
+    }
+
+    private boolean readCells() throws IOException {
+        line = parser.currentLocation().getLineNr();
+        cells.clear();
+        boolean filled = false;
+        while (parser.nextToken() == JsonToken.VALUE_STRING) {
+            String cell = trim(parser.getText());
+            filled |= !cell.isEmpty();
+            cells.add(cell);
+            if (cells.size() > MAX_CELLS) {
+                throw new InvalidInputException("line " + line + " has more than " + MAX_CELLS + " cells");
+            }
+        }
+        return filled;
+    }
+
+    private RuntimeException explain(IOException failure) {
+        return switch (failure) {
+            case CharacterCodingException _ ->
+                new InvalidInputException("the file is not UTF-8 text; save it as \"CSV UTF-8\"");
+            case JsonProcessingException e ->
+                new Malformed("its quotes are broken (" + e.getOriginalMessage() + ")", e);
+            default -> new UncheckedIOException(failure);
+        };
+    }
+
+    private static BufferedReader withoutByteOrderMark(BufferedReader reader) throws IOException {
+        reader.mark(1);
+        if (reader.read() != '\uFEFF') {
+            reader.reset();
+        }
+        return reader;
+    }
+
+    /** Also takes off the no-break spaces that come with pasted text. */
+    private static String trim(String cell) {
+        int start = 0;
+        int end = cell.length();
+        while (start < end && isBlank(cell.charAt(start))) {
+            start++;
+        }
+        while (start < end && isBlank(cell.charAt(end - 1))) {
+            end--;
+        }
+        return cell.substring(start, end);
+    }
+
+    private static boolean isBlank(char c) {
+        return c <= ' ' || (c >= '\u00A0' && (Character.isSpaceChar(c) || c == '\u200B' || c == '\uFEFF'));
+    }
+}

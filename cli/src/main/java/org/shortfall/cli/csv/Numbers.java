@@ -1,0 +1,144 @@
+package org.shortfall.cli.csv;
+
+import java.math.BigDecimal;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.cli.csv.Spelling.DecimalMark;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Limits;
+
+/** Reads one file's numbers as people and spreadsheets spell them, and never guesses what 1,234 or 1.234 means. */
+final class Numbers {
+    private static final int MAX_PLAIN_DIGITS = 18;
+    private static final Pattern WITH_POINT = pattern("\\.", ",");
+    private static final Pattern WITH_COMMA = pattern(",", "\\.");
+    private static final Pattern SIGNED =
+            Pattern.compile("(?<before>\\$? ?[-+\u2212(]? ?\\$?) ?(?<digits>[0-9.,].*?) ?\\$?(?<after>[-)]?)");
+
+    private final Convention<DecimalMark> mark;
+    private final boolean commaSeparated;
+
+    Numbers(@Nullable DecimalMark stated, char separator) {
+        this.mark = new Convention<>("decimal mark", stated);
+        this.commaSeparated = separator == ',';
+    }
+
+    long whole(String column, String text) {
+        if (isPlainWhole(text)) {
+            return Long.parseLong(text);
+        }
+        BigDecimal value = read(column, text, true);
+        if (value.scale() < 0) {
+            throw new InvalidInputException("%s '%s' may have lost digits: write it in full".formatted(column, text));
+        }
+        if (value.stripTrailingZeros().scale() > 0) {
+            throw new InvalidInputException("%s '%s' is not a whole number".formatted(column, text));
+        }
+        if (value.toBigInteger().bitLength() >= Long.SIZE) {
+            throw new InvalidInputException("%s '%s' is too large".formatted(column, text));
+        }
+        return value.longValue();
+    }
+
+    BigDecimal money(String column, String text) {
+        return read(column, text, true);
+    }
+
+    /** See {@link Decimals}. */
+    long price(String column, String text) {
+        return Decimals.of(column, read(column, text, false));
+    }
+
+    long rate(String column, String text) {
+        if (!text.endsWith("%")) {
+            return price(column, text);
+        }
+        String percent = text.replaceFirst("\\h*%$", "");
+        return Decimals.of(column, read(column, percent, false).movePointLeft(2));
+    }
+
+    boolean needAnotherReading() {
+        return mark.wasSettledTooLate();
+    }
+
+    /** {@code rarelyThreeDecimals} is for counts and money, where 1,234 in a comma-separated file is thousands. */
+    private BigDecimal read(String column, String text, boolean rarelyThreeDecimals) {
+        if (isPlainWhole(text)) {
+            return BigDecimal.valueOf(Long.parseLong(text));
+        }
+        Matcher parts = SIGNED.matcher(Limits.optionalName(column, text));
+        if (!parts.matches()) {
+            throw notANumber(column, text);
+        }
+        String sign = parts.group("before").replace("$", "").strip() + "|" + parts.group("after");
+        boolean negative = switch (sign) {
+            case "|", "+|" -> false;
+            case "-|", "\u2212|", "|-", "(|)" -> true;
+            default -> throw notANumber(column, text);
+        };
+        String digits = parts.group("digits");
+        char decimalMark = markOf(column, text, digits, rarelyThreeDecimals) == DecimalMark.POINT ? '.' : ',';
+        BigDecimal value = new BigDecimal(withoutGrouping(digits, decimalMark));
+        return negative ? value.negate() : value;
+    }
+
+    private DecimalMark markOf(String column, String text, String digits, boolean rarelyThreeDecimals) {
+        boolean point = WITH_POINT.matcher(digits).matches();
+        boolean comma = WITH_COMMA.matcher(digits).matches();
+        if (!point && !comma) {
+            throw notANumber(column, text);
+        }
+        if (point != comma) {
+            return mark.require(point ? DecimalMark.POINT : DecimalMark.COMMA, column, text);
+        }
+        boolean hasComma = digits.contains(",");
+        if (!hasComma && !digits.contains(".")) {
+            return DecimalMark.POINT;
+        }
+        DecimalMark chosen =
+                mark.chooseOr(commaSeparated && (rarelyThreeDecimals || !hasComma) ? DecimalMark.POINT : null);
+        if (chosen == null) {
+            throw new InvalidInputException(
+                    "%s '%s' could be thousands or decimals: give --decimal point or --decimal comma"
+                            .formatted(column, text));
+        }
+        return chosen;
+    }
+
+    private static String withoutGrouping(String digits, char decimalMark) {
+        StringBuilder plain = new StringBuilder();
+        for (int i = 0; i < digits.length(); i++) {
+            char c = digits.charAt(i);
+            if (c == decimalMark) {
+                plain.append('.');
+            } else if (Character.isLetterOrDigit(c) || c == '-') {
+                plain.append(c);
+            }
+        }
+        return plain.toString();
+    }
+
+    private static boolean isPlainWhole(String text) {
+        int start = text.startsWith("-") ? 1 : 0;
+        for (int i = start; i < text.length(); i++) {
+            if (text.charAt(i) < '0' || text.charAt(i) > '9') {
+                return false;
+            }
+        }
+        return text.length() > start && text.length() <= MAX_PLAIN_DIGITS;
+    }
+
+    /** Groups have three digits, or two before the last as in India. */
+    private static Pattern pattern(String decimalMark, String groupMark) {
+        String gap = "[\\h'\u2019" + groupMark + "]";
+        String grouped = "[1-9][0-9]{0,2}(?:%s[0-9]{3})+|[1-9][0-9]?(?:%s[0-9]{2})+%s[0-9]{3}".formatted(gap, gap, gap);
+        return Pattern.compile("(?:(?:[0-9]+|%s)(?:%s[0-9]*)?|%s[0-9]+)(?:[eE][-+]?[0-9]{1,2})?"
+                .formatted(grouped, decimalMark, decimalMark));
+    }
+
+    private static InvalidInputException notANumber(String column, String text) {
+        return new InvalidInputException("%s '%s' is not a number".formatted(column, text));
+    }
+}

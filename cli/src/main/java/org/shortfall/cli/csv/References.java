@@ -1,0 +1,107 @@
+package org.shortfall.cli.csv;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import org.shortfall.model.CashMovement;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Fill;
+import org.shortfall.model.Input;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Kind;
+import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.Scenarios;
+import org.shortfall.model.Tick;
+
+/** Checks what rows say about instruments against the instruments that are defined. */
+final class References {
+    private final Map<String, Instrument> instruments = new HashMap<>();
+
+    References(Collection<Instrument> defined) {
+        defined.forEach(this::define);
+    }
+
+    /** A change to or from fx is left out, for {@link #check} to refuse. */
+    void define(Instrument instrument) {
+        instruments.merge(instrument.instrument(), instrument, (old, given) -> changesFx(old, given) ? old : given);
+    }
+
+    /** Refuses a row that could never be right. A fact about an unknown instrument is not one: it only waits. */
+    void check(Input input) {
+        switch (input) {
+            case Instrument instrument -> checkTerms(instrument);
+            case Scenarios scenarios -> {
+                if (!require("instrument", scenarios.instrument()).kind().isOption()) {
+                    throw new InvalidInputException(scenarios.instrument() + " is not an option");
+                }
+            }
+            case Tick tick -> checkPrice(require("instrument", tick.instrument()), tick.price());
+            case Fill fill -> {
+                Instrument instrument = instruments.get(fill.instrument());
+                if (instrument != null) {
+                    checkPrice(instrument, fill.price());
+                }
+            }
+            default -> {}
+        }
+    }
+
+    /** Whether the row will wait in suspense for an instrument or a currency. */
+    boolean waits(Input input) {
+        return switch (input) {
+            case Fill fill -> !instruments.containsKey(fill.instrument());
+            case OpeningPosition position -> !instruments.containsKey(position.instrument());
+            case CashMovement cash -> !isCurrency(cash.currency());
+            default -> false;
+        };
+    }
+
+    private static boolean changesFx(Instrument old, Instrument given) {
+        return (old.kind() == Kind.FX) != (given.kind() == Kind.FX);
+    }
+
+    private void checkTerms(Instrument instrument) {
+        if (changesFx(instruments.getOrDefault(instrument.instrument(), instrument), instrument)) {
+            throw new InvalidInputException(instrument.instrument() + " can't change its kind to or from fx");
+        }
+        if (instrument.kind().isOption()) {
+            Instrument underlying = require("underlying", Objects.requireNonNull(instrument.underlying()));
+            if (underlying.kind().isOption()) {
+                throw new InvalidInputException("underlying " + underlying.instrument() + " is itself an option");
+            }
+        }
+        if (instrument.kind() == Kind.FX && !instrument.currency().equals(Instrument.BASE_CURRENCY)) {
+            throw new InvalidInputException("a currency must be priced in " + Instrument.BASE_CURRENCY);
+        }
+        if (!isCurrency(instrument.currency())) {
+            throw new InvalidInputException(
+                    "currency '" + instrument.currency() + "' is not defined as an instrument of kind fx");
+        }
+    }
+
+    private boolean isCurrency(String name) {
+        Instrument instrument = instruments.get(name);
+        return name.equals(Instrument.BASE_CURRENCY) || (instrument != null && instrument.kind() == Kind.FX);
+    }
+
+    private Instrument require(String column, String name) {
+        Instrument instrument = instruments.get(name);
+        if (instrument == null) {
+            throw new InvalidInputException(column + " '" + name + "' is not a defined instrument");
+        }
+        return instrument;
+    }
+
+    private static void checkPrice(Instrument instrument, long price) {
+        if (!instrument.kind().admitsPrice(price)) {
+            throw new InvalidInputException("price %s is negative, but %s is of kind %s, not a future"
+                    .formatted(
+                            Decimals.format(price),
+                            instrument.instrument(),
+                            instrument.kind().name().toLowerCase(Locale.ROOT)));
+        }
+    }
+}

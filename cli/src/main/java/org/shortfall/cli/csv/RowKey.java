@@ -1,0 +1,62 @@
+package org.shortfall.cli.csv;
+
+import org.shortfall.model.Account;
+import org.shortfall.model.CashMovement;
+import org.shortfall.model.Fill;
+import org.shortfall.model.Input;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.Scenarios;
+import org.shortfall.model.Tick;
+
+/**
+ * What a row is about. Two rows with the same key must say the same.
+ *
+ * @param columns names the key for the user
+ */
+record RowKey(String columns, String first, String second, String third, long number) {
+    private static final long ODD_MIXER = 0x9E3779B97F4A7C15L;
+
+    static RowKey of(Input input) {
+        return switch (input) {
+            case Instrument row -> new RowKey("instrument", row.instrument(), "", "", 0);
+            case Scenarios row -> new RowKey("instrument", row.instrument(), "", "", 0);
+            case Account row -> new RowKey("account", row.account(), "", "", 0);
+            case OpeningPosition row ->
+                new RowKey("account, book and instrument", row.account(), row.book(), row.instrument(), 0);
+            case Fill row -> numbered(row.source(), row.sequence());
+            case CashMovement row -> numbered(row.source(), row.sequence());
+            case Tick row -> new RowKey("instrument and time", row.instrument(), "", "", row.timeNs());
+            default -> throw new IllegalArgumentException("No file holds " + input);
+        };
+    }
+
+    /** A hash of what a repeat must match, which leaves out a fill's time. */
+    static long contentHash(Input input) {
+        Input content = input instanceof Fill f
+                ? new Fill(f.source(), f.sequence(), f.account(), f.book(), f.instrument(), f.quantity(), f.price(), 0)
+                : input;
+        return mix(0, content.toString());
+    }
+
+    long wideHash() {
+        return mix(mix(mix(mix(0, number), first), second), third);
+    }
+
+    private static RowKey numbered(String source, long sequence) {
+        return new RowKey("source and sequence", source, "", "", sequence);
+    }
+
+    private static long mix(long start, String text) {
+        long hash = start;
+        for (int i = 0; i < text.length(); i++) {
+            hash = mix(hash, text.charAt(i));
+        }
+        return mix(hash, -1);
+    }
+
+    private static long mix(long hash, long value) {
+        long mixed = (hash ^ value) * ODD_MIXER;
+        return mixed ^ (mixed >>> Integer.SIZE);
+    }
+}

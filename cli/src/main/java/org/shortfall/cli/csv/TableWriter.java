@@ -1,0 +1,58 @@
+package org.shortfall.cli.csv;
+
+import com.fasterxml.jackson.core.StreamWriteFeature;
+import com.fasterxml.jackson.dataformat.csv.CsvFactory;
+import com.fasterxml.jackson.dataformat.csv.CsvGenerator;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.util.Collection;
+import java.util.Objects;
+import java.util.regex.Pattern;
+
+/** Writes CSV that is safe to open in a spreadsheet. */
+public final class TableWriter implements AutoCloseable {
+    private static final Pattern FORMULA_START = Pattern.compile("(^|[;\\t\\r\\n])(?=[\\s\"]*[-=+@])");
+    private static final CsvFactory FACTORY = CsvFactory.builder()
+            .enable(CsvGenerator.Feature.STRICT_CHECK_FOR_QUOTING)
+            .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
+            .build();
+
+    private final CsvGenerator generator;
+
+    public TableWriter(Writer out, Collection<String> columns) {
+        try {
+            generator = FACTORY.createGenerator(out);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        write(columns);
+    }
+
+    /** Strings are text, and get a leading apostrophe if a spreadsheet would run them. Nulls are empty cells. */
+    public void write(Collection<?> cells) {
+        try {
+            generator.writeStartArray();
+            for (Object cell : cells) {
+                generator.writeString(cell instanceof String text ? asText(text) : Objects.toString(cell, ""));
+            }
+            generator.writeEndArray();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        try {
+            generator.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** A spreadsheet that splits at semicolons or tabs starts a cell after each, so those places count too. */
+    private static String asText(String text) {
+        return FORMULA_START.matcher(text).replaceAll("$1'");
+    }
+}
