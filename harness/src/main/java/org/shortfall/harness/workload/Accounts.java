@@ -1,6 +1,9 @@
 package org.shortfall.harness.workload;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.shortfall.model.Method;
 
@@ -82,6 +85,19 @@ public final class Accounts {
     /** A fifth use portfolio margin, the largest hundredth among them. */
     public Method method(int account) {
         return account <= count() / 100 || methods.uniform(account) < 0.192 ? Method.PORTFOLIO : Method.RULES;
+    }
+
+    /** Applies a costly function to every account, on every core. */
+    public <T> List<T> mapInParallel(IntFunction<T> function) {
+        AtomicReferenceArray<T> results = new AtomicReferenceArray<>(count());
+        // Dealt out in turn, because the large accounts all come first.
+        int hands = 256;
+        IntStream.range(0, hands).parallel().forEach(hand -> {
+            for (int account = hand; account < count(); account += hands) {
+                results.set(account, function.apply(account));
+            }
+        });
+        return IntStream.range(0, count()).mapToObj(results::get).toList();
     }
 
     public static String bookName(int book) {

@@ -3,7 +3,6 @@ package org.shortfall.harness.workload;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.shortfall.model.Account;
 import org.shortfall.model.Margin;
@@ -34,16 +33,7 @@ public final class OpeningBook {
 
     /** All of them, valued on every core. */
     public List<Account> accounts() {
-        int count = workload.accounts().count();
-        Account[] accounts = new Account[count];
-        // Dealt out in turn, because the large accounts all come first.
-        int hands = 256;
-        IntStream.range(0, hands).parallel().forEach(hand -> {
-            for (int account = hand; account < count; account += hands) {
-                accounts[account] = account(account);
-            }
-        });
-        return List.of(accounts);
+        return workload.accounts().mapInParallel(this::account);
     }
 
     public Stream<OpeningPosition> positions(int account) {

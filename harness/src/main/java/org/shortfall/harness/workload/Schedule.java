@@ -27,6 +27,11 @@ public record Schedule(long seed, Day day, boolean bursts, int warmUpS, int step
         return seconds() * NS_PER_S;
     }
 
+    /** When every instrument ticks for the last time: a moment after the end, so that the burst is in nobody's wait. */
+    public long closingNs() {
+        return endNs() + 300_000_000;
+    }
+
     /** The step that a moment is measured in, or -1 during the warm-up. */
     public int stepAt(long timeNs) {
         long measuredS = timeNs / NS_PER_S - warmUpS;

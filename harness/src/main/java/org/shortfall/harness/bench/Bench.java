@@ -1,0 +1,70 @@
+package org.shortfall.harness.bench;
+
+import java.io.IOException;
+import java.util.Locale;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.cluster.ClusterConfig;
+import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.harness.drive.RunClock;
+import org.shortfall.harness.floor.LocalFloor;
+import org.shortfall.harness.local.LocalCluster;
+import org.shortfall.harness.results.Results;
+import org.shortfall.harness.verify.Verifier;
+import org.shortfall.harness.workload.Schedule;
+import org.shortfall.harness.workload.Workload;
+
+/** The whole benchmark from one process: load the book, send every site's traffic, and check the answers. */
+public final class Bench {
+    private final Workload workload;
+    private final Schedule schedule;
+    private final Consumer<String> progress;
+
+    public Bench(Workload workload, Schedule schedule, Consumer<String> progress) {
+        this.workload = workload;
+        this.schedule = schedule;
+        this.progress = progress;
+    }
+
+    /** Against a cluster that is already running. */
+    public Results on(ClusterFolder folder, @Nullable ClusterFolder floor) {
+        return run(folder, floor, _ -> {});
+    }
+
+    /** On a cluster of its own. With an outage, the leader's site is away for the middle third of the measured time. */
+    public Results onLocalCluster(LocalCluster.Options options, @Nullable Outage outage) throws IOException {
+        progress.accept("Starting " + ClusterConfig.REPLICAS * options.shards() + " nodes");
+        try (LocalCluster cluster = LocalCluster.start(options);
+                LocalFloor floor = new LocalFloor(cluster.scratch().resolve("floor"), options.wan())) {
+            return cluster.supervise(() -> run(cluster.folder(), floor.folder(), clock -> {
+                if (outage != null) {
+                    loseLeaderSite(cluster, outage, clock);
+                }
+            }));
+        }
+    }
+
+    private Results run(ClusterFolder folder, @Nullable ClusterFolder floor, Consumer<RunClock> meanwhile) {
+        progress.accept(String.format(
+                Locale.ROOT, "Loading %,d positions", workload.shape().positions()));
+        new BookLoader(folder, folder.config().sites().getFirst().name(), workload).load();
+        progress.accept("Running for " + schedule.seconds() + " s");
+        Running running = Running.everySite(folder, workload, schedule, floor);
+        meanwhile.accept(running.clock());
+        Results results = running.finish();
+        progress.accept("Checking the answers");
+        return results.with(Verifier.check(folder, workload, results));
+    }
+
+    private void loseLeaderSite(LocalCluster cluster, Outage outage, RunClock clock) {
+        long measuredFromNs = schedule.warmUpS() * Schedule.NS_PER_S;
+        long thirdNs = (schedule.endNs() - measuredFromNs) / 3;
+        clock.sleepUntil(measuredFromNs + thirdNs);
+        String site = cluster.leaderSite();
+        outage.begin(cluster, site);
+        progress.accept(String.format(Locale.ROOT, "Site %s lost at %.3f s", site, clock.nowNs() / 1e9));
+        clock.sleepUntil(measuredFromNs + 2 * thirdNs);
+        outage.end(cluster, site);
+        progress.accept(String.format(Locale.ROOT, "Site %s brought back at %.3f s", site, clock.nowNs() / 1e9));
+    }
+}

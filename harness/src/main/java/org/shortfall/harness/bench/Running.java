@@ -1,0 +1,91 @@
+package org.shortfall.harness.bench;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.client.ClientOptions;
+import org.shortfall.client.ShortfallClient;
+import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.harness.drive.RunClock;
+import org.shortfall.harness.drive.Stage;
+import org.shortfall.harness.drive.Traffic;
+import org.shortfall.harness.results.Part;
+import org.shortfall.harness.results.Results;
+import org.shortfall.harness.results.Run;
+import org.shortfall.harness.verify.RunLog;
+import org.shortfall.harness.workload.Schedule;
+import org.shortfall.harness.workload.Workload;
+import org.shortfall.model.Clock;
+import org.shortfall.model.InvalidInputException;
+
+/** The parts of a run that this process sends. */
+public final class Running {
+    /** Time to open connections and prepare the streams. */
+    private static final long LEAD_MS = 1_500;
+
+    private final Run run;
+    private final RunClock clock;
+    private final List<Traffic> traffic;
+
+    private Running(
+            ClusterFolder folder,
+            Workload workload,
+            Run run,
+            RunClock clock,
+            List<Part> parts,
+            @Nullable ClusterFolder floor) {
+        this.run = run;
+        this.clock = clock;
+        new RunLog(folder).note(run);
+        traffic = parts.stream()
+                .map(part -> new Traffic(new Stage(folder, workload, run, part, clock), floor))
+                .toList();
+    }
+
+    /** All three sites' traffic, starting in a moment. */
+    public static Running everySite(
+            ClusterFolder folder, Workload workload, Schedule schedule, @Nullable ClusterFolder floor) {
+        List<Part> parts = folder.config().sites().stream()
+                .map(site -> new Part(site.name(), 1, 1))
+                .toList();
+        long offsetNs = clockOffsetNs(folder, parts.getFirst().site());
+        long startMs = (Clock.SYSTEM.wallNs() + offsetNs) / 1_000_000
+                + LEAD_MS
+                + workload.instruments().count() / 1_000;
+        Run run = new Run(workload.shape(), schedule, startMs);
+        return new Running(folder, workload, run, new RunClock(startMs, offsetNs), parts, floor);
+    }
+
+    /** One part, at a start that the other load processes have been given too. Refuses a start that has passed. */
+    public static Running onePart(
+            ClusterFolder folder, Workload workload, Run run, Part part, @Nullable ClusterFolder floor) {
+        RunClock clock = new RunClock(run.startMs(), clockOffsetNs(folder, part.site()));
+        if (clock.nowNs() > 0) {
+            throw new InvalidInputException("the start was " + clock.nowNs() / 1_000_000
+                    + " ms ago when this load process was ready; choose a later one");
+        }
+        return new Running(folder, workload, run, clock, List.of(part), floor);
+    }
+
+    private static long clockOffsetNs(ClusterFolder folder, String site) {
+        try (ShortfallClient client = ShortfallClient.open(ClientOptions.of(folder, site, folder.adminToken()))) {
+            return RunClock.offsetToSlowestNodeNs(client);
+        }
+    }
+
+    public Run run() {
+        return run;
+    }
+
+    public RunClock clock() {
+        return clock;
+    }
+
+    public List<Traffic> traffic() {
+        return traffic;
+    }
+
+    /** Waits until every fill has been acknowledged. */
+    public Results finish() {
+        return Results.merge(traffic.stream().map(Traffic::finish).toList());
+    }
+}

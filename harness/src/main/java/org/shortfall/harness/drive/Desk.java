@@ -1,0 +1,104 @@
+package org.shortfall.harness.drive;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.shortfall.client.ShortfallClient;
+import org.shortfall.harness.results.Measure;
+import org.shortfall.harness.results.Meter;
+import org.shortfall.harness.workload.Source;
+import org.shortfall.model.Fill;
+
+/**
+ * Sends some venues' fills and reads through one client, open loop: each when it falls due, whatever has been answered.
+ * When the client pushes back the desk falls behind, and the waits still run from the schedule.
+ */
+final class Desk implements Worker {
+    /** With this many waits left open by stale answers, nothing new is sent. That bounds the memory. */
+    private static final int MAX_QUEUED_REREADS = 500_000;
+
+    private static final int REREADS_AT_ONCE = 8_192;
+    private static final long REREAD_PAUSE_NS = 2_000_000;
+
+    private final Stage stage;
+    private final ShortfallClient client;
+    private final List<Venue> venues;
+    private final AnswerJudge judge;
+    private final Meter sendMeter;
+    private final AtomicLong rereadsAnswered = new AtomicLong();
+    private long rereadsSent;
+    private long nextRereadNs;
+    private long begunWaits;
+
+    Desk(Stage stage, List<Source> sources) {
+        this.stage = stage;
+        client = stage.openClient();
+        venues = sources.stream().map(source -> new Venue(stage, source)).toList();
+        judge = new AnswerJudge(stage);
+        sendMeter = Meter.of(stage.schedule());
+    }
+
+    @Override
+    public List<Meter> meters() {
+        return List.of(judge.meter(), sendMeter);
+    }
+
+    @Override
+    public void work() {
+        try (client) {
+            while (!judge.hasFailed() && (nextDueNs() != Long.MAX_VALUE || judge.endedWaits() < begunWaits)) {
+                long nowNs = stage.clock().nowNs();
+                boolean hasRoom = judge.queuedRereads() < MAX_QUEUED_REREADS;
+                if (hasRoom) {
+                    sendFills(nowNs);
+                    sendReads(nowNs);
+                }
+                reread(nowNs);
+                if (!hasRoom || nextDueNs() > nowNs) {
+                    long wakeNs = Math.clamp(nextDueNs(), nowNs + Stage.PACE_NS, nowNs + REREAD_PAUSE_NS);
+                    stage.clock().sleepUntil(wakeNs);
+                }
+            }
+        }
+    }
+
+    private long nextDueNs() {
+        long dueNs = Long.MAX_VALUE;
+        for (Venue venue : venues) {
+            dueNs = Math.min(dueNs, venue.nextDueNs());
+        }
+        return dueNs;
+    }
+
+    private void sendFills(long nowNs) {
+        Batch batch = new Batch();
+        List<Fill> fills = new ArrayList<>();
+        venues.forEach(venue -> venue.takeFills(nowNs, batch, fills));
+        if (batch.size() > 0) {
+            begunWaits += batch.size();
+            sendMeter.time(
+                    Measure.SEND_DELAY, batch.scheduledNs(0), stage.clock().nowNs());
+            client.submitAll(fills, true, judge.forFills(batch));
+        }
+    }
+
+    private void sendReads(long nowNs) {
+        Batch batch = new Batch();
+        venues.forEach(venue -> venue.takeReads(nowNs, batch));
+        if (batch.size() > 0) {
+            begunWaits += batch.size();
+            client.readAll(batch.names(stage.workload().accounts()), judge.forReads(batch));
+        }
+    }
+
+    /** One round at a time, so that a stale spell does not bring on a storm of reads. */
+    private void reread(long nowNs) {
+        if (judge.queuedRereads() == 0 || rereadsAnswered.get() < rereadsSent || nowNs < nextRereadNs) {
+            return;
+        }
+        Batch batch = judge.takeRereads(REREADS_AT_ONCE);
+        rereadsSent += batch.size();
+        nextRereadNs = nowNs + REREAD_PAUSE_NS + batch.size() * 2_000L;
+        client.readAll(batch.names(stage.workload().accounts()), judge.forRereads(batch, rereadsAnswered));
+    }
+}

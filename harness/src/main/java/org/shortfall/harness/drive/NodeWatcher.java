@@ -1,0 +1,75 @@
+package org.shortfall.harness.drive;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Collectors;
+import org.shortfall.client.ShortfallClient;
+import org.shortfall.cluster.ClusterConfig;
+import org.shortfall.cluster.NodeConfig;
+import org.shortfall.harness.results.Meter;
+import org.shortfall.harness.results.NodeReading;
+import org.shortfall.harness.workload.Schedule;
+import org.shortfall.protocol.service.NodeStatus;
+import org.shortfall.protocol.service.Query;
+
+/** Reads the status of one site's nodes at every second of the run. A node that is down leaves no reading. */
+final class NodeWatcher implements Worker {
+    private final Stage stage;
+    private final ClusterConfig config;
+    private final Queue<NodeReading> readings = new ConcurrentLinkedQueue<>();
+
+    NodeWatcher(Stage stage) {
+        this.stage = stage;
+        config = stage.folder().config();
+    }
+
+    @Override
+    public List<Meter> meters() {
+        return List.of();
+    }
+
+    List<NodeReading> readings() {
+        return List.copyOf(readings);
+    }
+
+    @Override
+    public void work() {
+        try (ShortfallClient client = stage.openClient()) {
+            for (long atNs = 0; atNs <= stage.schedule().endNs(); atNs += Schedule.NS_PER_S) {
+                stage.clock().sleepUntil(atNs);
+                config.nodes().stream()
+                        .filter(node -> node.site().equals(stage.part().site()))
+                        .forEach(node -> ask(client, node));
+            }
+            stage.clock().sleepUntil(stage.graceEndNs());
+        }
+    }
+
+    private void ask(ShortfallClient client, NodeConfig node) {
+        long askedNs = stage.clock().nowNs();
+        var _ = client.queryNode(node.name(), new Query.Status())
+                .thenAccept(status -> readings.add(reading(askedNs, status)));
+    }
+
+    private NodeReading reading(long atNs, NodeStatus status) {
+        Map<String, Long> farBytesSent = status.peers().stream()
+                .filter(peer -> isFar(status.name()) || isFar(peer.name()))
+                .collect(Collectors.toMap(NodeStatus.Peer::name, NodeStatus.Peer::bytesSent));
+        return new NodeReading(
+                atNs,
+                status.name(),
+                status.site(),
+                status.shard(),
+                status.role().equals("leader"),
+                status.term(),
+                status.gauges().getOrDefault("resident_bytes", 0L),
+                farBytesSent,
+                status.counters());
+    }
+
+    private boolean isFar(String node) {
+        return !config.isPreferredLeader(config.node(node));
+    }
+}

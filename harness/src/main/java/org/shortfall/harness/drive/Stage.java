@@ -1,0 +1,45 @@
+package org.shortfall.harness.drive;
+
+import java.time.Duration;
+import java.util.function.ToLongFunction;
+import org.shortfall.client.ClientOptions;
+import org.shortfall.client.ShortfallClient;
+import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.harness.results.Part;
+import org.shortfall.harness.results.Run;
+import org.shortfall.harness.workload.Load;
+import org.shortfall.harness.workload.Schedule;
+import org.shortfall.harness.workload.Workload;
+
+/** What the workers of one load process share. */
+public record Stage(ClusterFolder folder, Workload workload, Run run, Part part, RunClock clock) {
+    /** The least time between a worker's sends. It is part of every wait, so it is short unless cores are scarce. */
+    static final long PACE_NS = Runtime.getRuntime().availableProcessors() < 8 ? 1_000_000 : 250_000;
+
+    /** After the schedule, feeds stay live this long, for the waits that are still open in any load process. */
+    private static final long GRACE_NS = 1_500_000_000;
+
+    /** A site may be cut off for minutes. Only after this long does a run give up on it. */
+    private static final Duration PATIENCE = Duration.ofMinutes(10);
+
+    Schedule schedule() {
+        return run.schedule();
+    }
+
+    long graceEndNs() {
+        return schedule().endNs() + GRACE_NS;
+    }
+
+    int siteIndex() {
+        return folder.config().sites().indexOf(folder.config().site(part.site()));
+    }
+
+    ShortfallClient openClient() {
+        return ShortfallClient.open(
+                ClientOptions.of(folder, part.site(), folder.adminToken()).withTimeout(PATIENCE));
+    }
+
+    long highest(ToLongFunction<Load> rate) {
+        return schedule().steps().stream().mapToLong(rate).max().orElseThrow();
+    }
+}

@@ -1,0 +1,109 @@
+package org.shortfall.harness.drive;
+
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
+import org.shortfall.client.FeedPublisher;
+import org.shortfall.client.ShortfallClient;
+import org.shortfall.harness.results.Count;
+import org.shortfall.harness.results.Meter;
+import org.shortfall.harness.workload.Instruments;
+import org.shortfall.harness.workload.PricePaths;
+import org.shortfall.harness.workload.TickStream;
+
+/**
+ * Publishes some feeds to one site. A run opens and closes with a tick of every instrument, so that its first and last
+ * marks are known.
+ */
+final class Ticker implements Worker {
+    /** A ticker that has fallen behind still says how far each feed is complete after this much of it. */
+    private static final long LONGEST_STRIDE_NS = 5_000_000;
+
+    private final Stage stage;
+    private final ShortfallClient client;
+    private final BooleanSupplier desksAreDone;
+    private final Instruments instruments;
+    private final Meter meter;
+    private final List<Feed> feeds;
+
+    Ticker(Stage stage, List<Integer> feedIndexes, BooleanSupplier desksAreDone) {
+        this.stage = stage;
+        this.desksAreDone = desksAreDone;
+        client = stage.openClient();
+        instruments = stage.workload().instruments();
+        meter = Meter.of(stage.schedule());
+        feeds = feedIndexes.stream().map(Feed::new).toList();
+    }
+
+    @Override
+    public List<Meter> meters() {
+        return List.of(meter);
+    }
+
+    @Override
+    public void work() {
+        long closingNs = stage.schedule().closingNs();
+        try (client) {
+            stage.clock().sleepUntil(0);
+            feeds.forEach(feed -> feed.tickEverything(0));
+            long doneNs = publishWhile(0, timeNs -> timeNs < closingNs);
+            feeds.forEach(feed -> feed.tickEverything(closingNs));
+            publishWhile(doneNs, timeNs -> timeNs < stage.graceEndNs() || !desksAreDone.getAsBoolean());
+            feeds.forEach(feed -> feed.publisher.close());
+        }
+    }
+
+    private long publishWhile(long fromNs, LongPredicate goesOn) {
+        long doneNs = fromNs;
+        while (true) {
+            stage.clock().sleepUntil(doneNs + Stage.PACE_NS);
+            long upToNs = Math.min(stage.clock().nowNs(), doneNs + LONGEST_STRIDE_NS);
+            if (!goesOn.test(upToNs)) {
+                return upToNs;
+            }
+            feeds.forEach(feed -> feed.publishUpTo(upToNs));
+            doneNs = upToNs;
+        }
+    }
+
+    private final class Feed {
+        private final int index;
+        private final FeedPublisher publisher;
+        private final TickStream ticks;
+        private final long delayNs;
+        private boolean more;
+
+        Feed(int index) {
+            this.index = index;
+            publisher = client.feed(Instruments.feedName(index));
+            ticks = stage.workload().ticks(stage.schedule(), index);
+            delayNs = TickStream.delayNs(index, stage.siteIndex());
+            more = ticks.next();
+        }
+
+        void publishUpTo(long arrivalNs) {
+            long sourceNs = arrivalNs - delayNs;
+            int count = 0;
+            for (; more && ticks.timeNs() <= sourceNs; more = ticks.next()) {
+                tick(ticks.instrument(), ticks.priceCents(), ticks.timeNs());
+                count++;
+            }
+            publisher.completeTo(stage.run().sourceTimeNs(sourceNs));
+            meter.timeline().count(Count.TICKS, stage.clock().nowNs(), count);
+        }
+
+        void tickEverything(long timeNs) {
+            PricePaths prices = stage.workload().prices(stage.schedule());
+            for (int instrument : instruments.instrumentsOn(index)) {
+                tick(instrument, prices.cents(instrument, timeNs), timeNs);
+            }
+        }
+
+        private void tick(int instrument, long cents, long timeNs) {
+            publisher.tick(
+                    instruments.name(instrument),
+                    cents * Instruments.CENT,
+                    stage.run().sourceTimeNs(timeNs));
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package org.shortfall.harness.drive;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.harness.results.Meter;
+import org.shortfall.harness.results.Part;
+import org.shortfall.harness.results.Results;
+import org.shortfall.harness.results.Timeline;
+import org.shortfall.harness.workload.Load;
+import org.shortfall.harness.workload.Source;
+
+/** One part of a run, under way. It has as many clients and threads as its rates need. */
+public final class Traffic {
+    private static final long FILLS_AND_READS_PER_DESK_S = 200_000;
+    private static final long TICKS_PER_TICKER_S = 1_500_000;
+
+    private final Stage stage;
+    private final NodeWatcher nodeWatcher;
+    private final List<Worker> workers = new ArrayList<>();
+    private final List<CompletableFuture<Void>> jobs = new ArrayList<>();
+
+    /**
+     * Starts at once, and sends nothing before the clock's zero.
+     *
+     * @param floor the floor's servers, if any run
+     */
+    public Traffic(Stage stage, @Nullable ClusterFolder floor) {
+        this.stage = stage;
+        Part part = stage.part();
+        long askedPerS = stage.highest(load -> load.fillsPerS() + load.readsPerS()) / Source.SITES / part.parts();
+        deal(sources(), Math.ceilDiv(askedPerS, FILLS_AND_READS_PER_DESK_S))
+                .forEach(hand -> start(new Desk(stage, hand)));
+        CompletableFuture<Void> desks = CompletableFuture.allOf(jobs.toArray(CompletableFuture<?>[]::new));
+
+        List<Integer> feeds = IntStream.range(0, stage.run().book().feeds())
+                .filter(part::takes)
+                .boxed()
+                .toList();
+        long tickers = Math.ceilDiv(stage.highest(Load::ticksPerS) / part.parts(), TICKS_PER_TICKER_S);
+        deal(feeds, tickers).forEach(hand -> start(new Ticker(stage, hand, desks::isDone)));
+
+        nodeWatcher = new NodeWatcher(stage);
+        if (part.observes()) {
+            start(nodeWatcher);
+            start(new BreachWatcher(stage));
+            if (floor != null && floor.config().site(part.site()).preferred()) {
+                start(new FloorTimer(stage, floor));
+            }
+        }
+    }
+
+    private List<Source> sources() {
+        int site = stage.siteIndex();
+        Stream<Source> own = Source.all().stream().filter(source -> source.site() == site);
+        return Stream.concat(own, Stream.of(Source.copiedTo(site)))
+                .filter(source -> stage.part().takes(source.venue()))
+                .toList();
+    }
+
+    private static <T> List<List<T>> deal(List<T> items, long wantedHands) {
+        int hands = (int) Math.min(items.size(), Math.max(1, wantedHands));
+        return IntStream.range(0, hands)
+                .mapToObj(hand -> IntStream.range(0, items.size())
+                        .filter(i -> i % hands == hand)
+                        .mapToObj(items::get)
+                        .toList())
+                .toList();
+    }
+
+    private void start(Worker worker) {
+        String name = worker.getClass().getSimpleName().toLowerCase(Locale.ROOT) + "-"
+                + stage.part().site();
+        workers.add(worker);
+        jobs.add(CompletableFuture.runAsync(
+                worker::work, job -> Thread.ofPlatform().daemon().name(name).start(job)));
+    }
+
+    public String site() {
+        return stage.part().site();
+    }
+
+    /** For a live display. The figures may trail the workers' by a moment. */
+    public Stream<Timeline> timelines() {
+        return workers.stream().flatMap(worker -> worker.meters().stream()).map(Meter::timeline);
+    }
+
+    /** Waits until every fill has been acknowledged. */
+    public Results finish() {
+        jobs.forEach(CompletableFuture::join);
+        Meter sum = Meter.of(stage.schedule());
+        workers.forEach(worker -> worker.meters().forEach(sum::add));
+        return Results.of(stage.run(), stage.part(), sum, nodeWatcher.readings());
+    }
+}

@@ -1,0 +1,75 @@
+package org.shortfall.harness.drive;
+
+import java.util.List;
+import org.shortfall.harness.drive.Batch.Purpose;
+import org.shortfall.harness.workload.Accounts;
+import org.shortfall.harness.workload.FillStream;
+import org.shortfall.harness.workload.Instruments;
+import org.shortfall.harness.workload.ReadStream;
+import org.shortfall.harness.workload.Source;
+import org.shortfall.harness.workload.Workload;
+import org.shortfall.model.Fill;
+
+/** One source's fills as they fall due at a site, with its share of the site's reads. */
+final class Venue {
+    /** A drop copy takes this much longer to reach its second site. */
+    private static final long COPY_DELAY_NS = 700_000;
+
+    /** A generator that has fallen behind catches up in batches of this size, so that the venues take turns. */
+    private static final int MOST_AT_ONCE = 512;
+
+    private final Stage stage;
+    private final String name;
+    private final boolean copy;
+    private final FillStream fills;
+    private final ReadStream reads;
+    private long nextFillNs;
+    private long nextReadNs;
+
+    Venue(Stage stage, Source source) {
+        this.stage = stage;
+        name = stage.run().sourceName(source);
+        copy = source.site() != stage.siteIndex();
+        fills = stage.workload().fills(stage.schedule(), source);
+        reads = stage.workload().reads(stage.schedule(), source);
+        advanceFills();
+        advanceReads();
+    }
+
+    /** {@code Long.MAX_VALUE} once nothing is left. */
+    long nextDueNs() {
+        return Math.min(nextFillNs, nextReadNs);
+    }
+
+    void takeFills(long nowNs, Batch batch, List<Fill> due) {
+        Workload workload = stage.workload();
+        for (int taken = 0; taken < MOST_AT_ONCE && nextFillNs <= nowNs; taken++) {
+            batch.add(copy ? Purpose.COPIED_FILL : Purpose.FILL, fills.account(), nextFillNs);
+            due.add(new Fill(
+                    name,
+                    fills.sequence(),
+                    workload.accounts().name(fills.account()),
+                    Accounts.bookName(fills.book()),
+                    workload.instruments().name(fills.instrument()),
+                    fills.quantity(),
+                    fills.priceCents() * Instruments.CENT,
+                    stage.run().sourceTimeNs(fills.timeNs())));
+            advanceFills();
+        }
+    }
+
+    void takeReads(long nowNs, Batch batch) {
+        for (int taken = 0; taken < MOST_AT_ONCE && nextReadNs <= nowNs; taken++) {
+            batch.add(Purpose.READ, reads.account(), nextReadNs);
+            advanceReads();
+        }
+    }
+
+    private void advanceFills() {
+        nextFillNs = fills.next() ? fills.timeNs() + (copy ? COPY_DELAY_NS : 0) : Long.MAX_VALUE;
+    }
+
+    private void advanceReads() {
+        nextReadNs = !copy && reads.next() ? reads.timeNs() : Long.MAX_VALUE;
+    }
+}

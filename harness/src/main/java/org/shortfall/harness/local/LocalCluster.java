@@ -1,0 +1,187 @@
+package org.shortfall.harness.local;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.shortfall.client.ClientOptions;
+import org.shortfall.client.NodeReport;
+import org.shortfall.client.ShortfallClient;
+import org.shortfall.cluster.ClusterConfig;
+import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.cluster.NodeConfig;
+import org.shortfall.harness.wan.WanProfile;
+import org.shortfall.harness.wan.WanProxy;
+import org.shortfall.node.Node;
+import org.shortfall.protocol.service.NodeStatus;
+import org.shortfall.provision.Provisioner;
+import org.shortfall.provision.Topologies;
+
+/**
+ * A new cluster on free loopback ports: a process for each node, with real files, and WAN delays between the sites.
+ * Closing it, or the end of this JVM, kills the nodes and deletes the files.
+ */
+public final class LocalCluster implements AutoCloseable {
+    /** On a disk, where the usual temporary folder is often in memory and would make an fsync free. */
+    public static final Path DEFAULT_PARENT = Path.of("/var/tmp");
+
+    private static final Duration START_UP_LIMIT = Duration.ofMinutes(2);
+    private static final long POLL_NS = 100_000_000;
+
+    /**
+     * How to make one.
+     *
+     * @param shortfallCommand runs the {@code shortfall} command, once its arguments are added
+     * @param parent where its folder is made
+     */
+    public record Options(List<String> shortfallCommand, Path parent, int shards, boolean tls, WanProfile wan) {}
+
+    private final Thread exitHook = new Thread(this::tearDown, "local-cluster-exit");
+    private final Scratch scratch;
+    private final WanProxy wan;
+    private final List<NodeProcess> nodes;
+    private boolean closed;
+
+    private LocalCluster(Options options) {
+        ClusterConfig config = Topologies.local(options.shards(), Topologies.freeBasePort(), options.tls());
+        scratch = Scratch.in(options.parent());
+        wan = WanProxy.start(Provisioner.create(scratch.path().resolve("cluster"), config), options.wan());
+        nodes = config.nodes().stream()
+                .map(node -> new NodeProcess(options.shortfallCommand(), folder(), node))
+                .toList();
+        Runtime.getRuntime().addShutdownHook(exitHook);
+    }
+
+    /** Returns once every node is serving. */
+    public static LocalCluster start(Options options) {
+        LocalCluster cluster = new LocalCluster(options);
+        try {
+            cluster.nodes.forEach(process -> Node.initialise(cluster.folder(), process.node()));
+            cluster.startNodes(_ -> true);
+            cluster.awaitServing();
+            return cluster;
+        } catch (RuntimeException e) {
+            cluster.close();
+            throw e;
+        }
+    }
+
+    public ClusterFolder folder() {
+        return wan.folder();
+    }
+
+    /** A place for other files, which go when the cluster does. */
+    public Path scratch() {
+        return scratch.path();
+    }
+
+    public WanProxy wan() {
+        return wan;
+    }
+
+    public List<NodeProcess> nodes() {
+        return nodes;
+    }
+
+    public ShortfallClient openClient(String site) {
+        return ShortfallClient.open(ClientOptions.of(folder(), site, folder().adminToken()));
+    }
+
+    public void killSite(String site) {
+        nodes.stream().filter(process -> process.node().site().equals(site)).forEach(NodeProcess::kill);
+    }
+
+    public void startSite(String site) {
+        startNodes(node -> node.site().equals(site));
+    }
+
+    private synchronized void startNodes(Predicate<NodeConfig> chosen) {
+        nodes.stream().filter(process -> !closed && chosen.test(process.node())).forEach(NodeProcess::start);
+    }
+
+    /** The site whose node leads the first shard, by the latest term that any node knows. */
+    public String leaderSite() {
+        return awaitStatus(
+                "a leader",
+                reports -> reports.stream()
+                        .map(NodeReport::status)
+                        .filter(status -> status != null
+                                && status.shard() == 1
+                                && status.role().equals("leader"))
+                        .max(Comparator.comparingLong(NodeStatus::term))
+                        .map(NodeStatus::site));
+    }
+
+    public void awaitServing() {
+        var _ = awaitStatus(
+                "every node to serve",
+                reports -> Optional.of(reports).filter(all -> all.stream().allMatch(LocalCluster::serves)));
+    }
+
+    private static boolean serves(NodeReport report) {
+        NodeStatus status = report.status();
+        return status != null && status.serving() && status.verified();
+    }
+
+    private <T> T awaitStatus(String what, Function<List<NodeReport>, Optional<T>> wanted) {
+        long deadlineNs = System.nanoTime() + START_UP_LIMIT.toNanos();
+        try (ShortfallClient client =
+                openClient(folder().config().sites().getFirst().name())) {
+            while (true) {
+                List<NodeReport> reports = client.status().join();
+                Optional<T> found = wanted.apply(reports);
+                if (found.isPresent()) {
+                    return found.get();
+                }
+                requireNoCrash();
+                if (System.nanoTime() - deadlineNs > 0) {
+                    throw new IllegalStateException("gave up waiting for " + what + ": " + reports);
+                }
+                LockSupport.parkNanos(POLL_NS);
+            }
+        }
+    }
+
+    /** Fails with the log of a node that has ended by itself. */
+    public void requireNoCrash() {
+        nodes.stream().flatMap(process -> process.crash().stream()).findFirst().ifPresent(crash -> {
+            throw new IllegalStateException(crash);
+        });
+    }
+
+    /** Runs a job that would wait long for a node that has crashed, and fails as soon as one does. */
+    public <T> T supervise(Supplier<T> job) {
+        CompletableFuture<T> result = CompletableFuture.supplyAsync(
+                job, task -> Thread.ofPlatform().daemon().name("supervised").start(task));
+        while (!result.isDone()) {
+            requireNoCrash();
+            LockSupport.parkNanos(POLL_NS);
+        }
+        return result.join();
+    }
+
+    @Override
+    public void close() {
+        if (tearDown()) {
+            Runtime.getRuntime().removeShutdownHook(exitHook);
+        }
+    }
+
+    /** Returns false if it was done before. */
+    private synchronized boolean tearDown() {
+        if (closed) {
+            return false;
+        }
+        closed = true;
+        nodes.forEach(NodeProcess::kill);
+        wan.close();
+        scratch.close();
+        return true;
+    }
+}

@@ -1,0 +1,82 @@
+package org.shortfall.harness.report;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.harness.results.Count;
+import org.shortfall.harness.results.Results;
+import org.shortfall.harness.results.Run;
+import org.shortfall.harness.results.Verdict;
+import org.shortfall.harness.results.Wrongs;
+import org.shortfall.harness.verify.EqualTags;
+
+/**
+ * A run's figures. Those of its first step also stand at the top level.
+ *
+ * @param wrong null if nothing was found wrong but the run has not been checked against the cluster
+ * @param everyPart false if the results of some load process are missing, which leaves the rates short
+ * @param unfinishedWaits waits that no fresh answer or event had ended when the run did
+ */
+public record Report(
+        @JsonUnwrapped StepFigures firstStep,
+        @Nullable Long wrong,
+        Checks checks,
+        Run run,
+        boolean everyPart,
+        long acknowledgedFills,
+        long duplicateAcks,
+        long unfinishedWaits,
+        List<AckGap> gaps,
+        List<LeaderChange> leaderChanges,
+        List<StepFigures> steps,
+        Map<String, Plot> timeline) {
+
+    public static Report of(Results results) {
+        List<StepFigures> steps = IntStream.range(
+                        0, results.run().schedule().steps().size())
+                .mapToObj(step -> StepFigures.of(results, step))
+                .toList();
+        List<AckGap> gaps = AckGap.of(results);
+        Map<String, Plot> timeline = new TreeMap<>();
+        results.sites().forEach((site, meter) -> timeline.put(site, Plot.of(meter, gaps)));
+
+        Verdict verdict = Objects.requireNonNullElse(results.verdict(), new Verdict(0, 0, 0, new Wrongs()));
+        EqualTags equalTags = EqualTags.among(results);
+        Wrongs wrongs = new Wrongs();
+        results.sites().values().forEach(meter -> wrongs.addAll(meter.wrongs()));
+        wrongs.addAll(equalTags.wrongs());
+        wrongs.addAll(verdict.wrongs());
+        return new Report(
+                steps.getFirst(),
+                results.verdict() == null && wrongs.count() == 0 ? null : wrongs.count(),
+                new Checks(
+                        verdict.finalAnswers(),
+                        verdict.recomputedSamples(),
+                        verdict.samplesPastHistory(),
+                        equalTags.compared(),
+                        wrongs.examples()),
+                results.run(),
+                results.hasEveryPart(),
+                total(results, Count.FILLS),
+                total(results, Count.DUPLICATES),
+                total(results, Count.UNFINISHED),
+                gaps,
+                LeaderChange.of(results),
+                steps,
+                timeline);
+    }
+
+    public boolean foundWrongs() {
+        return wrong != null && wrong > 0;
+    }
+
+    private static long total(Results results, Count count) {
+        return results.sites().values().stream()
+                .mapToLong(meter -> meter.timeline().total(count))
+                .sum();
+    }
+}

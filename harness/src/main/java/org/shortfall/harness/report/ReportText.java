@@ -1,0 +1,145 @@
+package org.shortfall.harness.report;
+
+import java.util.Comparator;
+import java.util.Locale;
+import java.util.StringJoiner;
+import java.util.stream.Collectors;
+import org.shortfall.harness.results.Gap;
+import org.shortfall.harness.workload.BookShape;
+import org.shortfall.harness.workload.Schedule;
+
+/** A report for a person. */
+public final class ReportText {
+    private static final int GAPS_SHOWN = 12;
+
+    private final StringJoiner lines = new StringJoiner(System.lineSeparator());
+
+    private ReportText() {}
+
+    public static String of(Report report) {
+        ReportText text = new ReportText();
+        BookShape book = report.run().book();
+        Schedule schedule = report.run().schedule();
+        text.lines.add(String.format(
+                Locale.ROOT,
+                "Scale %s, seed %d, %s day: %,d accounts, %,d positions, %,d instruments. %d s a step, after %d s of warm-up.",
+                book.scale(),
+                book.seed(),
+                schedule.day().name().toLowerCase(Locale.ROOT),
+                book.accounts(),
+                book.positions(),
+                book.instruments(),
+                schedule.stepLengthS(),
+                schedule.warmUpS()));
+        report.steps().forEach(text::step);
+        text.events(report);
+        text.checks(report);
+        return text.lines.toString();
+    }
+
+    private void step(StepFigures step) {
+        lines.add("");
+        lines.add(String.format(
+                Locale.ROOT,
+                "%,d fills/s of %,d offered; %,d ticks/s of %,d at each site; %,d reads/s of %,d. Site %s led.",
+                step.fillsPerS(),
+                step.offered().fillsPerS(),
+                step.ticksPerS(),
+                step.offered().ticksPerS(),
+                step.readsPerS(),
+                step.offered().readsPerS(),
+                step.leaderSite()));
+        step.sites().forEach(this::site);
+        step.nodes().forEach(this::node);
+    }
+
+    private void site(String name, SiteFigures site) {
+        lines.add(String.format(
+                Locale.ROOT,
+                "  %-28s %9s %9s %9s %9s %12s",
+                "site " + name + ", ms",
+                "p50",
+                "p99",
+                "p99.9",
+                "max",
+                "count"));
+        site.waits()
+                .forEach((measure, waits) -> lines.add(String.format(
+                        Locale.ROOT,
+                        "    %-26s %9.2f %9.2f %9.2f %9.2f %,12d",
+                        measure.replace('_', ' '),
+                        waits.p50Ms(),
+                        waits.p99Ms(),
+                        waits.p999Ms(),
+                        waits.maxMs(),
+                        waits.count())));
+        lines.add(String.format(
+                Locale.ROOT,
+                "    %,d of %,d answers were stale; %,d accounts crossed zero a second",
+                site.staleAnswers(),
+                site.answers(),
+                site.crossingsPerS()));
+    }
+
+    private void node(String name, NodeFigures node) {
+        String sent = node.farBytesPerS().entrySet().stream()
+                .map(peer -> String.format(Locale.ROOT, ", %.2f MB/s to %s", peer.getValue() / 1e6, peer.getKey()))
+                .collect(Collectors.joining());
+        lines.add(String.format(
+                Locale.ROOT,
+                "  node %s: %.2f cores, %,d to %,d MiB (peak %,d)%s",
+                name,
+                node.cores(),
+                node.firstResidentMib(),
+                node.lastResidentMib(),
+                node.peakResidentMib(),
+                sent));
+    }
+
+    private void events(Report report) {
+        lines.add("");
+        lines.add("Gaps of " + Gap.LEAST_NS / 1_000_000 + " ms or more in acknowledgements: "
+                + report.gaps().size() + (report.gaps().size() > GAPS_SHOWN ? ", the longest being" : ""));
+        report.gaps().stream()
+                .sorted(Comparator.comparingDouble(AckGap::lengthMs).reversed())
+                .limit(GAPS_SHOWN)
+                .sorted(Comparator.comparingDouble(AckGap::atS))
+                .forEach(gap -> lines.add(String.format(
+                        Locale.ROOT,
+                        "  at %.3f s: %.1f ms at site %s, shard %d",
+                        gap.atS(),
+                        gap.lengthMs(),
+                        gap.site(),
+                        gap.shard())));
+        lines.add("Leader changes: " + report.leaderChanges().size());
+        report.leaderChanges()
+                .forEach(change -> lines.add(String.format(
+                        Locale.ROOT, "  by %.0f s: %s, term %d", change.seenAtS(), change.leader(), change.term())));
+        lines.add(String.format(
+                Locale.ROOT,
+                "%,d fills acknowledged, %,d repeats answered as duplicates, %,d waits unfinished.",
+                report.acknowledgedFills(),
+                report.duplicateAcks(),
+                report.unfinishedWaits()));
+        if (!report.everyPart()) {
+            lines.add("These are not all of the run's load processes, so the rates are short.");
+        }
+    }
+
+    private void checks(Report report) {
+        Checks checks = report.checks();
+        if (report.wrong() == null) {
+            lines.add("Wrong: not known until the run is checked with `bench report --cluster DIR FILE...`.");
+            return;
+        }
+        lines.add(String.format(
+                Locale.ROOT,
+                "Wrong: %,d. Checked %,d final answers against the fills sent, %,d samples against recomputation (%,d more were past the node's history), and %,d between sites.",
+                report.wrong(),
+                checks.finalAnswers(),
+                checks.recomputedSamples(),
+                checks.samplesPastHistory(),
+                checks.equalTagPairs()));
+        checks.firstWrongs().forEach(what -> lines.add("  " + what));
+    }
+}

@@ -1,0 +1,31 @@
+package org.shortfall.harness.report;
+
+import org.shortfall.harness.results.Count;
+import org.shortfall.harness.results.Meter;
+import org.shortfall.harness.results.NodeReading;
+import org.shortfall.harness.workload.Schedule;
+
+/** A span of a run. */
+record Window(long fromNs, long toNs) {
+    static Window ofStep(Schedule schedule, int step) {
+        long fromS = schedule.warmUpS() + (long) step * schedule.stepLengthS();
+        return new Window(fromS * Schedule.NS_PER_S, (fromS + schedule.stepLengthS()) * Schedule.NS_PER_S);
+    }
+
+    static double seconds(long timeNs) {
+        return Math.round(timeNs / 1e6) / 1e3;
+    }
+
+    long sum(Meter meter, Count count) {
+        return meter.timeline().sum(count, fromNs, toNs);
+    }
+
+    long perS(Meter meter, Count count) {
+        return Math.round(sum(meter, count) * 1e9 / (toNs - fromNs));
+    }
+
+    /** A node is read once a second, a moment after the second. */
+    boolean holds(NodeReading reading) {
+        return reading.atNs() >= fromNs && reading.atNs() < toNs + Schedule.NS_PER_S / 2;
+    }
+}

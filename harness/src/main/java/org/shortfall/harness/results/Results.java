@@ -1,0 +1,89 @@
+package org.shortfall.harness.results;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.harness.workload.Source;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Limits;
+
+/**
+ * What some or all of a run's load processes measured.
+ *
+ * @param verdict null until the run has been checked
+ */
+public record Results(
+        int version,
+        Run run,
+        List<Part> parts,
+        SortedMap<String, Meter> sites,
+        List<NodeReading> readings,
+        @Nullable Verdict verdict) {
+    public static final int VERSION = 1;
+
+    public Results {
+        Limits.whole("the version of a result file", version, VERSION, VERSION);
+    }
+
+    public static Results of(Run run, Part part, Meter meter, List<NodeReading> readings) {
+        return new Results(VERSION, run, List.of(part), new TreeMap<>(Map.of(part.site(), meter)), readings, null);
+    }
+
+    /** Refuses results of different runs, and a part that is there twice. */
+    public static Results merge(List<Results> all) {
+        Run run = all.getFirst().run();
+        List<Part> parts = new ArrayList<>();
+        SortedMap<String, Meter> sites = new TreeMap<>();
+        List<NodeReading> readings = new ArrayList<>();
+        Verdict verdict = null;
+        for (Results results : all) {
+            if (!results.run().equals(run)) {
+                throw new InvalidInputException("the results are of different runs: " + run + " and " + results.run());
+            }
+            if (!Collections.disjoint(parts, results.parts())) {
+                throw new InvalidInputException("one of the parts " + results.parts() + " is there twice");
+            }
+            parts.addAll(results.parts());
+            results.sites()
+                    .forEach((site, meter) -> sites.computeIfAbsent(site, _ -> Meter.of(run.schedule()))
+                            .add(meter));
+            readings.addAll(results.readings());
+            verdict = graver(verdict, results.verdict());
+        }
+        readings.sort(Comparator.comparingLong(NodeReading::atNs));
+        return new Results(VERSION, run, parts, sites, readings, verdict);
+    }
+
+    private static @Nullable Verdict graver(@Nullable Verdict one, @Nullable Verdict other) {
+        return one == null
+                        || (other != null
+                                && other.wrongs().count() > one.wrongs().count())
+                ? other
+                : one;
+    }
+
+    public Results with(Verdict newVerdict) {
+        return new Results(version, run, parts, sites, readings, newVerdict);
+    }
+
+    public List<Sample> samples() {
+        return sites.values().stream()
+                .flatMap(meter -> meter.samples().stream())
+                .toList();
+    }
+
+    /** Whether every part of every site is here. */
+    public boolean hasEveryPart() {
+        return sites.size() == Source.SITES
+                && parts.stream()
+                        .allMatch(part -> parts.stream()
+                                        .filter(other -> other.site().equals(part.site()))
+                                        .count()
+                                == part.parts());
+    }
+}

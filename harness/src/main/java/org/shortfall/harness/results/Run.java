@@ -1,0 +1,20 @@
+package org.shortfall.harness.results;
+
+import org.shortfall.harness.workload.BookShape;
+import org.shortfall.harness.workload.Schedule;
+import org.shortfall.harness.workload.Source;
+
+/**
+ * All that load processes must agree on.
+ *
+ * @param startMs when the warm-up starts, in milliseconds since 1970; it also names the run's sources
+ */
+public record Run(BookShape book, Schedule schedule, long startMs) {
+    public String sourceName(Source source) {
+        return "venue-" + source.index() + "-" + Long.toString(startMs, Character.MAX_RADIX);
+    }
+
+    public long sourceTimeNs(long runTimeNs) {
+        return startMs * 1_000_000 + runTimeNs;
+    }
+}

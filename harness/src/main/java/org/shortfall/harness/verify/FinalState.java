@@ -1,0 +1,48 @@
+package org.shortfall.harness.verify;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.shortfall.harness.results.Run;
+import org.shortfall.harness.results.Wrongs;
+import org.shortfall.harness.workload.Accounts;
+import org.shortfall.harness.workload.OpeningBook;
+import org.shortfall.harness.workload.PricePaths;
+import org.shortfall.harness.workload.Schedule;
+import org.shortfall.harness.workload.Valuer;
+import org.shortfall.harness.workload.Workload;
+import org.shortfall.model.Answer;
+import org.shortfall.model.Margin;
+
+/**
+ * Every account's margin after some runs, worked out with no help from the cluster: the opening book, the generator's
+ * fills, the closing ticks and the reference calculation. A lost or doubled fill leaves its account differing from it.
+ */
+public final class FinalState {
+    private final Accounts accounts;
+    private final List<Margin> margins;
+
+    /** {@code runs} are all that the book has had since it was loaded, the latest last. */
+    public FinalState(Workload workload, List<Run> runs) {
+        accounts = workload.accounts();
+        Schedule last = runs.getLast().schedule();
+        PricePaths prices = workload.prices(last);
+        Valuer atClose = new Valuer(workload, instrument -> prices.cents(instrument, last.closingNs()));
+        OpeningBook opening = new OpeningBook(workload);
+        CashRecord cash = new CashRecord(workload, runs);
+        margins = accounts.mapInParallel(account ->
+                atClose.value(account, opening.account(account).cash().add(cash.change(account))));
+    }
+
+    /** Adds a wrong for each account that a site's export lacks or values otherwise. */
+    public void compare(String site, List<Answer> export, Wrongs wrongs) {
+        Map<String, Margin> exported = export.stream().collect(Collectors.toMap(Answer::account, Answer::margin));
+        for (int account = 0; account < accounts.count(); account++) {
+            Margin found = exported.get(accounts.name(account));
+            if (!margins.get(account).equals(found)) {
+                wrongs.add(accounts.name(account) + " ended at site " + site + " as " + found
+                        + ", but the fills that were sent make it " + margins.get(account));
+            }
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package org.shortfall.harness.verify;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.harness.results.Json;
+import org.shortfall.harness.results.Run;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Limits;
+
+/**
+ * The runs that a loaded book has had, noted in this host's copy of the cluster's folder. The final check needs them
+ * all, since each one moved cash.
+ */
+public final class RunLog {
+    private static final int VERSION = 1;
+
+    private final Path folder;
+
+    private record Entry(int version, Run run) {
+        Entry {
+            Limits.whole("the version of a run's note", version, VERSION, VERSION);
+        }
+    }
+
+    public RunLog(ClusterFolder cluster) {
+        folder = cluster.path()
+                .resolve("bench-runs")
+                .resolve(cluster.config().id().toString());
+    }
+
+    public void note(Run run) {
+        Json.write(folder.resolve(run.startMs() + ".json"), new Entry(VERSION, run));
+    }
+
+    /** Every run up to this one, which must be the latest: the cluster now shows only that one's end. */
+    List<Run> upTo(Run run) {
+        note(run);
+        try (Stream<Path> files = Files.list(folder)) {
+            List<Run> runs = files.map(file -> Json.read(file, Entry.class).run())
+                    .sorted(Comparator.comparingLong(Run::startMs))
+                    .toList();
+            if (!runs.getLast().equals(run)) {
+                throw new InvalidInputException(
+                        "only the latest run can be checked against the cluster, and this one has been followed by another");
+            }
+            return runs;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

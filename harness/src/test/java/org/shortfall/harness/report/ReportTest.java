@@ -1,0 +1,116 @@
+package org.shortfall.harness.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.shortfall.harness.results.Count;
+import org.shortfall.harness.results.Gap;
+import org.shortfall.harness.results.Json;
+import org.shortfall.harness.results.Measure;
+import org.shortfall.harness.results.Meter;
+import org.shortfall.harness.results.NodeReading;
+import org.shortfall.harness.results.Part;
+import org.shortfall.harness.results.Results;
+import org.shortfall.harness.results.Run;
+import org.shortfall.harness.results.Sample;
+import org.shortfall.harness.results.Verdict;
+import org.shortfall.harness.results.Wrongs;
+import org.shortfall.harness.workload.BookShape;
+import org.shortfall.harness.workload.Day;
+import org.shortfall.harness.workload.Schedule;
+import org.shortfall.model.Margin;
+import org.shortfall.model.Tag;
+
+class ReportTest {
+    private static final long MS = 1_000_000;
+    private static final BookShape SHAPE = new BookShape(0.001, 1, false);
+    private static final Schedule SCHEDULE = new Schedule(1, Day.PEAK, true, 1, 2, List.of(SHAPE.peak()));
+    private static final Run RUN = new Run(SHAPE, SCHEDULE, 1_000);
+    private static final Verdict CLEAN = new Verdict(360, 10, 0, new Wrongs());
+
+    /** A fill every 10 ms, each answered after {@code waitMs}, except that those in the warm-up take ten times as long. */
+    private static Results part(String site, String part, long waitMs, long leadingTerm, String equity) {
+        Meter meter = Meter.of(SCHEDULE);
+        for (long atNs = 0; atNs < SCHEDULE.endNs(); atNs += 10 * MS) {
+            meter.time(Measure.FILL_TO_ANSWER, atNs, atNs + waitMs * MS * (SCHEDULE.stepAt(atNs) < 0 ? 10 : 1));
+            meter.count(Count.FILLS, atNs);
+        }
+        meter.gaps().add(new Gap(1, 1_500 * MS, (1_600 + waitMs) * MS));
+        meter.samples()
+                .add(new Sample(
+                        "ACC1", new Tag(1, 7, 2), new Margin(new BigDecimal(equity), BigDecimal.TEN, false, false)));
+        NodeReading reading = new NodeReading(
+                2_000 * MS + leadingTerm, site + "1", site, 1, leadingTerm > 0, leadingTerm, 0, Map.of(), Map.of());
+        return Results.of(RUN, Part.parse(site, part), meter, List.of(reading));
+    }
+
+    private static List<Results> everyPart(String equityAtC) {
+        return List.of(
+                part("a", "1/1", 9, 0, "5.00"),
+                part("b", "1/2", 3, 4, "5.00"),
+                part("b", "2/2", 5, 0, "5.00"),
+                part("c", "1/1", 40, 0, equityAtC));
+    }
+
+    @Test
+    void mergesFilesAndReportsTheLeadersSiteWithoutTheWarmUp(@TempDir Path folder) {
+        List<Results> read = new ArrayList<>();
+        for (Results part : everyPart("5.00")) {
+            Json.write(folder.resolve("part.json"), part.with(CLEAN));
+            read.add(Json.read(folder.resolve("part.json"), Results.class));
+        }
+        Report report = Report.of(Results.merge(read));
+
+        assertThat(report.firstStep().leaderSite()).isEqualTo("b");
+        assertThat(report.firstStep().fillToAnswerP99Ms()).isCloseTo(5, withinPercentage(1));
+        assertThat(report.firstStep().fillsPerS()).isEqualTo(400);
+        assertThat(report.gaps())
+                .containsExactly(
+                        new AckGap("a", 1, 1.5, 109), new AckGap("b", 1, 1.5, 105), new AckGap("c", 1, 1.5, 140));
+        assertThat(report.everyPart()).isTrue();
+        assertThat(report.wrong()).isZero();
+        assertThat(Json.text(report))
+                .contains(
+                        "\"fills_per_s\":400",
+                        "\"ticks_per_s\"",
+                        "\"fill_to_answer_p99_ms\"",
+                        "\"tick_to_breach_p99_ms\"",
+                        "\"stale_share\"",
+                        "\"wrong\":0");
+    }
+
+    @Test
+    void sitesThatDifferAtOneTagAreWrong() {
+        Report report = Report.of(Results.merge(everyPart("5.01")).with(CLEAN));
+        assertThat(report.wrong()).isOne();
+        assertThat(ReportText.of(report)).contains("Wrong: 1.", "5.01");
+    }
+
+    @Test
+    void anUncheckedRunIsNotCalledRight() {
+        assertThat(Report.of(Results.merge(everyPart("5.00"))).wrong()).isNull();
+    }
+
+    @Test
+    void saysThatAPartIsMissing() {
+        List<Results> parts = new ArrayList<>(everyPart("5.00"));
+        parts.remove(2);
+        assertThat(Report.of(Results.merge(parts)).everyPart()).isFalse();
+    }
+
+    @Test
+    void refusesAPartTwiceAndPartsOfAnotherRun() {
+        Results part = part("a", "1/1", 9, 0, "5.00");
+        Results other = Results.of(new Run(SHAPE, SCHEDULE, 2_000), new Part("b", 1, 1), Meter.of(SCHEDULE), List.of());
+        assertThatThrownBy(() -> Results.merge(List.of(part, part))).hasMessageContaining("twice");
+        assertThatThrownBy(() -> Results.merge(List.of(part, other))).hasMessageContaining("different runs");
+    }
+}

@@ -1,0 +1,115 @@
+package org.shortfall.harness.verify;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.function.LongToIntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.shortfall.harness.results.Run;
+import org.shortfall.harness.results.Wrongs;
+import org.shortfall.harness.workload.BookShape;
+import org.shortfall.harness.workload.Day;
+import org.shortfall.harness.workload.FillStream;
+import org.shortfall.harness.workload.Holding;
+import org.shortfall.harness.workload.Instruments;
+import org.shortfall.harness.workload.OpeningBook;
+import org.shortfall.harness.workload.PricePaths;
+import org.shortfall.harness.workload.Schedule;
+import org.shortfall.harness.workload.Source;
+import org.shortfall.harness.workload.Valuer;
+import org.shortfall.harness.workload.Workload;
+import org.shortfall.margin.Book;
+import org.shortfall.margin.Terms;
+import org.shortfall.model.Account;
+import org.shortfall.model.Answer;
+import org.shortfall.model.Tag;
+
+/** Plays a run into the margin engine, faithfully or not, and sees what the final check makes of the outcome. */
+class FinalStateTest {
+    private static final BookShape SHAPE = new BookShape(0.003, 5, false);
+    private static final Workload WORKLOAD = new Workload(SHAPE);
+    private static final Schedule SCHEDULE = new Schedule(5, Day.PEAK, true, 0, 3, List.of(SHAPE.peak()));
+    private static final Run RUN = new Run(SHAPE, SCHEDULE, 0);
+
+    @Test
+    void findsNothingWrongWhenEveryFillIsAppliedOnce() {
+        assertThat(wrongs(List.of(RUN), export(_ -> 1))).isZero();
+    }
+
+    @Test
+    void findsAnyOneFillLostOrDoubled() {
+        for (long victim = 0; victim < 3_000; victim += 97) {
+            long chosen = victim;
+            assertThat(wrongs(List.of(RUN), export(fill -> fill == chosen ? 0 : 1)))
+                    .isOne();
+            assertThat(wrongs(List.of(RUN), export(fill -> fill == chosen ? 2 : 1)))
+                    .isOne();
+        }
+    }
+
+    @Test
+    void findsAWholeRunLostThoughItLeavesTheHoldingsAlone() {
+        assertThat(wrongs(List.of(RUN), export(_ -> 0))).isGreaterThan(100);
+    }
+
+    @Test
+    void countsEarlierRunsOnTheSameBook() {
+        List<Run> both = List.of(RUN, new Run(SHAPE, SCHEDULE, 9_000));
+        assertThat(wrongs(both, export(_ -> 2))).isZero();
+        assertThat(wrongs(both, export(_ -> 1))).isGreaterThan(100);
+    }
+
+    @Test
+    void findsAnAccountMissing() {
+        assertThat(wrongs(List.of(RUN), export(_ -> 1).subList(1, SHAPE.accounts())))
+                .isOne();
+    }
+
+    private static long wrongs(List<Run> runs, List<Answer> export) {
+        Wrongs wrongs = new Wrongs();
+        new FinalState(WORKLOAD, runs).compare("a", export, wrongs);
+        return wrongs.count();
+    }
+
+    private static List<Answer> export(LongToIntFunction timesApplied) {
+        Book book = openingBookAtClosingMarks();
+        long fills = 0;
+        for (Source source : Source.all()) {
+            for (FillStream fill = WORKLOAD.fills(SCHEDULE, source); fill.next(); ) {
+                for (int left = timesApplied.applyAsInt(fills++); left > 0; left--) {
+                    book.fill(
+                            fill.account(),
+                            fill.book(),
+                            fill.instrument(),
+                            fill.quantity(),
+                            fill.priceCents() * Instruments.CENT);
+                }
+            }
+        }
+        return IntStream.range(0, SHAPE.accounts())
+                .mapToObj(a ->
+                        new Answer(WORKLOAD.accounts().name(a), book.value(a).margin(), new Tag(1, 1, 1), 0, false))
+                .toList();
+    }
+
+    private static Book openingBookAtClosingMarks() {
+        PricePaths prices = WORKLOAD.prices(SCHEDULE);
+        Valuer closing = new Valuer(WORKLOAD, instrument -> prices.cents(instrument, SCHEDULE.closingNs()));
+        Book book = new Book();
+        for (int i = 0; i < SHAPE.instruments(); i++) {
+            book.defineInstrument(
+                    i, closing.listing(i).terms(), closing.listing(i).mark());
+            book.setScenarios(i, closing.listing(i).scenarios());
+        }
+        List<Account> accounts = new OpeningBook(WORKLOAD).accounts();
+        for (int a = 0; a < accounts.size(); a++) {
+            book.defineAccount(a, accounts.get(a).method());
+            book.addCash(a, Terms.USD, accounts.get(a).cash());
+            for (Holding held : WORKLOAD.positions().of(a)) {
+                book.open(a, held.book(), held.instrument(), held.quantity());
+            }
+        }
+        return book;
+    }
+}
