@@ -1,0 +1,68 @@
+package org.shortfall.gateway;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.cfg.EnumFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Function;
+import org.shortfall.model.Answer;
+import org.shortfall.model.Margin;
+import org.shortfall.model.Token;
+
+/** The product's JSON: names in snake case, and decimals as strings. */
+public final class Json {
+    static final ObjectMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
+                    .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                    .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+                    .build())
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
+            .addModule(new SimpleModule()
+                    .addSerializer(BigDecimal.class, as(BigDecimal::toPlainString))
+                    .addSerializer(LocalDate.class, as(LocalDate::toString))
+                    .addSerializer(Token.class, as(Token::toString))
+                    .addSerializer(Margin.class, as(JsonViews::margin))
+                    .addSerializer(Answer.class, as(JsonViews::answer)))
+            .build();
+
+    private Json() {}
+
+    /** UTF-8, on one line. */
+    public static byte[] encode(Object value) {
+        try {
+            return MAPPER.writeValueAsBytes(value);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Names and values in turn. More may be added to the result. */
+    static Map<String, Object> object(Object... namesAndValues) {
+        Map<String, Object> fields = LinkedHashMap.newLinkedHashMap(namesAndValues.length + 12);
+        for (int i = 0; i < namesAndValues.length; i += 2) {
+            fields.put((String) namesAndValues[i], namesAndValues[i + 1]);
+        }
+        return fields;
+    }
+
+    private static <T> JsonSerializer<T> as(Function<T, Object> view) {
+        return new JsonSerializer<>() {
+            @Override
+            public void serialize(T value, JsonGenerator out, SerializerProvider provider) throws IOException {
+                provider.defaultSerializeValue(view.apply(value), out);
+            }
+        };
+    }
+}

@@ -1,0 +1,56 @@
+package org.shortfall.model.rows;
+
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.model.InvalidInputException;
+
+/** One row's values, by column name and type. A method that takes a default allows an absent or empty value. */
+public interface Fields {
+    boolean has(String column);
+
+    String name(String column);
+
+    long whole(String column);
+
+    long price(String column);
+
+    long rate(String column, long otherwise);
+
+    BigDecimal money(String column);
+
+    @Nullable
+    LocalDate dateOrNull(String column);
+
+    long timeNsOrNow(String column);
+
+    long nowNs();
+
+    default String name(String column, String otherwise) {
+        return has(column) ? name(column) : otherwise;
+    }
+
+    default long whole(String column, long otherwise) {
+        return has(column) ? whole(column) : otherwise;
+    }
+
+    default long price(String column, long otherwise) {
+        return has(column) ? price(column) : otherwise;
+    }
+
+    default <E extends Enum<E>> E choice(String column, E[] choices) {
+        String text = name(column);
+        for (E choice : choices) {
+            if (choice.name().equalsIgnoreCase(text)) {
+                return choice;
+            }
+        }
+        String known = Arrays.stream(choices)
+                .map(choice -> choice.name().toLowerCase(Locale.ROOT))
+                .collect(Collectors.joining(", "));
+        throw new InvalidInputException("%s '%s' is not one of %s".formatted(column, text, known));
+    }
+}

@@ -1,0 +1,52 @@
+package org.shortfall.model.rows;
+
+import java.util.List;
+import java.util.Locale;
+import org.shortfall.model.Input;
+
+/** The kinds of row, and their columns. */
+public enum RowKind {
+    INSTRUMENTS(
+            "instrument kind price",
+            "multiplier underlying strike expiry contract_margin long_rate short_rate option_rate move_down move_up"
+                    + " liquid_quantity addon_rate currency feed"),
+    SCENARIOS("instrument down5 down4 down3 down2 down1 up1 up2 up3 up4 up5", ""),
+    ACCOUNTS("account", "method cash"),
+    POSITIONS("account instrument quantity", "book"),
+    FILLS("source sequence account instrument quantity price", "book time"),
+    CASH("source sequence account amount", "currency"),
+    PRICES("instrument price", "time");
+
+    private final String required;
+    private final String optional;
+
+    RowKind(String required, String optional) {
+        this.required = required;
+        this.optional = optional;
+    }
+
+    public List<String> required() {
+        return List.of(required.split(" "));
+    }
+
+    public List<String> optional() {
+        return optional.isEmpty() ? List.of() : List.of(optional.split(" "));
+    }
+
+    public Input read(Fields row) {
+        return switch (this) {
+            case INSTRUMENTS -> Inputs.instrument(row);
+            case SCENARIOS -> Inputs.scenarios(row);
+            case ACCOUNTS -> Inputs.account(row);
+            case POSITIONS -> Inputs.position(row);
+            case FILLS -> Inputs.fill(row);
+            case CASH -> Inputs.cash(row);
+            case PRICES -> Inputs.tick(row);
+        };
+    }
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}
