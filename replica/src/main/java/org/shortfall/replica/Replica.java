@@ -170,7 +170,7 @@ public final class Replica {
 
     /** Call once no stage runs any more. */
     public void close() {
-        transfers.closeOlderThan(Long.MAX_VALUE);
+        transfers.releaseOlderThan(Long.MAX_VALUE);
         journal.close();
     }
 
@@ -207,7 +207,7 @@ public final class Replica {
     private void onSnapshotTaken(Snapshot snapshot, long stateHash) {
         sequencer.compact(snapshot);
         long oldestInUse = sequencer.oldestSnapshotInUse();
-        stages.snapshots().execute(() -> transfers.closeOlderThan(oldestInUse));
+        stages.snapshots().execute(() -> transfers.trim(oldestInUse));
         report.count("snapshots");
         hashes.onOwnHash(snapshot.index(), stateHash);
         reportHashes();

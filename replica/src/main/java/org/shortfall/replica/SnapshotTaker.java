@@ -89,7 +89,6 @@ final class SnapshotTaker {
                 finished.publish();
             }
             Snapshot snapshot = SnapshotTransfers.describe(folder.snapshots(), id);
-            folder.trim();
             stages.sequencer().execute(() -> {
                 busy = false;
                 listener.onTaken(snapshot, stateHash);

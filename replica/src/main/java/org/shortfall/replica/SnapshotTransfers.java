@@ -17,11 +17,9 @@ import org.shortfall.storage.Snapshots;
 
 /** The files behind snapshots that go to or come from a peer. Confined to the snapshots' executor. */
 final class SnapshotTransfers {
-    private record Outgoing(Snapshot snapshot, SnapshotSource file) {}
-
     private final DataFolder folder;
     // An open file stays readable even if newer snapshots push it out of the folder.
-    private final Map<Integer, Outgoing> outgoingByPeer = new HashMap<>();
+    private final Map<SnapshotId, SnapshotSource> held = new HashMap<>();
     private @Nullable SnapshotReceiver incoming;
 
     SnapshotTransfers(DataFolder folder) {
@@ -40,38 +38,39 @@ final class SnapshotTransfers {
 
     /** Null if the snapshot is gone. A damaged one stops the node, whose next start discards it. */
     byte @Nullable [] read(ChunkRead read) {
-        Outgoing outgoing = outgoingByPeer.get(read.peer());
-        if (outgoing == null || !outgoing.snapshot().equals(read.snapshot())) {
-            endOutgoing(read.peer());
-            if (!folder.snapshots().list().contains(id(read.snapshot()))) {
-                return null;
+        SnapshotId id = id(read.snapshot());
+        if ((read.offset() == 0 || !held.containsKey(id)) && folder.snapshots().list().contains(id)) {
+            if (!folder.snapshots().isIntact(id)) {
+                throw new IllegalStateException("the snapshot at position " + id.position() + " is damaged");
             }
-            if (!folder.snapshots().isIntact(id(read.snapshot()))) {
-                throw new IllegalStateException(
-                        "the snapshot at position " + read.snapshot().position() + " is damaged");
-            }
-            outgoing = new Outgoing(read.snapshot(), folder.snapshots().send(id(read.snapshot())));
-            outgoingByPeer.put(read.peer(), outgoing);
+            hold(id);
+        }
+        SnapshotSource file = held.get(id);
+        if (file == null) {
+            return null;
         }
         byte[] chunk = new byte[read.length()];
-        outgoing.file().read(read.offset(), ByteBuffer.wrap(chunk));
+        file.read(read.offset(), ByteBuffer.wrap(chunk));
         return chunk;
     }
 
-    /** Lets go of the files that no transfer needs any more. */
-    void closeOlderThan(long index) {
-        for (int peer : List.copyOf(outgoingByPeer.keySet())) {
-            if (Objects.requireNonNull(outgoingByPeer.get(peer)).snapshot().index() < index) {
-                endOutgoing(peer);
+    /** Drops old history, but keeps readable the snapshots from {@code oldestInUse} on, which may be on offer. */
+    void trim(long oldestInUse) {
+        releaseOlderThan(oldestInUse);
+        folder.snapshots().list().stream().filter(id -> id.index() >= oldestInUse).forEach(this::hold);
+        folder.trim();
+    }
+
+    void releaseOlderThan(long index) {
+        for (SnapshotId id : List.copyOf(held.keySet())) {
+            if (id.index() < index) {
+                Objects.requireNonNull(held.remove(id)).close();
             }
         }
     }
 
-    private void endOutgoing(int peer) {
-        Outgoing ended = outgoingByPeer.remove(peer);
-        if (ended != null) {
-            ended.file().close();
-        }
+    private void hold(SnapshotId id) {
+        held.computeIfAbsent(id, folder.snapshots()::send);
     }
 
     void write(Snapshot snapshot, long offset, byte[] chunk) {
