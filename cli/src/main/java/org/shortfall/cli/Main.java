@@ -19,6 +19,7 @@ import picocli.CommandLine.ScopeType;
         sortOptions = false,
         usageHelpAutoWidth = true,
         subcommands = {
+            DemoCommand.class,
             InitCommand.class,
             NodeCommand.class,
             UpCommand.class,
@@ -29,6 +30,7 @@ import picocli.CommandLine.ScopeType;
             ExportCommand.class,
             RecomputeCommand.class,
             AttestCommand.class,
+            BenchCommand.class,
             CommandLine.HelpCommand.class
         })
 public final class Main {

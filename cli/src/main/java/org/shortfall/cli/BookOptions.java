@@ -1,0 +1,29 @@
+package org.shortfall.cli;
+
+import org.shortfall.harness.workload.BookShape;
+import picocli.CommandLine.Option;
+
+/** The options that choose the benchmark's book. */
+final class BookOptions {
+    @Option(
+            names = "--scale",
+            paramLabel = "X",
+            description =
+                    "The size, from 0.001 to 10. At 1 it is 9 million positions and 400,000 fills a second. Default: ${DEFAULT-VALUE}.")
+    private double scale = 0.1;
+
+    @Option(
+            names = "--seed",
+            paramLabel = "N",
+            description = "Another seed gives another book and other traffic. Default: ${DEFAULT-VALUE}.")
+    private long seed = 1;
+
+    @Option(
+            names = "--wide",
+            description = "Twenty times the instruments, with no instrument twice in the largest account.")
+    private boolean wide;
+
+    BookShape shape() {
+        return new BookShape(scale, seed, wide);
+    }
+}

@@ -1,0 +1,47 @@
+package org.shortfall.cli;
+
+import java.io.Console;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.harness.demo.Demo;
+import org.shortfall.harness.demo.Screen;
+import org.shortfall.harness.local.LocalCluster;
+import org.shortfall.harness.wan.WanProfile;
+import org.shortfall.harness.workload.BookShape;
+import org.shortfall.model.Limits;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The first thing to run. */
+@Command(
+        name = "demo",
+        description =
+                "Start three sites with a book and live traffic, show shortfalls, darken the leader's site and bring it back.")
+final class DemoCommand extends Subcommand {
+    @Option(
+            names = "--seconds",
+            paramLabel = "N",
+            description = "End after this many seconds of trading, at least 6. Default: go on until Ctrl-C.")
+    private @Nullable Integer seconds;
+
+    @Option(
+            names = "--scale",
+            paramLabel = "X",
+            description = "The size, as for `bench`. Default: to suit this machine.")
+    private double scale = Demo.scaleForThisMachine();
+
+    @Override
+    void run() {
+        if (seconds != null) {
+            Limits.whole("--seconds", seconds, 6, 86_400);
+        }
+        boolean terminal =
+                Optional.ofNullable(System.console()).map(Console::isTerminal).orElse(false);
+        Demo demo = new Demo(new BookShape(scale, 1, false), new Screen(out(), terminal));
+        LocalCluster.Options options = new LocalCluster.Options(
+                Launcher.commandPrefix(3), LocalCluster.DEFAULT_PARENT, 1, false, WanProfile.KESTREL);
+        if (!demo.play(options, seconds)) {
+            throw new IllegalStateException("the check found wrong answers");
+        }
+    }
+}
