@@ -12,9 +12,15 @@ import org.shortfall.model.Answer;
 final class LatestAnswers {
     private record Given(Answer answer, long atNs) {}
 
+    /** Fewer than this are not worth a scan. */
+    static final int MIN_SCANNED = 4096;
+
     private Map<String, Given> latest = new HashMap<>();
+    private long newestPosition;
+    private int scanAtSize = MIN_SCANNED;
 
     Answer inOrder(Answer answer, long nowNs) {
+        newestPosition = Math.max(newestPosition, answer.tag().position());
         Given given = new Given(answer, nowNs);
         Given earlier = latest.put(answer.account(), given);
         if (earlier == null || earlier.answer.tag().position() <= answer.tag().position()) {
@@ -26,15 +32,13 @@ final class LatestAnswers {
 
     /** No call in flight can bring an answer older than {@code position}. */
     void forgetUpTo(long position) {
-        if (!latest.isEmpty()) {
-            // A new map, because one that a stall has grown would stay slow to scan.
-            Map<String, Given> kept = HashMap.newHashMap(latest.size());
-            latest.forEach((account, given) -> {
-                if (given.answer.tag().position() > position) {
-                    kept.put(account, given);
-                }
-            });
-            latest = kept;
+        if (position >= newestPosition && !latest.isEmpty()) {
+            // A new map, because one that a stall has grown would stay slow to clear.
+            latest = HashMap.newHashMap(Math.min(latest.size(), MIN_SCANNED));
+            scanAtSize = MIN_SCANNED;
+        } else if (latest.size() >= scanAtSize) {
+            latest.values().removeIf(given -> given.answer.tag().position() <= position);
+            scanAtSize = Math.max(MIN_SCANNED, 2 * latest.size());
         }
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Margin;
@@ -16,7 +17,7 @@ class TablesTest {
     void anAnswerIsRememberedOnlyWhileAnOlderOneCanArrive() {
         LatestAnswers latest = new LatestAnswers();
         latest.inOrder(answer("A", 20), 0);
-        latest.inOrder(answer("B", 10), 0);
+        LongStream.range(0, LatestAnswers.MIN_SCANNED).forEach(i -> latest.inOrder(answer("B" + i, 10), 0));
         latest.forgetUpTo(10);
         assertThat(latest.size()).isEqualTo(1);
         assertThat(latest.inOrder(answer("A", 15), 7_000_000))
@@ -24,6 +25,8 @@ class TablesTest {
         assertThat(latest.inOrder(answer("A", 19), 8_000_000))
                 .isEqualTo(answer("A", 20).agedBy(8));
         assertThat(latest.inOrder(answer("A", 21), 9_000_000)).isEqualTo(answer("A", 21));
+        latest.forgetUpTo(21);
+        assertThat(latest.size()).isZero();
     }
 
     @Test

@@ -1,5 +1,6 @@
 package org.shortfall.node.session;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,10 +13,10 @@ import org.shortfall.model.InvalidInputException;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedOutcome;
-import org.shortfall.protocol.NameSpace;
 import org.shortfall.protocol.Smile;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.Listing;
+import org.shortfall.protocol.service.NameIds;
 import org.shortfall.protocol.service.Query;
 import org.shortfall.protocol.service.Reply;
 import org.shortfall.protocol.service.ShardService;
@@ -99,9 +100,7 @@ final class Calls {
         long id = read.id();
         String[] accounts = read.accounts().toArray(String[]::new);
         int[] ids = new int[accounts.length];
-        for (int i = 0; i < ids.length; i++) {
-            ids[i] = service.names().idOf(NameSpace.ACCOUNT, accounts[i]);
-        }
+        Arrays.fill(ids, NameIds.UNKNOWN);
         Reply<@Nullable Answer[]> reply = new Counted<>(id, ids.length, it -> new Response.Answered(id, it));
         service.read(accounts, ids, read.gate(), reply);
     }
