@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -35,6 +36,8 @@ public final class LedgerBench {
     private static final int FILLS = 10_000_000;
 
     private final SplittableRandom random = new SplittableRandom(1);
+    private final LongAccumulator longestFrontTaskNs = new LongAccumulator(Math::max, 0);
+    private final LongAccumulator longestPartitionTaskNs = new LongAccumulator(Math::max, 0);
     private final int partitions;
     private final Ledger ledger;
     private long sequence;
@@ -51,7 +54,12 @@ public final class LedgerBench {
     private void run() {
         List<ByteBuffer> book = book();
         time("load", 9_000_000, () -> apply(book, false));
-        apply(List.of(Rig.bytes(Epoch.of(1, Marks.NONE))), false);
+        List<ByteBuffer> missed = fills();
+        time("fills while catching up", FILLS, () -> apply(missed, false));
+        time("first sweep", 9_000_000, () -> {
+            ledger.apply(Rig.bytes(Epoch.of(1, Marks.NONE)));
+            apply(List.of(Rig.bytes(Epoch.of(2, Marks.NONE))), false);
+        });
         for (int round = 0; round < 3; round++) {
             List<ByteBuffer> fills = fills();
             time("fills", FILLS, () -> apply(fills, false));
@@ -93,9 +101,10 @@ public final class LedgerBench {
     }
 
     private Ledger newLedger() {
-        Executor front = thread();
-        List<Executor> others =
-                Stream.generate(LedgerBench::thread).limit(partitions).toList();
+        Executor front = thread(longestFrontTaskNs);
+        List<Executor> others = Stream.generate(() -> thread(longestPartitionTaskNs))
+                .limit(partitions)
+                .toList();
         return new Ledger(1, front, partitions == 0 ? List.of(front) : others, new LedgerListener() {});
     }
 
@@ -175,8 +184,14 @@ public final class LedgerBench {
         window.acquireUninterruptibly(32);
     }
 
-    private static Executor thread() {
-        return Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory());
+    private static Executor thread(LongAccumulator longestTaskNs) {
+        Executor thread =
+                Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory());
+        return task -> thread.execute(() -> {
+            long startNs = System.nanoTime();
+            task.run();
+            longestTaskNs.accumulate(System.nanoTime() - startNs);
+        });
     }
 
     private static <T> T await(Consumer<Consumer<T>> call) {
@@ -185,10 +200,16 @@ public final class LedgerBench {
         return result.join();
     }
 
-    private static void time(String what, long count, Runnable work) {
+    private void time(String what, long count, Runnable work) {
         long startNs = System.nanoTime();
         work.run();
         double seconds = (System.nanoTime() - startNs) / 1e9;
-        System.out.printf("%-26s %7.3f s %6.2f M/s%n", what, seconds, count / seconds / 1e6);
+        System.out.printf(
+                "%-26s %7.3f s %6.2f M/s; longest task: front %.1f ms, partition %.1f ms%n",
+                what,
+                seconds,
+                count / seconds / 1e6,
+                longestFrontTaskNs.getThenReset() / 1e6,
+                longestPartitionTaskNs.getThenReset() / 1e6);
     }
 }
