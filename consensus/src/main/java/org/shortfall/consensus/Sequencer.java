@@ -49,11 +49,11 @@ public final class Sequencer {
     public long tick(long nowNs) {
         AwakeClock clock = voter.clock();
         clock.advanceTo(nowNs);
+        voter.detector().shrinkIfDue();
         roles.checkTimers();
         voter.links().forEach(Link::greetIfDue);
         advance();
         voter.disk().markCommitIfDue();
-        voter.detector().shrinkIfDue();
         snapshots.trimLog(roles.followers());
         return clock.toRealNs(Math.min(roles.deadline(), clock.now() + AwakeClock.HEARTBEAT_NS));
     }

@@ -1,0 +1,61 @@
+# Failover in two far round trips
+
+## The problem
+
+A and B are 2 ms apart, and C is 35 ms from both. When A's site goes dark, acks should resume within 200 ms, and
+ideally 120. Textbook Raft needs three far round trips after detection (pre-vote, vote, first commit: 105 ms), a fourth
+if the leader has to look for the follower's matching entry, and a random delay so that B and C don't split the vote.
+
+## The design
+
+- **Canvass, then one binding vote.** A voter without a leader says so every 8 ms, with the end of its log. That raises
+  no term. A voter that has lost the leader too, and sees a better candidate than itself, enters the next term and
+  votes. B's canvass reaches C just as C's own timer fires, because C hears of the silence 17 ms later.
+- **No split vote, and no randomness.** All rank candidates alike: by log, then willingness, priority and number. Votes
+  go only upwards, so the best never votes. If C has the longer log it wins just as fast, and hands over later.
+- **The vote says where to start.** It carries the voter's commit index, so the winner's first message has entries.
+- **Followers greet each other** every 50 ms. A canvass counts only if its sender hears the recipient, or a node that
+  can send but not receive would be elected for ever. Without greetings, learning that takes another far hop.
+- **A hand-over is a vote.** The leader pauses proposals until its successor has them all, then votes for it. With a slow
+  disk it can't store a vote in time, so it steps down and the other two elect.
+- **Timers count only the time that the node was awake**, so its own pause is not the leader's silence.
+
+## Measurements
+
+All are of the core alone in simulated time, with jitter, 0.1% loss, 1 ms fsyncs and 2,000 entries/s. There is no real
+transport, scheduler or garbage collector in them. The gap is the longest time between two applied entries, as median /
+worst of 300 runs, in ms. A client's gap is longer by any forwarding to the new leader. Each variant was a temporary
+edit of one or two lines, and was not committed. Textbook pre-vote was not built; its 105 ms above is arithmetic.
+
+| Variant | Gap at B | Gap at C |
+|---|---|---|
+| **As built** (`FailoverTest`) | **118 / 126** | **83 / 120** |
+| As built, C has the longer log | 119 / 129 | 118 / 127 |
+| The winner waits for an ack before it sends entries | 154 / 162 | 118 / 157 |
+| No greetings between followers | 158 / 163 | 123 / 141 |
+| Followers don't infer commits | 118 / 157 | 119 / 127 |
+
+The oldest proof of being current at a survivor was 198 ms over 50 runs, inside the 250 ms freshness limit.
+
+## The timeout
+
+Needless elections in 20 minutes, one run each. "Pauses" stops the leader once a second for an exponential time with a
+mean of 20 ms, as an overloaded machine might.
+
+| Suspicion after | Gap at B | 0.1% or 5% loss | Pauses under 25 ms | Pauses |
+|---|---|---|---|---|
+| 26 ms, adapting | 102 / 105 | 0 | 0 | 78 |
+| 34 ms, adapting | 110 / 118 | 0 | 0 | 59 |
+| **42 ms, adapting** | **118 / 126** | **0** | **0** | **49** |
+| 42 ms, fixed | 118 / 126 | 0 | 0 | 176 |
+| 60 ms, adapting | 136 / 140 | 0 | 0 | 27 |
+
+Loss was expected to set the limit, and it does not: an election needs both followers to lose the leader at once, and
+even with a site dark 5% loss caused none. Pauses of the leader set it. 42 ms is the longest of these that meets the aim
+of 120 ms at the median. Shorter ones look free here only because the simulation has so few sources of delay.
+
+The timeout grows to one and a half times any silence that the leader outlives, at most doubling each time, and its
+excess halves every 5 s. A silence over 500 ms counts as a real outage and teaches nothing, or one failover would slow
+the next. The cost is that a failover just after a hiccup is slower by the excess.
+
+All this needs a channel for heartbeats and votes that never waits for a retransmission.
