@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.audit.Stops.Stop;
+import org.shortfall.ledger.AccountCopy;
 import org.shortfall.ledger.Census;
 import org.shortfall.ledger.Names;
 import org.shortfall.ledger.Valuation;
@@ -68,6 +69,13 @@ public final class Audit {
                 .toList();
         visit(accounts::contains, new Stops(stops));
         return Arrays.asList(answers);
+    }
+
+    /** One account and the market as they were, or null if the account was not known yet. */
+    public @Nullable AccountCopy copy(String account, long position) {
+        List<@Nullable AccountCopy> result = new ArrayList<>();
+        visit(account::equals, new Stops(List.of(new Stop(position, found -> result.add(found.copy(account))))));
+        return result.getFirst();
     }
 
     /** Why an account moved, or null if it is unknown at {@code to}. The files must hold every input in between. */

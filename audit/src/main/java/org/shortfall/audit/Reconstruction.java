@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.AccountCopy;
 import org.shortfall.ledger.BookEffects;
 import org.shortfall.ledger.Effects;
 import org.shortfall.ledger.Listing;
@@ -70,6 +71,14 @@ final class Reconstruction implements Effects {
         return holdings == null
                 ? null
                 : Valuation.of(account, Reference.value(holdings, state.presentMarket()), state.tag());
+    }
+
+    @Nullable
+    AccountCopy copy(String account) {
+        int id = state.names().accounts().id(account);
+        return id >= 0 && store.hasAccount(id)
+                ? new AccountCopy(state.tag(), store.write(id), state.frozenMarket(), state.names())
+                : null;
     }
 
     private boolean keeps(int account) {

@@ -7,14 +7,17 @@ import org.shortfall.model.Tag;
 
 /**
  * An account and the market at one tag, for a breakdown or a what-if by {@link org.shortfall.margin.Reference}. That
- * takes long for a large account, so do it away from the ledger's executors. Ids are those of {@link Ledger#names}.
+ * takes long for a large account, so do it away from the ledger's executors. Ids are those of {@link #names}.
  */
 public final class AccountCopy {
     private final Tag tag;
     private final byte[] packed;
     private final FrozenMarket market;
+    private final NameTables names;
 
-    AccountCopy(Tag tag, byte[] packed, FrozenMarket market) {
+    /** Takes the account as {@link Book#write} gives it. */
+    public AccountCopy(Tag tag, byte[] packed, FrozenMarket market, NameTables names) {
+        this.names = names;
         this.tag = tag;
         this.packed = packed;
         this.market = market;
@@ -27,6 +30,10 @@ public final class AccountCopy {
     /** Unpacks the account, anew on each call. */
     public Holdings holdings() {
         return Book.decode(ByteBuffer.wrap(packed));
+    }
+
+    public NameTables names() {
+        return names;
     }
 
     public FrozenMarket market() {

@@ -152,7 +152,9 @@ public final class Ledger {
                             tag,
                             false,
                             book -> done.accept(
-                                    book.hasAccount(local) ? new AccountCopy(tag, book.write(local), market) : null));
+                                    book.hasAccount(local)
+                                            ? new AccountCopy(tag, book.write(local), market, names())
+                                            : null));
         });
     }
 

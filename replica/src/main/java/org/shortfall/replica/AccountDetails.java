@@ -14,6 +14,7 @@ import org.shortfall.ledger.AccountCopy;
 import org.shortfall.ledger.NameTables;
 import org.shortfall.ledger.Valuation;
 import org.shortfall.margin.Breakdown;
+import org.shortfall.margin.Holdings;
 import org.shortfall.margin.Lot;
 import org.shortfall.margin.Reference;
 import org.shortfall.margin.Terms;
@@ -31,26 +32,27 @@ final class AccountDetails {
 
     private final AccountCopy copy;
     private final NameTables names;
+    private final Holdings holdings;
     private final Breakdown breakdown;
     private final Map<Integer, BigDecimal> usdPerUnit = new HashMap<>();
 
     private record Ranked<T>(T item, BigDecimal usd) {}
 
-    private AccountDetails(AccountCopy copy, NameTables names) {
+    private AccountDetails(AccountCopy copy) {
         this.copy = copy;
-        this.names = names;
-        breakdown = Reference.explain(copy.holdings(), copy.market());
+        names = copy.names();
+        holdings = copy.holdings();
+        breakdown = Reference.explain(holdings, copy.market());
         breakdown
                 .currencies()
                 .forEach(each -> usdPerUnit.put(each.currency(), Decimals.toBigDecimal(each.usdPerUnit())));
     }
 
-    static AccountDetail of(
-            Query.Detail query, @Nullable AccountCopy copy, NameTables names, Function<Valuation, Answer> aging) {
+    static AccountDetail of(Query.Detail query, @Nullable AccountCopy copy, Function<Valuation, Answer> aging) {
         if (copy == null) {
             throw QueryException.noSuchAccount(query.account());
         }
-        return new AccountDetails(copy, names).describe(query.account(), Math.max(0, query.limit()), aging);
+        return new AccountDetails(copy).describe(query.account(), Math.max(0, query.limit()), aging);
     }
 
     private AccountDetail describe(String account, int limit, Function<Valuation, Answer> aging) {
@@ -60,21 +62,14 @@ final class AccountDetails {
         List<AccountDetail.BookTotal> books = books(positions);
         List<AccountDetail.Position> largestPositions = largest(positions, limit);
         List<AccountDetail.Charge> largestCharges = largest(charges(), limit);
-        Valuation value = new Valuation(
-                account, breakdown.valuation().margin(), breakdown.valuation().feedMask(), copy.tag());
+        Valuation value = Valuation.of(account, breakdown.valuation(), copy.tag());
         return new AccountDetail(
-                aging.apply(value),
-                copy.holdings().method(),
-                cash,
-                books,
-                positions.size(),
-                largestPositions,
-                largestCharges);
+                aging.apply(value), holdings.method(), cash, books, positions.size(), largestPositions, largestCharges);
     }
 
     private List<Ranked<AccountDetail.Position>> positions() {
         List<Ranked<AccountDetail.Position>> positions = new ArrayList<>();
-        for (Lot lot : copy.holdings().lots()) {
+        for (Lot lot : holdings.lots()) {
             if (lot.quantity().signum() != 0) {
                 org.shortfall.margin.Listing listing = copy.market().listing(lot.instrument());
                 BigDecimal quantity = new BigDecimal(lot.quantity());

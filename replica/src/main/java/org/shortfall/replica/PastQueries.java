@@ -8,12 +8,14 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.audit.Audit;
 import org.shortfall.audit.NotRecordedException;
+import org.shortfall.ledger.AccountCopy;
 import org.shortfall.ledger.Valuation;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Movement;
 import org.shortfall.model.Tag;
 import org.shortfall.protocol.service.AccountAt;
 import org.shortfall.protocol.service.Failure;
+import org.shortfall.protocol.service.Forecast;
 import org.shortfall.protocol.service.Listing;
 import org.shortfall.protocol.service.Query;
 import org.shortfall.storage.StorageException;
@@ -29,7 +31,7 @@ record PastQueries(Supplier<Audit> files) {
             if (value == null) {
                 throw QueryException.noSuchAccount(wanted.account() + " at position " + wanted.position());
             }
-            answers.add(new Answer(value.account(), value.margin(), value.tag(), Answer.UNKNOWN_AGE, true));
+            answers.add(stale(value));
         }
         return new Listing(applied, answers, answers.size(), Answer.UNKNOWN_AGE, true);
     }
@@ -39,6 +41,17 @@ record PastQueries(Supplier<Audit> files) {
         requireReached(query.to(), applied);
         return replay(audit -> Optional.ofNullable(audit.why(query.account(), query.from(), query.to())))
                 .orElseThrow(() -> QueryException.noSuchAccount(query.account() + " at position " + query.to()));
+    }
+
+    Forecast whatIf(Query.WhatIf query, long position, Tag applied) {
+        requireReached(position, applied);
+        AccountCopy copy = replay(audit -> Optional.ofNullable(audit.copy(query.account(), position)))
+                .orElse(null);
+        return Forecasts.of(query, copy, PastQueries::stale);
+    }
+
+    private static Answer stale(Valuation value) {
+        return new Answer(value.account(), value.margin(), value.tag(), Answer.UNKNOWN_AGE, true);
     }
 
     private static void requireReached(long position, Tag applied) {

@@ -1,10 +1,14 @@
 package org.shortfall.replica;
 
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.Census;
 import org.shortfall.ledger.Ledger;
+import org.shortfall.ledger.Suspended;
 import org.shortfall.model.Answer;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.protocol.service.Catalogue;
@@ -12,6 +16,7 @@ import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.Gate;
 import org.shortfall.protocol.service.Query;
 import org.shortfall.protocol.service.Reply;
+import org.shortfall.protocol.service.SuspenseList;
 
 /** Answers the rare calls. Whatever takes long runs on the queries' executor, a bounded number at a time. */
 final class Queries {
@@ -38,28 +43,44 @@ final class Queries {
         switch (query) {
             case Query.Status _ -> stages.sequencer().execute(() -> report.status(reply::succeed));
             case Query.Attest attest -> stages.sequencer().execute(() -> commands.attest(attest, reply));
-            case Query.Export _ ->
-                run(gate, reply, call -> call.ledger.census(all -> call.list(all, Integer.MAX_VALUE)));
-            case Query.Shortfalls(int limit) ->
-                run(gate, reply, call -> call.ledger.shortfalls(worst -> call.list(worst, Math.max(0, limit))));
-            case Query.Detail detail ->
-                run(
-                        gate,
-                        reply,
-                        call -> call.ledger.copy(
-                                detail.account(),
-                                copy -> call.finish(
-                                        () -> AccountDetails.of(detail, copy, call.ledger.names(), call::answer))));
-            case Query.Instruments _ ->
-                run(
-                        gate,
-                        reply,
-                        call -> call.ledger.catalogue(all -> call.finish(() -> new Catalogue(all.stream()
-                                .map(org.shortfall.ledger.Listing::terms)
-                                .toList()))));
-            case Query.AsOf asOf -> run(gate, reply, call -> call.finish(() -> past.asOf(asOf, call.ledger.applied())));
-            case Query.Why why -> run(gate, reply, call -> call.finish(() -> past.why(why, call.ledger.applied())));
+            default -> run(gate, reply, call -> read(query, call));
         }
+    }
+
+    private void read(Query<?> query, Call call) {
+        Ledger ledger = call.ledger;
+        switch (query) {
+            case Query.Export _ -> ledger.census(all -> call.list(all, Integer.MAX_VALUE));
+            case Query.Shortfalls(int limit) -> ledger.shortfalls(worst -> call.list(worst, Math.max(0, limit)));
+            case Query.Detail detail ->
+                ledger.copy(detail.account(), call.then(copy -> AccountDetails.of(detail, copy, call::answer)));
+            case Query.WhatIf whatIf -> whatIf(whatIf, call);
+            case Query.Instruments _ -> ledger.catalogue(call.then(Queries::catalogue));
+            case Query.Suspense(int limit) -> ledger.suspense(Math.max(0, limit), call.then(Queries::suspense));
+            case Query.AsOf asOf -> call.finish(() -> past.asOf(asOf, ledger.applied()));
+            case Query.Why why -> call.finish(() -> past.why(why, ledger.applied()));
+            case Query.Status _, Query.Attest _ -> throw new IllegalArgumentException(query + " reads no ledger");
+        }
+    }
+
+    private void whatIf(Query.WhatIf query, Call call) {
+        Long position = query.position();
+        if (position == null) {
+            call.ledger.copy(query.account(), call.then(copy -> Forecasts.of(query, copy, call::answer)));
+        } else {
+            call.finish(() -> past.whatIf(query, position, call.ledger.applied()));
+        }
+    }
+
+    private static Catalogue catalogue(List<org.shortfall.ledger.Listing> listings) {
+        return new Catalogue(
+                listings.stream().map(org.shortfall.ledger.Listing::terms).toList());
+    }
+
+    private static SuspenseList suspense(List<Suspended> waiting) {
+        return new SuspenseList(waiting.stream()
+                .map(each -> new SuspenseList.Item(each.position(), each.input(), each.waitsFor()))
+                .toList());
     }
 
     private void run(Gate gate, Reply<Object> reply, Consumer<Call> start) {
@@ -89,6 +110,10 @@ final class Queries {
 
         void list(Census census, int limit) {
             finish(() -> answers.now(unordered).listing(census.tag(), census.accounts(), limit));
+        }
+
+        <T extends @Nullable Object> Consumer<T> then(Function<T, Object> work) {
+            return found -> finish(() -> work.apply(found));
         }
 
         void finish(Supplier<Object> work) {

@@ -39,7 +39,8 @@ final class SnapshotTransfers {
     /** Null if the snapshot is gone. A damaged one stops the node, whose next start discards it. */
     byte @Nullable [] read(ChunkRead read) {
         SnapshotId id = id(read.snapshot());
-        if ((read.offset() == 0 || !held.containsKey(id)) && folder.snapshots().list().contains(id)) {
+        if ((read.offset() == 0 || !held.containsKey(id))
+                && folder.snapshots().list().contains(id)) {
             if (!folder.snapshots().isIntact(id)) {
                 throw new IllegalStateException("the snapshot at position " + id.position() + " is damaged");
             }
@@ -57,7 +58,9 @@ final class SnapshotTransfers {
     /** Drops old history, but keeps readable the snapshots from {@code oldestInUse} on, which may be on offer. */
     void trim(long oldestInUse) {
         releaseOlderThan(oldestInUse);
-        folder.snapshots().list().stream().filter(id -> id.index() >= oldestInUse).forEach(this::hold);
+        folder.snapshots().list().stream()
+                .filter(id -> id.index() >= oldestInUse)
+                .forEach(this::hold);
         folder.trim();
     }
 

@@ -1,6 +1,7 @@
 package org.shortfall.protocol.service;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Movement;
 
 /** A rare call to one node, answered with an {@code R}. Adding one needs no work on the wire. */
@@ -55,6 +56,22 @@ public sealed interface Query<R> {
         @Override
         public Class<Movement> resultType() {
             return Movement.class;
+        }
+    }
+
+    /** An account's margin if something were to happen, now or at an earlier position. It changes nothing. */
+    record WhatIf(String account, @Nullable Long position, Supposition supposition) implements Query<Forecast> {
+        @Override
+        public Class<Forecast> resultType() {
+            return Forecast.class;
+        }
+    }
+
+    /** The oldest {@code limit} inputs in suspense. */
+    record Suspense(int limit) implements Query<SuspenseList> {
+        @Override
+        public Class<SuspenseList> resultType() {
+            return SuspenseList.class;
         }
     }
 

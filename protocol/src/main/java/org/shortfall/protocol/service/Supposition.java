@@ -1,0 +1,41 @@
+package org.shortfall.protocol.service;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Limits;
+
+/**
+ * Changes to try on a copy of an account. Prices move first, so a trade with no price is done at the new mark.
+ *
+ * @param stockMove moves every stock by this share of its price, and the options on it along with it; a {@link Decimals}
+ * @param prices marks by instrument, which take the place of that move
+ * @param cash by currency; negative for a withdrawal
+ */
+public record Supposition(long stockMove, Map<String, Long> prices, List<Trade> fills, Map<String, BigDecimal> cash) {
+    public static final int MAX_CHANGES = 1000;
+
+    /** A proposed fill. */
+    public record Trade(
+            String instrument, long quantity, @Nullable Long price) {
+        public Trade {
+            Limits.name("instrument", instrument);
+            Limits.quantity("quantity", quantity);
+            if (price != null) {
+                Limits.price("price", price);
+            }
+        }
+    }
+
+    public Supposition {
+        Limits.decimal("stock_move", stockMove, -Decimals.ONE, Limits.MAX_RATE);
+        Limits.whole("the number of changes", (long) prices.size() + fills.size() + cash.size(), 0, MAX_CHANGES);
+        prices.values().forEach(price -> Limits.price("price", price));
+        cash.values().forEach(amount -> Limits.amount("amount", amount));
+        prices = Map.copyOf(prices);
+        fills = List.copyOf(fills);
+        cash = Map.copyOf(cash);
+    }
+}

@@ -1,0 +1,91 @@
+package org.shortfall.replica;
+
+import java.math.BigDecimal;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.AccountCopy;
+import org.shortfall.ledger.Valuation;
+import org.shortfall.margin.Holdings;
+import org.shortfall.margin.Market;
+import org.shortfall.margin.Reference;
+import org.shortfall.margin.ShockedMarket;
+import org.shortfall.margin.Terms;
+import org.shortfall.model.Answer;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Kind;
+import org.shortfall.protocol.service.Forecast;
+import org.shortfall.protocol.service.Query;
+import org.shortfall.protocol.service.Supposition;
+
+/** Tries a supposition on a copy of an account, by the reference calculation. */
+record Forecasts(AccountCopy copy) {
+    static Forecast of(Query.WhatIf query, @Nullable AccountCopy copy, Function<Valuation, Answer> aging) {
+        if (copy == null) {
+            throw QueryException.noSuchAccount(query.account());
+        }
+        Forecasts forecasts = new Forecasts(copy);
+        Holdings holdings = copy.holdings();
+        var actual = Reference.value(holdings, copy.market());
+        var supposed = forecasts.value(holdings, query.supposition());
+        // A proposed trade may bring in a feed that the account does not use yet.
+        long feeds = actual.feedMask() | supposed.feedMask();
+        return new Forecast(
+                aging.apply(new Valuation(query.account(), actual.margin(), feeds, copy.tag())), supposed.margin());
+    }
+
+    private org.shortfall.margin.Valuation value(Holdings actual, Supposition supposition) {
+        Holdings holdings = actual;
+        Map<Integer, Long> marks = new HashMap<>();
+        supposition.prices().forEach((name, price) -> marks.put(listed(name), admitted(name, price)));
+        Market market = new ShockedMarket(copy.market(), supposition.stockMove(), marks);
+
+        for (Supposition.Trade trade : supposition.fills()) {
+            int instrument = listed(trade.instrument());
+            org.shortfall.margin.Listing listing = market.listing(instrument);
+            long price = trade.price() == null ? listing.mark() : admitted(trade.instrument(), trade.price());
+            // Books are netted before any charge, so it does not matter which takes the trade.
+            holdings = holdings.withFill(0, instrument, listing.terms(), trade.quantity(), price);
+        }
+        for (Map.Entry<String, BigDecimal> payment : supposition.cash().entrySet()) {
+            holdings = holdings.withCash(currency(payment.getKey()), payment.getValue());
+        }
+        return Reference.value(holdings, market);
+    }
+
+    private int currency(String code) {
+        if (code.equals(Instrument.BASE_CURRENCY)) {
+            return Terms.USD;
+        } else if (terms(listed(code)).kind() != Kind.FX) {
+            throw new InvalidInputException(code + " is not a currency");
+        }
+        return listed(code);
+    }
+
+    private long admitted(String instrument, long price) {
+        if (!terms(listed(instrument)).kind().admitsPrice(price)) {
+            throw new InvalidInputException(
+                    "only a future can have a negative price, and " + instrument + " is not one");
+        }
+        return price;
+    }
+
+    private int listed(String name) {
+        int id = copy.names().instruments().id(name);
+        if (!copy.market().isListed(id)) {
+            throw new InvalidInputException("there is no instrument " + name);
+        }
+        Terms terms = terms(id);
+        if ((terms.kind().isOption() && !copy.market().isListed(terms.underlying()))
+                || (terms.currency() != Terms.USD && !copy.market().isListed(terms.currency()))) {
+            throw new InvalidInputException("the underlying or the currency of " + name + " is not defined yet");
+        }
+        return id;
+    }
+
+    private Terms terms(int instrument) {
+        return copy.market().listing(instrument).terms();
+    }
+}
