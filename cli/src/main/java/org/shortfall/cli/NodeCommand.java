@@ -1,6 +1,9 @@
 package org.shortfall.cli;
 
 import org.jspecify.annotations.Nullable;
+import org.shortfall.cluster.Access;
+import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.gateway.Gateway;
 import org.shortfall.node.Node;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -23,7 +26,14 @@ final class NodeCommand extends Subcommand {
 
     @Override
     void run() throws InterruptedException {
-        Node node = Node.start(cluster.open(), name);
+        ClusterFolder folder = cluster.open();
+        try (Node node = Node.start(folder, name);
+                Gateway _ = Gateway.start(folder, folder.config().node(name), Access.only(folder.adminToken()))) {
+            runUntilStopped(node);
+        }
+    }
+
+    private void runUntilStopped(Node node) throws InterruptedException {
         Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop"));
         if (ownerPid != null) {
             ProcessHandle.of(ownerPid)

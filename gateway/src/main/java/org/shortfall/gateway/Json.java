@@ -3,6 +3,7 @@ package org.shortfall.gateway;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -18,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Function;
 import org.shortfall.model.Answer;
+import org.shortfall.model.Instrument;
 import org.shortfall.model.Margin;
 import org.shortfall.model.Token;
 
@@ -33,6 +35,7 @@ public final class Json {
                     .addSerializer(BigDecimal.class, as(BigDecimal::toPlainString))
                     .addSerializer(LocalDate.class, as(LocalDate::toString))
                     .addSerializer(Token.class, as(Token::toString))
+                    .addSerializer(Instrument.class, as(JsonViews::instrument))
                     .addSerializer(Margin.class, as(JsonViews::margin))
                     .addSerializer(Answer.class, as(JsonViews::answer)))
             .build();
@@ -55,6 +58,11 @@ public final class Json {
             fields.put((String) namesAndValues[i], namesAndValues[i + 1]);
         }
         return fields;
+    }
+
+    /** A record's fields, to which more may be added. */
+    static Map<String, Object> fieldsOf(Record value) {
+        return MAPPER.convertValue(value, new TypeReference<LinkedHashMap<String, Object>>() {});
     }
 
     private static <T> JsonSerializer<T> as(Function<T, Object> view) {

@@ -84,6 +84,10 @@ final class StatusReport {
             gauges.put("open_sources", (long) counts.openSources());
             gauges.put("identity_bytes", counts.identityBytes());
             gauges.put("wall_ns", clock.wallNs());
+            gauges.put("clock_error_ms", prices.clockErrorMs());
+            gauges.put("epoch_interval_us", prices.epochIntervalUs());
+            gauges.put("held_ticks", (long) prices.heldTicks());
+            totals.put("relayed_marks", prices.relayedMarks());
             done.accept(new NodeStatus(
                     settings.members().get(settings.self()),
                     settings.site(),

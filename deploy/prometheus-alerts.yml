@@ -1,0 +1,62 @@
+# Alert rules for a cluster that is scraped as the job "shortfall". See docs/http.md for the scrape configuration.
+groups:
+  - name: shortfall
+    rules:
+      - alert: ShortfallNodeDown
+        expr: up{job="shortfall"} == 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Its shard can't lose another site."
+      - alert: ShortfallShardHasNoLeader
+        expr: max by (shard) (shortfall_leader) == 0
+        for: 5s
+        labels: {severity: critical}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has no leader and saves no fills. `shortfall status` says why."
+      - alert: ShortfallNodeNotServing
+        expr: shortfall_serving == 0 or shortfall_verified == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is behind, cut off, or waiting for its peers to verify its disk."
+      - alert: ShortfallLeaderChangesOften
+        expr: increase(shortfall_leader_changes_total[10m]) > 4
+        labels: {severity: warning}
+        annotations:
+          summary: "Shard {{ $labels.shard }} keeps changing leader. Look for a bad link, disk or host."
+      - alert: ShortfallPeerSilent
+        expr: shortfall_peer_silent_seconds > 5 and on (instance) shortfall_leader == 1
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "The leader {{ $labels.instance }} does not hear {{ $labels.peer }}."
+      - alert: ShortfallPricesStale
+        expr: shortfall_feed_age_seconds > 0.25 and on (instance) shortfall_instruments > 0
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "Answers that depend on feed {{ $labels.feed }} are stale at {{ $labels.instance }}."
+      - alert: ShortfallFeedDownAtOneSite
+        expr: shortfall_feed_local_age_seconds > 0.25 and shortfall_feed_age_seconds <= 0.25
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Feed {{ $labels.feed }} is dead or late at {{ $labels.instance }}. Another site covers for it."
+      - alert: ShortfallFeedMessagesRefused
+        expr: increase(shortfall_feed_refused_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Feed {{ $labels.feed }} sends future times or negative prices, or the nodes' clocks are slow."
+      - alert: ShortfallClockWrong
+        expr: abs(shortfall_clock_error_seconds) > 0.01
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} differs from its peers'."
+      - alert: ShortfallInputsInSuspense
+        expr: max by (shard) (shortfall_suspended_inputs) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has inputs that name undefined accounts or instruments."

@@ -1,0 +1,123 @@
+package org.shortfall.gateway;
+
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.client.Consistency;
+import org.shortfall.cluster.Role;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Limits;
+import org.shortfall.model.Token;
+
+/** One admitted request. */
+final class Call {
+    final Route route;
+
+    private final HttpHeaders headers;
+    private final List<String> path;
+    private final Map<String, List<String>> parameters;
+    private final Supplier<Set<Role>> roles;
+    private final Token emptyToken;
+    private final List<InputStream> body = new ArrayList<>(0);
+
+    Call(
+            Route route,
+            HttpHeaders headers,
+            List<String> path,
+            Map<String, List<String>> parameters,
+            Supplier<Set<Role>> roles,
+            Token emptyToken) {
+        this.route = route;
+        this.headers = headers;
+        this.path = path;
+        this.parameters = parameters;
+        this.roles = roles;
+        this.emptyToken = emptyToken;
+    }
+
+    /** A token can be revoked at any moment, so a stream asks again and again. */
+    void requireAccess() {
+        Role needed = route.role();
+        if (needed == null) {
+            return;
+        }
+        Set<Role> held = roles.get();
+        if (held.isEmpty()) {
+            throw new HttpFailure(HttpResponseStatus.UNAUTHORIZED, "the API token is unknown or revoked");
+        }
+        if (!held.contains(needed) && !held.contains(Role.ADMIN)) {
+            throw new HttpFailure(HttpResponseStatus.FORBIDDEN, "the API token lacks the role " + needed.label());
+        }
+    }
+
+    void append(byte[] piece) {
+        body.add(new ByteArrayInputStream(piece));
+    }
+
+    InputStream body() {
+        return new SequenceInputStream(Collections.enumeration(body));
+    }
+
+    @Nullable
+    String header(String name) {
+        return headers.get(name);
+    }
+
+    /** The segment of the path that the route has as {@code {name}}. */
+    String named(String name) {
+        return Limits.name(name, path.get(route.segments().indexOf("{" + name + "}")));
+    }
+
+    Set<String> parameterNames() {
+        return parameters.keySet();
+    }
+
+    @Nullable
+    String parameter(String name) {
+        List<String> values = parameters.get(name);
+        if (values != null && values.size() > 1) {
+            throw new InvalidInputException("the parameter " + name + " is given twice");
+        }
+        return values == null ? null : values.getFirst();
+    }
+
+    long whole(String name, long most) {
+        String text = parameter(name);
+        if (text == null) {
+            throw new InvalidInputException("the call needs the parameter " + name);
+        }
+        return Limits.whole(name, JsonRow.parseWhole(name, text), 0, most);
+    }
+
+    int whole(String name, int otherwise, int most) {
+        return parameter(name) == null ? otherwise : (int) whole(name, most);
+    }
+
+    /** Covers every {@code after}. */
+    Token after() {
+        Token merged = emptyToken;
+        for (String text : parameters.getOrDefault("after", List.of())) {
+            merged = merged.merge(Token.parse(text));
+        }
+        return merged;
+    }
+
+    /** For a shard that no token has seen, the node checks with the leader. */
+    Consistency consistency() {
+        String stale = parameter("stale");
+        if (stale != null && !stale.equals("ok")) {
+            throw new InvalidInputException("the parameter stale can only be ok");
+        }
+        Consistency ordered = Consistency.after(after());
+        return stale == null ? ordered : ordered.orStale();
+    }
+}

@@ -1,0 +1,98 @@
+package org.shortfall.gateway;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One request, from its head to its reply. Once it is refused, the rest of its body is read and dropped. */
+final class Exchange {
+    static final int MAX_BODY_BYTES = 32 << 20;
+
+    /** What keeping one piece of a body costs beyond its bytes, so that tiny chunks can't get round the bounds. */
+    private static final int PIECE_OVERHEAD_BYTES = 64;
+
+    private final Semaphore bodyRoom;
+    private @Nullable Call call;
+    private @Nullable HttpFailure refusal;
+    private int bodyBytes;
+    private int heldBytes;
+
+    /** The permits are the bytes that all of a gateway's bodies share. */
+    Exchange(HttpRequest head, Router router, Semaphore bodyRoom) {
+        this.bodyRoom = bodyRoom;
+        try {
+            call = router.admit(head);
+            requireSize(HttpUtil.getContentLength(head, 0L));
+        } catch (RuntimeException e) {
+            refuse(HttpFailure.of(e));
+        }
+    }
+
+    boolean isRefused() {
+        return refusal != null;
+    }
+
+    void append(ByteBuf piece) {
+        int size = piece.readableBytes();
+        if (call == null || size == 0) {
+            return;
+        }
+        try {
+            bodyBytes += size;
+            requireSize(bodyBytes);
+            if (!bodyRoom.tryAcquire(size + PIECE_OVERHEAD_BYTES)) {
+                throw HttpFailure.busy("this node has no room for another request's body, and took none of it");
+            }
+            heldBytes += size + PIECE_OVERHEAD_BYTES;
+            call.append(ByteBufUtil.getBytes(piece));
+        } catch (HttpFailure e) {
+            refuse(e);
+        }
+    }
+
+    /** Calls back once, on the connection's thread if the route is quick and otherwise on a worker. */
+    void answer(Executor connectionThread, Consumer<Reply> done) {
+        Call admitted = call;
+        if (admitted == null) {
+            done.accept(Objects.requireNonNull(refusal).reply());
+            return;
+        }
+        Executor executor = admitted.route.quick() ? connectionThread : Gateway.WORKERS;
+        var _ = CompletableFuture.completedFuture(admitted)
+                .thenComposeAsync(admitted.route.endpoint()::answer, admitted.route.quick() ? Runnable::run : executor)
+                .thenApplyAsync(Reply::encodedNow, executor)
+                .whenComplete((reply, failure) -> done.accept(
+                        failure == null ? reply : HttpFailure.of(failure).reply()));
+    }
+
+    void release() {
+        if (heldBytes > 0) {
+            bodyRoom.release(heldBytes);
+            heldBytes = 0;
+        }
+    }
+
+    private void requireSize(long bytes) {
+        // Only a caller with a token may take up room.
+        int most = call != null && call.route.role() != null ? MAX_BODY_BYTES : 0;
+        if (bytes > most) {
+            throw new HttpFailure(
+                    HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
+                    "this call's body may have at most " + most + " bytes");
+        }
+    }
+
+    private void refuse(HttpFailure failure) {
+        refusal = failure;
+        call = null;
+        release();
+    }
+}

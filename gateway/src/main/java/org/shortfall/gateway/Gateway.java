@@ -1,0 +1,113 @@
+package org.shortfall.gateway;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.SslContext;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.client.ClientOptions;
+import org.shortfall.client.ShortfallClient;
+import org.shortfall.cluster.Access;
+import org.shortfall.cluster.ClusterConfig;
+import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.cluster.NodeConfig;
+import org.shortfall.model.Token;
+import org.shortfall.transport.NetworkLoop;
+import org.shortfall.transport.Sockets;
+import org.shortfall.transport.Tls;
+
+/** A node's HTTP port. It checks each caller's token itself, and reaches the cluster only through the Java client. */
+public final class Gateway implements AutoCloseable {
+    /** A connection has at most one call in progress, so the limit on connections bounds these threads too. */
+    static final Executor WORKERS = Thread::startVirtualThread;
+
+    private static final int MAX_CONNECTIONS = 4_096;
+    private static final int BODY_ROOM_BYTES = 4 * Exchange.MAX_BODY_BYTES;
+    private static final int MAX_LINE_BYTES = 16_384;
+    private static final int MOST_LOOPS = 4;
+
+    /** Several failovers' worth, yet a cut-off site still says so promptly. */
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
+
+    private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(4);
+
+    private final Semaphore connectionRoom = new Semaphore(MAX_CONNECTIONS);
+    private final Semaphore bodyRoom = new Semaphore(BODY_ROOM_BYTES);
+    private final Metrics metrics = new Metrics();
+    private final @Nullable SslContext tls;
+    private final ShortfallClient ownSite;
+    private final ShortfallClient anySite;
+    private final Router router;
+    private final List<NetworkLoop> loops;
+
+    private Gateway(ClusterFolder folder, NodeConfig node, Access access) {
+        ClusterConfig cluster = folder.config();
+        tls = cluster.tls() ? Tls.forGateway(folder, node) : null;
+        ClientOptions options =
+                ClientOptions.of(folder, node.site(), folder.adminToken()).failingWhenFull();
+        ownSite = ShortfallClient.open(options.pinnedToSite().withTimeout(READ_TIMEOUT));
+        anySite = ShortfallClient.open(options.withTimeout(WRITE_TIMEOUT));
+        router = new Router(routes(node), access, Token.empty(cluster.id().toString(), cluster.shardCount()));
+        loops = IntStream.range(0, Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, MOST_LOOPS))
+                .mapToObj(index -> new NetworkLoop(node.name() + "-http-" + index))
+                .toList();
+    }
+
+    /** Returns once the port listens. */
+    public static Gateway start(ClusterFolder folder, NodeConfig node, Access access) {
+        Gateway gateway = new Gateway(folder, node, access);
+        try {
+            Sockets.listen(
+                    node.listenAddress(node.httpPort()).resolve(),
+                    gateway.loops,
+                    (channel, _) -> gateway.accept(channel));
+        } catch (RuntimeException e) {
+            gateway.close();
+            throw e;
+        }
+        return gateway;
+    }
+
+    /** Calls in progress are answered 503 if there is time, and then every connection is closed. */
+    @Override
+    public void close() {
+        anySite.close();
+        ownSite.close();
+        loops.forEach(NetworkLoop::close);
+    }
+
+    List<Route> routes() {
+        return router.routes();
+    }
+
+    private List<Route> routes(NodeConfig node) {
+        List<Route> routes = new ArrayList<>(new ReadEndpoints(ownSite, node.shard()).routes());
+        routes.addAll(new InputEndpoints(anySite, ownSite).routes());
+        routes.add(new StreamEndpoint(ownSite, metrics).route());
+        routes.addAll(new OperationsEndpoints(ownSite, node.name(), metrics).routes());
+        routes.addAll(StaticFiles.routes());
+        return List.copyOf(routes);
+    }
+
+    private void accept(Channel channel) {
+        if (!connectionRoom.tryAcquire()) {
+            Sockets.close(channel);
+            return;
+        }
+        channel.closeFuture().addListener(_ -> connectionRoom.release());
+        channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+        if (tls != null) {
+            channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+        }
+        HttpDecoderConfig limits =
+                new HttpDecoderConfig().setMaxInitialLineLength(MAX_LINE_BYTES).setMaxHeaderSize(MAX_LINE_BYTES);
+        channel.pipeline().addLast(new HttpServerCodec(limits), new HttpConnection(channel, router, bodyRoom, metrics));
+    }
+}

@@ -1,0 +1,183 @@
+package org.shortfall.gateway;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.transport.Sockets;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Answers a connection's requests one at a time, and stops reading while another waits. Confined to its thread. */
+final class HttpConnection extends ChannelInboundHandlerAdapter {
+    private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
+
+    /** For the peer to send a whole request, or to take a whole reply. */
+    private static final long PATIENCE_S = 60;
+
+    private enum Phase {
+        READING,
+        WORKING,
+        WRITING
+    }
+
+    private final Channel channel;
+    private final Router router;
+    private final Semaphore bodyRoom;
+    private final Metrics metrics;
+    private final ArrayDeque<HttpObject> waiting = new ArrayDeque<>();
+    private Phase phase = Phase.READING;
+    private long phaseSinceNs = System.nanoTime();
+    private @Nullable Exchange exchange;
+    private boolean keepAlive;
+    private boolean draining;
+
+    HttpConnection(Channel channel, Router router, Semaphore bodyRoom, Metrics metrics) {
+        this.channel = channel;
+        this.router = router;
+        this.bodyRoom = bodyRoom;
+        this.metrics = metrics;
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        var watch = channel.eventLoop()
+                .scheduleWithFixedDelay(this::closeIfStuck, PATIENCE_S, PATIENCE_S / 6, TimeUnit.SECONDS);
+        channel.closeFuture().addListener(_ -> watch.cancel(false));
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        waiting.add((HttpObject) message);
+        drain();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        waiting.forEach(ReferenceCountUtil::release);
+        waiting.clear();
+        if (exchange != null) {
+            exchange.release();
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof IOException || cause instanceof DecoderException) {
+            LOG.debug("Lost the HTTP connection from {}: {}", channel.remoteAddress(), cause.toString());
+        } else {
+            LOG.error("Closing the HTTP connection from {}", channel.remoteAddress(), cause);
+        }
+        Sockets.close(channel);
+    }
+
+    private void drain() {
+        if (draining) {
+            return;
+        }
+        draining = true;
+        while (phase == Phase.READING && !waiting.isEmpty()) {
+            HttpObject next = waiting.remove();
+            try {
+                take(next);
+            } finally {
+                ReferenceCountUtil.release(next);
+            }
+        }
+        draining = false;
+        channel.config().setAutoRead(waiting.isEmpty());
+    }
+
+    private void take(HttpObject message) {
+        if (message.decoderResult().isFailure()) {
+            keepAlive = false;
+            String cause = "the request is not valid HTTP: "
+                    + message.decoderResult().cause().getMessage();
+            send(new HttpFailure(HttpResponseStatus.BAD_REQUEST, cause).reply());
+        } else if (message instanceof HttpRequest head) {
+            begin(head);
+        } else if (message instanceof HttpContent piece && exchange != null) {
+            exchange.append(piece.content());
+            if (piece instanceof LastHttpContent) {
+                answer(exchange);
+            }
+        }
+    }
+
+    private void begin(HttpRequest head) {
+        enter(Phase.READING);
+        keepAlive = head.protocolVersion().equals(HttpVersion.HTTP_1_1) && HttpUtil.isKeepAlive(head);
+        Exchange begun = new Exchange(head, router, bodyRoom);
+        exchange = begun;
+        if (!HttpUtil.is100ContinueExpected(head)) {
+            return;
+        }
+        if (begun.isRefused()) {
+            keepAlive = false;
+            answer(begun);
+        } else {
+            var _ = channel.writeAndFlush(
+                    new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+        }
+    }
+
+    /** The body's room stays taken until the work is done, even if the caller leaves. */
+    private void answer(Exchange complete) {
+        exchange = null;
+        enter(Phase.WORKING);
+        complete.answer(channel.eventLoop(), reply -> {
+            complete.release();
+            if (channel.eventLoop().inEventLoop()) {
+                send(reply);
+            } else {
+                channel.eventLoop().execute(() -> send(reply));
+            }
+        });
+    }
+
+    private void send(Reply reply) {
+        HttpResponse response = Responses.of(reply);
+        HttpUtil.setKeepAlive(response, keepAlive);
+        metrics.responded(response.status());
+        if (reply instanceof Reply.Events events) {
+            var _ = channel.writeAndFlush(response);
+            events.start().accept(channel);
+            return;
+        }
+        enter(Phase.WRITING);
+        channel.writeAndFlush(response).addListener(written -> {
+            if (written.isSuccess() && keepAlive) {
+                enter(Phase.READING);
+                drain();
+            } else {
+                var _ = channel.close();
+            }
+        });
+    }
+
+    private void enter(Phase next) {
+        phase = next;
+        phaseSinceNs = System.nanoTime();
+    }
+
+    private void closeIfStuck() {
+        if (phase != Phase.WORKING && System.nanoTime() - phaseSinceNs > TimeUnit.SECONDS.toNanos(PATIENCE_S)) {
+            Sockets.close(channel);
+        }
+    }
+}

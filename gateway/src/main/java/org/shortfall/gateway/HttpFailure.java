@@ -1,0 +1,70 @@
+package org.shortfall.gateway;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import org.shortfall.client.ShortfallException;
+import org.shortfall.model.InvalidInputException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Ends a call with an error, whose message names the cause and is meant for the caller. */
+final class HttpFailure extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+    private static final Logger LOG = LoggerFactory.getLogger(HttpFailure.class);
+    private static final int NO_ROW = 0;
+
+    private final int status;
+    private final int row;
+
+    HttpFailure(HttpResponseStatus status, String message) {
+        this(status, message, NO_ROW);
+    }
+
+    private HttpFailure(HttpResponseStatus status, String message, int row) {
+        super(message, null, false, false);
+        this.status = status.code();
+        this.row = row;
+    }
+
+    /** Rows count from 1. */
+    static HttpFailure inRow(int row, InvalidInputException cause) {
+        return new HttpFailure(HttpResponseStatus.BAD_REQUEST, "row " + row + ": " + cause.getMessage(), row);
+    }
+
+    static HttpFailure busy(String message) {
+        return new HttpFailure(HttpResponseStatus.SERVICE_UNAVAILABLE, message);
+    }
+
+    static HttpFailure of(Throwable thrown) {
+        String message = String.valueOf(thrown.getMessage());
+        return switch (thrown) {
+            case CompletionException wrapper when wrapper.getCause() != null -> of(wrapper.getCause());
+            case HttpFailure failure -> failure;
+            case InvalidInputException _ -> new HttpFailure(HttpResponseStatus.BAD_REQUEST, message);
+            case ShortfallException failure -> new HttpFailure(statusOf(failure.reason()), message);
+            default -> {
+                LOG.error("An HTTP call failed", thrown);
+                yield new HttpFailure(
+                        HttpResponseStatus.INTERNAL_SERVER_ERROR, "the node's log has the cause of this fault");
+            }
+        };
+    }
+
+    Reply reply() {
+        Map<String, Object> body = Json.object("error", String.valueOf(getMessage()));
+        if (row != NO_ROW) {
+            body.put("row", row);
+        }
+        return Reply.json(HttpResponseStatus.valueOf(status), body);
+    }
+
+    private static HttpResponseStatus statusOf(ShortfallException.Reason reason) {
+        return switch (reason) {
+            case UNAVAILABLE, OVERLOADED -> HttpResponseStatus.SERVICE_UNAVAILABLE;
+            case INVALID -> HttpResponseStatus.BAD_REQUEST;
+            case NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
+            case FORBIDDEN -> HttpResponseStatus.FORBIDDEN;
+        };
+    }
+}

@@ -1,0 +1,106 @@
+package org.shortfall.gateway;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.shortfall.client.Ack;
+import org.shortfall.client.ShortfallClient;
+import org.shortfall.cluster.Role;
+import org.shortfall.model.CloseSource;
+import org.shortfall.model.Input;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.Outcome;
+import org.shortfall.model.Tick;
+import org.shortfall.model.Token;
+import org.shortfall.model.rows.RowKind;
+import org.shortfall.protocol.FeedOutcome;
+
+/**
+ * The calls that change something. Each reads its whole body before it sends any of it.
+ *
+ * @param anySite for inputs, which any site can save
+ * @param ownSite for feeds, whose messages are about one site
+ */
+record InputEndpoints(ShortfallClient anySite, ShortfallClient ownSite) {
+    private static final List<String> FEED_FIELDS = List.of("feed", "sequence", "image", "time", "ticks");
+    private static final List<String> TICK_FIELDS = List.of("instrument", "price", "time");
+
+    List<Route> routes() {
+        return List.of(
+                Route.post("/v1/prices", Role.PRICES, this::publish),
+                rows("/v1/fills", Role.FILLS, RowKind.FILLS),
+                rows("/v1/cash", Role.FILLS, RowKind.CASH),
+                rows("/v1/marks", Role.PRICES, RowKind.PRICES),
+                rows("/v1/accounts", Role.ADMIN, RowKind.ACCOUNTS),
+                rows("/v1/positions", Role.ADMIN, RowKind.POSITIONS),
+                rows("/v1/instruments", Role.ADMIN, RowKind.INSTRUMENTS),
+                rows("/v1/scenarios", Role.ADMIN, RowKind.SCENARIOS),
+                Route.post(
+                        "/v1/sources/{source}/close",
+                        Role.FILLS,
+                        call -> submit(call, List.of(new CloseSource(call.named("source"))))));
+    }
+
+    private Route rows(String path, Role role, RowKind kind) {
+        List<String> fields = Stream.concat(kind.required().stream(), kind.optional().stream())
+                .toList();
+        return Route.post(path, role, call -> submit(call, JsonBody.read(call, body -> body.rows(fields, kind::read))));
+    }
+
+    private CompletableFuture<Reply> submit(Call call, List<Input> inputs) {
+        Token after = call.after();
+        // Off the client's thread, since there may be very many.
+        return anySite.submitAll(inputs).thenApplyAsync(acks -> replyTo(acks, after), Gateway.WORKERS);
+    }
+
+    private static Reply replyTo(List<Ack> acks, Token after) {
+        Token token = after;
+        Map<String, Object> body = Json.object();
+        List<Map<String, Object>> results = new ArrayList<>(acks.size());
+        for (Ack ack : acks) {
+            token = token.merge(ack.token());
+            boolean refused = ack.outcome() == Outcome.REFUSED;
+            results.add(
+                    refused
+                            ? Json.object("status", ack.outcome(), "reason", ack.reason())
+                            : Map.of("status", ack.outcome()));
+            if (refused && body.isEmpty()) {
+                body.put("error", "row " + results.size() + ": " + ack.reason());
+                body.put("row", results.size());
+            }
+        }
+        HttpResponseStatus status = body.isEmpty() ? HttpResponseStatus.OK : HttpResponseStatus.UNPROCESSABLE_ENTITY;
+        body.put("results", results);
+        body.put("token", token);
+        return Reply.json(status, body);
+    }
+
+    private CompletableFuture<Reply> publish(Call call) {
+        Token after = call.after();
+        List<Tick> ticks = new ArrayList<>();
+        JsonBody.Reading<?> readTicks = body -> ticks.addAll(body.rows(TICK_FIELDS, InputEndpoints::tick));
+        JsonRow message = JsonBody.read(call, body -> body.object(FEED_FIELDS, Map.of("ticks", readTicks)));
+        return ownSite.publish(
+                        message.name("feed", Instrument.MAIN_FEED),
+                        message.whole("sequence"),
+                        message.flag("image"),
+                        message.timeNs("time"),
+                        ticks)
+                .thenApply(outcome -> replyTo(outcome, after));
+    }
+
+    private static Tick tick(JsonRow row) {
+        return new Tick(row.name("instrument"), row.price("price"), row.timeNs("time"));
+    }
+
+    private static Reply replyTo(FeedOutcome outcome, Token after) {
+        return switch (outcome.status()) {
+            case ACCEPTED -> Reply.ok(Json.object("status", outcome.status(), "token", after));
+            case GAP -> new HttpFailure(HttpResponseStatus.CONFLICT, outcome.cause()).reply();
+            case REFUSED -> new HttpFailure(HttpResponseStatus.BAD_REQUEST, outcome.cause()).reply();
+        };
+    }
+}

@@ -1,0 +1,96 @@
+package org.shortfall.gateway;
+
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Limits;
+import org.shortfall.model.Times;
+import org.shortfall.model.rows.Fields;
+
+/** A JSON object's fields, as the text that was sent, so that no number passes through a double. */
+record JsonRow(Map<String, String> texts, long nowNs) implements Fields {
+    static long parseWhole(String what, String text) {
+        try {
+            return Decimals.parseNumber(what, text).longValueExact();
+        } catch (ArithmeticException e) {
+            throw new InvalidInputException(what + " '" + text + "' is not a whole number of at most 18 digits");
+        }
+    }
+
+    @Override
+    public boolean has(String column) {
+        return !texts.getOrDefault(column, "").isEmpty();
+    }
+
+    @Override
+    public String name(String column) {
+        String name = required(column);
+        if (name.codePoints().anyMatch(c -> Character.isISOControl(c) || Character.getType(c) == Character.SURROGATE)) {
+            throw new InvalidInputException(column + " has a control character or broken Unicode in it");
+        }
+        return name;
+    }
+
+    @Override
+    public long whole(String column) {
+        return parseWhole(column, required(column));
+    }
+
+    @Override
+    public long price(String column) {
+        return Decimals.parse(column, required(column));
+    }
+
+    @Override
+    public long rate(String column, long otherwise) {
+        return price(column, otherwise);
+    }
+
+    @Override
+    public BigDecimal money(String column) {
+        return Decimals.parseNumber(column, required(column));
+    }
+
+    @Override
+    public @Nullable LocalDate dateOrNull(String column) {
+        try {
+            return has(column) ? LocalDate.parse(required(column)) : null;
+        } catch (DateTimeParseException e) {
+            throw new InvalidInputException(column + " '" + required(column) + "' is not a date such as 2027-03-19");
+        }
+    }
+
+    @Override
+    public long timeNsOrNow(String column) {
+        return has(column) ? timeNs(column) : nowNs;
+    }
+
+    long timeNs(String column) {
+        try {
+            return Times.toNs(OffsetDateTime.parse(required(column)).toInstant());
+        } catch (DateTimeParseException e) {
+            throw new InvalidInputException(
+                    column + " '" + required(column) + "' is not an RFC 3339 time such as 2027-03-19T14:30:00.25Z");
+        }
+    }
+
+    boolean flag(String column) {
+        return switch (name(column, "false")) {
+            case "true" -> true;
+            case "false" -> false;
+            default -> throw new InvalidInputException(column + " must be true or false");
+        };
+    }
+
+    private String required(String column) {
+        if (!has(column)) {
+            throw new InvalidInputException(column + " is missing");
+        }
+        return Limits.name(column, texts.getOrDefault(column, ""));
+    }
+}

@@ -1,0 +1,148 @@
+package org.shortfall.gateway;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import org.shortfall.client.Seen;
+import org.shortfall.client.ShortfallClient;
+import org.shortfall.client.ShortfallPage;
+import org.shortfall.model.Answer;
+import org.shortfall.model.Tag;
+import org.shortfall.model.Token;
+import org.shortfall.protocol.service.AccountAt;
+import org.shortfall.protocol.service.Listing;
+import org.shortfall.protocol.service.Query;
+
+/** The calls that read replicated state, at this node's own site. */
+final class ReadEndpoints {
+    static final int MAX_COSTLY_CALLS = 4;
+    private static final int DEFAULT_LIMIT = 100;
+    private static final int MAX_LIMIT = 100_000;
+    private static final int MAX_OFFSET = 1_000_000_000;
+
+    private final ShortfallClient client;
+    private final int ownShard;
+    private final Semaphore costlyCalls = new Semaphore(MAX_COSTLY_CALLS);
+
+    ReadEndpoints(ShortfallClient client, int ownShard) {
+        this.client = client;
+        this.ownShard = ownShard;
+    }
+
+    List<Route> routes() {
+        return List.of(
+                Route.get("/v1/accounts/{account}", this::account, "at").onConnectionThread(),
+                Route.get("/v1/accounts/{account}/detail", this::detail, "limit"),
+                Route.get("/v1/accounts/{account}/why", call -> costly(() -> why(call)), "from", "to"),
+                Route.get("/v1/shortfalls", this::shortfalls, "offset", "limit"),
+                Route.get("/v1/export", call -> costly(() -> export(call))),
+                Route.get("/v1/instruments", call -> costly(() -> instruments(call))));
+    }
+
+    private CompletableFuture<Reply> account(Call call) {
+        String account = call.named("account");
+        if (call.parameter("at") != null) {
+            Query.AsOf query = new Query.AsOf(List.of(new AccountAt(account, call.whole("at", Long.MAX_VALUE))));
+            return costly(() -> askAbout(call, query)
+                    .thenApply(seen -> answer(
+                            account, seen.map(past -> past.answers().stream().findFirst()))));
+        }
+        return client.read(account, call.consistency()).thenApply(seen -> answer(account, seen));
+    }
+
+    private static Reply answer(String account, Seen<Optional<Answer>> seen) {
+        if (seen.value().isEmpty()) {
+            return new HttpFailure(HttpResponseStatus.NOT_FOUND, "there is no account " + account).reply();
+        }
+        return Reply.aging(ms -> withToken(JsonViews.answer(seen.value().get().agedBy(ms)), seen.token()));
+    }
+
+    private CompletableFuture<Reply> detail(Call call) {
+        Query.Detail query = new Query.Detail(call.named("account"), call.whole("limit", DEFAULT_LIMIT, MAX_LIMIT));
+        return askAbout(call, query)
+                .thenApply(seen -> Reply.aging(ms -> {
+                    Map<String, Object> fields =
+                            JsonViews.answer(seen.value().answer().agedBy(ms));
+                    fields.putAll(Json.fieldsOf(seen.value()));
+                    fields.remove("answer");
+                    return withToken(fields, seen.token());
+                }));
+    }
+
+    private CompletableFuture<Reply> why(Call call) {
+        Query.Why query = new Query.Why(
+                call.named("account"), call.whole("from", Long.MAX_VALUE), call.whole("to", Long.MAX_VALUE));
+        return askAbout(call, query).thenApply(seen -> Reply.ok(withToken(Json.fieldsOf(seen.value()), seen.token())));
+    }
+
+    private CompletableFuture<Reply> shortfalls(Call call) {
+        int offset = call.whole("offset", 0, MAX_OFFSET);
+        return client.shortfalls(offset, call.whole("limit", DEFAULT_LIMIT, MAX_LIMIT), call.consistency())
+                .thenApply(seen -> Reply.aging(ms -> {
+                    ShortfallPage page = seen.value();
+                    Map<String, Object> fields = list(page, ms);
+                    if (offset + page.accounts().size() < page.total()) {
+                        fields.put("next_offset", offset + page.accounts().size());
+                    }
+                    return withToken(fields, seen.token());
+                }));
+    }
+
+    private CompletableFuture<Reply> export(Call call) {
+        return client.export(call.consistency())
+                .thenApply(seen -> Reply.aging(ms -> {
+                    List<Listing> shards = seen.value();
+                    List<Answer> accounts = shards.stream()
+                            .flatMap(shard -> shard.answers().stream())
+                            .toList();
+                    List<Tag> tags = shards.stream().map(Listing::tag).toList();
+                    int ageMs =
+                            shards.stream().mapToInt(Listing::priceAgeMs).max().orElseThrow();
+                    boolean stale = shards.stream().anyMatch(Listing::stale);
+                    return withToken(
+                            list(new ShortfallPage(accounts, accounts.size(), tags, ageMs, stale), ms), seen.token());
+                }));
+    }
+
+    private CompletableFuture<Reply> instruments(Call call) {
+        return client.query(ownShard, new Query.Instruments(), call.consistency())
+                .thenApply(seen -> Reply.ok(
+                        withToken(Json.object("instruments", seen.value().instruments()), seen.token())));
+    }
+
+    private <R> CompletableFuture<Seen<R>> askAbout(Call call, Query<R> query) {
+        return client.query(client.cluster().shardOf(call.named("account")), query, call.consistency());
+    }
+
+    /** These read the whole book or the disk. Each keeps its turn until its reply is encoded. */
+    private CompletableFuture<Reply> costly(Supplier<CompletableFuture<Reply>> start) {
+        if (!costlyCalls.tryAcquire()) {
+            throw HttpFailure.busy("this node is already working on " + MAX_COSTLY_CALLS + " exports or audits");
+        }
+        return CompletableFuture.completedFuture(start)
+                .thenCompose(Supplier::get)
+                .thenApplyAsync(Reply::encodedNow, Gateway.WORKERS)
+                .whenComplete((_, _) -> costlyCalls.release());
+    }
+
+    private static Map<String, Object> list(ShortfallPage page, long waitedMs) {
+        Map<String, Object> fields = Json.object(
+                "accounts",
+                        page.accounts().stream()
+                                .map(answer -> answer.agedBy(waitedMs))
+                                .toList(),
+                "total", page.total(),
+                "tags", page.tags());
+        fields.putAll(JsonViews.age(page.priceAgeMs() + waitedMs, page.stale()));
+        return fields;
+    }
+
+    private static Map<String, Object> withToken(Map<String, Object> fields, Token token) {
+        fields.put("token", token);
+        return fields;
+    }
+}

@@ -1,0 +1,48 @@
+package org.shortfall.gateway;
+
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+
+/** What a call is answered with. */
+sealed interface Reply {
+    /** The body is made just before it is sent. */
+    record Whole(HttpResponseStatus status, CharSequence contentType, Supplier<byte[]> body) implements Reply {}
+
+    /** Takes over the connection once the head is sent, and closes it in the end. */
+    record Events(Consumer<Channel> start) implements Reply {}
+
+    static Reply json(HttpResponseStatus status, Object value) {
+        return new Whole(status, HttpHeaderValues.APPLICATION_JSON, () -> Json.encode(value));
+    }
+
+    static Reply ok(Object value) {
+        return json(HttpResponseStatus.OK, value);
+    }
+
+    /** For a value with ages in it. The function is told how many milliseconds the reply has waited to be sent. */
+    static Reply aging(LongFunction<Object> valueAfterMs) {
+        long madeAtNs = System.nanoTime();
+        return new Whole(
+                HttpResponseStatus.OK,
+                HttpHeaderValues.APPLICATION_JSON,
+                () -> Json.encode(valueAfterMs.apply(msSince(madeAtNs))));
+    }
+
+    /** The same reply, with any work of making its body done. */
+    default Reply encodedNow() {
+        if (this instanceof Whole whole) {
+            byte[] bytes = whole.body.get();
+            return new Whole(whole.status, whole.contentType, () -> bytes);
+        }
+        return this;
+    }
+
+    static long msSince(long startNs) {
+        return Math.ceilDiv(System.nanoTime() - startNs, TimeUnit.MILLISECONDS.toNanos(1));
+    }
+}

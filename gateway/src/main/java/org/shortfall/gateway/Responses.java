@@ -1,0 +1,53 @@
+package org.shortfall.gateway;
+
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.util.AsciiString;
+
+/** Turns replies into Netty's messages. */
+final class Responses {
+    private static final AsciiString CONTENT_TYPE_OPTIONS = AsciiString.cached("x-content-type-options");
+    private static final AsciiString NO_SNIFF = AsciiString.cached("nosniff");
+
+    private Responses() {}
+
+    static HttpResponse of(Reply reply) {
+        HttpResponse response = reply instanceof Reply.Whole whole ? whole(whole) : headOfEvents();
+        // A cached answer would be silently stale.
+        response.headers()
+                .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+                .add(CONTENT_TYPE_OPTIONS, NO_SNIFF);
+        return response;
+    }
+
+    private static HttpResponse whole(Reply.Whole reply) {
+        byte[] body = reply.body().get();
+        HttpResponse response =
+                new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, reply.status(), Unpooled.wrappedBuffer(body));
+        HttpHeaders headers = response.headers()
+                .add(HttpHeaderNames.CONTENT_TYPE, reply.contentType())
+                .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+        if (reply.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
+            headers.add(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+        }
+        if (!HttpHeaderValues.APPLICATION_JSON.contentEquals(reply.contentType())) {
+            headers.add(HttpHeaderNames.CONTENT_SECURITY_POLICY, "default-src 'self'; frame-ancestors 'none'");
+        }
+        return response;
+    }
+
+    private static HttpResponse headOfEvents() {
+        HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+        head.headers().add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.TEXT_EVENT_STREAM);
+        HttpUtil.setTransferEncodingChunked(head, true);
+        return head;
+    }
+}

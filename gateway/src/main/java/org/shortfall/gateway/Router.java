@@ -1,0 +1,86 @@
+package org.shortfall.gateway;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.shortfall.cluster.Access;
+import org.shortfall.cluster.Role;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Token;
+
+/** Turns a request's head into a call, or refuses it before any of its body is kept. */
+record Router(List<Route> routes, Access access, Token emptyToken) {
+    private static final String BEARER = "Bearer ";
+
+    Call admit(HttpRequest head) {
+        // No limit on their number: dropping one `after` would break ordering. The line's length bounds them.
+        QueryStringDecoder uri = new QueryStringDecoder(head.uri(), StandardCharsets.UTF_8, true, Integer.MAX_VALUE);
+        List<String> path = Route.split(uri.rawPath());
+        Route route = find(head, path);
+        Supplier<Set<Role>> roles = route.role() == null ? Set::of : access.rolesOf(bearerToken(head));
+        Call call = new Call(route, head.headers(), decode(path), parametersOf(uri), roles, emptyToken);
+        call.requireAccess();
+        for (String name : call.parameterNames()) {
+            if (route.role() != null && !route.parameters().contains(name)) {
+                throw new InvalidInputException("this call takes no parameter '" + name + "'; it takes "
+                        + String.join(", ", route.parameters()));
+            }
+        }
+        return call;
+    }
+
+    static HttpFailure noSuchPath() {
+        return new HttpFailure(HttpResponseStatus.NOT_FOUND, "there is no such path; /openapi.yaml lists them");
+    }
+
+    private Route find(HttpRequest head, List<String> path) {
+        Route otherMethod = null;
+        for (Route route : routes) {
+            if (route.matches(path)) {
+                if (route.method().equals(head.method())) {
+                    return route;
+                }
+                otherMethod = route;
+            }
+        }
+        throw otherMethod == null
+                ? noSuchPath()
+                : new HttpFailure(
+                        HttpResponseStatus.METHOD_NOT_ALLOWED,
+                        otherMethod.path() + " takes " + otherMethod.method() + ", not " + head.method());
+    }
+
+    private static String bearerToken(HttpRequest head) {
+        String header = head.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+        if (!header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+            throw new HttpFailure(
+                    HttpResponseStatus.UNAUTHORIZED, "the call needs the header Authorization: Bearer TOKEN");
+        }
+        return header.substring(BEARER.length()).strip();
+    }
+
+    /** Each segment apart, so that a name may hold an encoded slash. */
+    private static List<String> decode(List<String> path) {
+        return wellFormed(() -> path.stream()
+                .map(segment -> segment.indexOf('%') < 0 ? segment : new QueryStringDecoder(segment).path())
+                .toList());
+    }
+
+    private static Map<String, List<String>> parametersOf(QueryStringDecoder uri) {
+        return wellFormed(uri::parameters);
+    }
+
+    private static <T> T wellFormed(Supplier<T> decoded) {
+        try {
+            return decoded.get();
+        } catch (IllegalArgumentException e) {
+            throw new InvalidInputException("the URL is malformed: " + e.getMessage());
+        }
+    }
+}

@@ -1,0 +1,52 @@
+package org.shortfall.gateway;
+
+import io.netty.channel.Channel;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.shortfall.client.Consistency;
+import org.shortfall.client.ShortfallClient;
+import org.shortfall.client.StreamCursor;
+import org.shortfall.client.Subscription;
+
+/** Starts subscribers to the shortfall stream. */
+final class StreamEndpoint {
+    static final int MAX_SUBSCRIBERS = 256;
+
+    private final ShortfallClient client;
+    private final Metrics metrics;
+    private final Semaphore room = new Semaphore(MAX_SUBSCRIBERS);
+
+    StreamEndpoint(ShortfallClient client, Metrics metrics) {
+        this.client = client;
+        this.metrics = metrics;
+    }
+
+    Route route() {
+        return Route.get("/v1/shortfalls/stream", this::subscribe, "last_event_id");
+    }
+
+    private CompletableFuture<Reply> subscribe(Call call) {
+        String header = call.header("Last-Event-ID");
+        String resumeAt = header != null ? header : call.parameter("last_event_id");
+        EventId from = resumeAt == null || resumeAt.isEmpty()
+                ? new EventId(StreamCursor.start(client.cluster()))
+                : EventId.parse(client.cluster(), resumeAt);
+        Consistency consistency = call.consistency();
+        if (!room.tryAcquire()) {
+            throw HttpFailure.busy("this node already has " + MAX_SUBSCRIBERS + " subscribers");
+        }
+        return CompletableFuture.completedFuture(
+                new Reply.Events(channel -> Gateway.WORKERS.execute(() -> follow(call, channel, from, consistency))));
+    }
+
+    private void follow(Call call, Channel channel, EventId from, Consistency consistency) {
+        Subscriber subscriber = new Subscriber(call, channel, from, metrics);
+        try (Subscription _ = client.subscribe(from.cursor(), consistency, subscriber)) {
+            subscriber.run();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        } finally {
+            room.release();
+        }
+    }
+}

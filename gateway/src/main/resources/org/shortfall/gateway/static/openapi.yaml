@@ -1,0 +1,573 @@
+openapi: 3.1.0
+info:
+  title: Shortfall
+  version: "1"
+  description: >-
+    Any node answers for any account. Decimals are strings and times are RFC 3339. The admin role may make every call.
+servers:
+  - url: /
+security:
+  - bearer: []
+paths:
+  /v1/fills:
+    post:
+      operationId: saveFills
+      summary: "Save fills (role fills)"
+      parameters:
+        - $ref: "#/components/parameters/after"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/Fill"}}
+      responses:
+        "200":
+          description: Every row is durable at two sites
+          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "422": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/cash:
+    post:
+      operationId: saveCash
+      summary: "Save deposits and withdrawals (role fills)"
+      parameters:
+        - $ref: "#/components/parameters/after"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/Cash"}}
+      responses:
+        "200":
+          description: Every row is durable at two sites
+          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "422": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sources/{source}/close:
+    post:
+      operationId: closeSource
+      summary: "Forget a numbering and refuse it from now on (role fills)"
+      parameters:
+        - {name: source, in: path, required: true, schema: {type: string}}
+        - $ref: "#/components/parameters/after"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/prices:
+    post:
+      operationId: publishPrices
+      summary: "Give this site a feed's next message (role prices)"
+      parameters:
+        - $ref: "#/components/parameters/after"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/FeedMessage"}
+      responses:
+        "200":
+          description: Accepted
+        "409":
+          description: This site may have missed a message. Send an image.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/marks:
+    post:
+      operationId: setMarks
+      summary: "Set marks, saying nothing about a feed being live (role prices)"
+      parameters:
+        - $ref: "#/components/parameters/after"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/Mark"}}
+      responses:
+        "200":
+          description: Every row is durable at two sites
+          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "422": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts:
+    post:
+      operationId: defineAccounts
+      summary: "Define accounts or change their method (role admin)"
+      parameters:
+        - $ref: "#/components/parameters/after"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/Account"}}
+      responses:
+        "200":
+          description: Every row is durable at two sites
+          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "422": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/positions:
+    post:
+      operationId: openPositions
+      summary: "Bring in opening positions (role admin)"
+      parameters:
+        - $ref: "#/components/parameters/after"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/Position"}}
+      responses:
+        "200":
+          description: Every row is durable at two sites
+          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "422": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/scenarios:
+    post:
+      operationId: setScenarios
+      summary: "Set options' scenario vectors (role admin)"
+      parameters:
+        - $ref: "#/components/parameters/after"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/Scenarios"}}
+      responses:
+        "200":
+          description: Every row is durable at two sites
+          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "422": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/instruments:
+    post:
+      operationId: defineInstruments
+      summary: "Define instruments or change their terms (role admin)"
+      parameters:
+        - $ref: "#/components/parameters/after"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/Instrument"}}
+      responses:
+        "200":
+          description: Every row is durable at two sites
+          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "422": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listInstruments
+      summary: "The current terms (role read)"
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/stale"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Catalogue"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/{account}:
+    get:
+      operationId: getAnswer
+      summary: "An account's answer (role read)"
+      parameters:
+        - $ref: "#/components/parameters/account"
+        - {name: at, in: query, description: "As of this position of the account's shard", schema: {type: integer, minimum: 0}}
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/stale"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Answer"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/{account}/detail:
+    get:
+      operationId: getDetail
+      summary: "The answer with its books, largest positions and charges (role read)"
+      parameters:
+        - $ref: "#/components/parameters/account"
+        - {name: limit, in: query, description: "At most this many", schema: {type: integer, minimum: 0, maximum: 100000, default: 100}}
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/stale"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Detail"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/{account}/why:
+    get:
+      operationId: getMovement
+      summary: "Why the answer moved between two positions (role read)"
+      parameters:
+        - $ref: "#/components/parameters/account"
+        - {name: from, in: query, required: true, description: "The earlier position", schema: {type: integer, minimum: 0}}
+        - {name: to, in: query, required: true, description: "The later position", schema: {type: integer, minimum: 0}}
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/stale"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Movement"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/shortfalls:
+    get:
+      operationId: listShortfalls
+      summary: "Accounts in shortfall, worst first (role read)"
+      parameters:
+        - {name: offset, in: query, description: "Skip this many", schema: {type: integer, minimum: 0}}
+        - {name: limit, in: query, description: "At most this many", schema: {type: integer, minimum: 0, maximum: 100000, default: 100}}
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/stale"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/AnswerList"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/shortfalls/stream:
+    get:
+      operationId: followShortfalls
+      summary: "Server-sent events as accounts enter and leave shortfall (role read)"
+      parameters:
+        - {name: Last-Event-ID, in: header, description: "Resume after this event, from any site", schema: {type: string}}
+        - {name: last_event_id, in: query, description: "The same as the header", schema: {type: string}}
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/stale"
+      responses:
+        "200":
+          description: Events named list, enter, leave, heartbeat, gap and error, each with JSON data
+          content: {text/event-stream: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/export:
+    get:
+      operationId: export
+      summary: "Every account's answer, each shard's at one position (role read)"
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/stale"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/AnswerList"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: "What every node says of itself (role read)"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: "Prometheus metrics (role read)"
+      responses:
+        "200":
+          description: OK
+          content: {text/plain: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+  /healthz:
+    get:
+      operationId: getHealth
+      summary: "Whether the process is up"
+      security: []
+      responses:
+        "200":
+          description: OK
+        default: {$ref: "#/components/responses/Error"}
+  /readyz:
+    get:
+      operationId: getReadiness
+      summary: "Whether this node has caught up and is in touch with a leader"
+      security: []
+      responses:
+        "200":
+          description: OK
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    bearer: {type: http, scheme: bearer}
+  parameters:
+    account: {name: account, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    after:
+      name: after
+      in: query
+      description: Tokens from earlier replies. A read is no older than any of them, and the reply's token covers them.
+      schema: {type: array, items: {type: string}}
+    stale:
+      name: stale
+      in: query
+      description: If the leader is needed and can't be reached, answer anyway, marked stale and with no promise of order.
+      schema: {type: string, enum: [ok]}
+  responses:
+    Error:
+      description: >-
+        A 4xx call changed nothing. After a 503, an input's outcome is unknown: send it again, anywhere.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    Refused:
+      description: Some rows can never be applied. The results say which, and the others are saved.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+  schemas:
+    Name: {type: string, minLength: 1, maxLength: 128}
+    Decimal: {type: string, description: At most 8 decimals, examples: ["-37.63"]}
+    Fill:
+      type: object
+      additionalProperties: false
+      required: [source, sequence, account, instrument, quantity, price]
+      properties:
+        source: {$ref: "#/components/schemas/Name"}
+        sequence: {type: integer, format: int64}
+        account: {$ref: "#/components/schemas/Name"}
+        book: {type: string}
+        instrument: {$ref: "#/components/schemas/Name"}
+        quantity: {type: integer, format: int64}
+        price: {$ref: "#/components/schemas/Decimal"}
+        time: {type: string, format: date-time}
+    Cash:
+      type: object
+      additionalProperties: false
+      required: [source, sequence, account, amount]
+      properties:
+        source: {$ref: "#/components/schemas/Name"}
+        sequence: {type: integer, format: int64}
+        account: {$ref: "#/components/schemas/Name"}
+        amount: {$ref: "#/components/schemas/Decimal"}
+        currency: {$ref: "#/components/schemas/Name"}
+    Mark:
+      type: object
+      additionalProperties: false
+      required: [instrument, price]
+      properties:
+        instrument: {$ref: "#/components/schemas/Name"}
+        price: {$ref: "#/components/schemas/Decimal"}
+        time: {type: string, format: date-time}
+    Tick:
+      type: object
+      additionalProperties: false
+      required: [instrument, price, time]
+      properties:
+        instrument: {$ref: "#/components/schemas/Name"}
+        price: {$ref: "#/components/schemas/Decimal"}
+        time: {type: string, format: date-time}
+    FeedMessage:
+      type: object
+      additionalProperties: false
+      required: [sequence, time]
+      properties:
+        feed: {$ref: "#/components/schemas/Name"}
+        sequence: {type: integer, format: int64}
+        image: {type: boolean}
+        time: {type: string, format: date-time}
+        ticks: {type: array, items: {$ref: "#/components/schemas/Tick"}}
+    Account:
+      type: object
+      additionalProperties: false
+      required: [account]
+      properties:
+        account: {$ref: "#/components/schemas/Name"}
+        method: {type: string, enum: [rules, portfolio]}
+        cash: {$ref: "#/components/schemas/Decimal"}
+    Position:
+      type: object
+      additionalProperties: false
+      required: [account, instrument, quantity]
+      properties:
+        account: {$ref: "#/components/schemas/Name"}
+        book: {type: string}
+        instrument: {$ref: "#/components/schemas/Name"}
+        quantity: {type: integer, format: int64}
+    Scenarios:
+      type: object
+      additionalProperties: false
+      required: [instrument, down5, down4, down3, down2, down1, up1, up2, up3, up4, up5]
+      properties:
+        instrument: {$ref: "#/components/schemas/Name"}
+        down5: {$ref: "#/components/schemas/Decimal"}
+        down4: {$ref: "#/components/schemas/Decimal"}
+        down3: {$ref: "#/components/schemas/Decimal"}
+        down2: {$ref: "#/components/schemas/Decimal"}
+        down1: {$ref: "#/components/schemas/Decimal"}
+        up1: {$ref: "#/components/schemas/Decimal"}
+        up2: {$ref: "#/components/schemas/Decimal"}
+        up3: {$ref: "#/components/schemas/Decimal"}
+        up4: {$ref: "#/components/schemas/Decimal"}
+        up5: {$ref: "#/components/schemas/Decimal"}
+    Instrument:
+      type: object
+      additionalProperties: false
+      required: [instrument, kind, price]
+      properties:
+        instrument: {$ref: "#/components/schemas/Name"}
+        kind: {type: string, enum: [stock, bond, future, call, put, fx]}
+        price: {$ref: "#/components/schemas/Decimal"}
+        multiplier: {type: integer, format: int64}
+        underlying: {$ref: "#/components/schemas/Name"}
+        strike: {$ref: "#/components/schemas/Decimal"}
+        expiry: {type: string, format: date}
+        contract_margin: {$ref: "#/components/schemas/Decimal"}
+        long_rate: {$ref: "#/components/schemas/Decimal"}
+        short_rate: {$ref: "#/components/schemas/Decimal"}
+        option_rate: {$ref: "#/components/schemas/Decimal"}
+        move_down: {$ref: "#/components/schemas/Decimal"}
+        move_up: {$ref: "#/components/schemas/Decimal"}
+        liquid_quantity: {type: integer, format: int64}
+        addon_rate: {$ref: "#/components/schemas/Decimal"}
+        currency: {$ref: "#/components/schemas/Name"}
+        feed: {$ref: "#/components/schemas/Name"}
+    Result:
+      type: object
+      required: [status]
+      properties:
+        status: {type: string, enum: [saved, duplicate, conflict, refused]}
+        reason: {type: string}
+    Results:
+      type: object
+      required: [results, token]
+      properties:
+        results: {type: array, items: {$ref: "#/components/schemas/Result"}}
+        token: {type: string}
+        error: {type: string}
+        row: {type: integer, format: int64}
+    Tag:
+      type: object
+      required: [shard, position, epoch]
+      properties:
+        shard: {type: integer, format: int64}
+        position: {type: integer, format: int64}
+        epoch: {type: integer, format: int64}
+    Margin:
+      type: object
+      required: [equity, requirement, excess, shortfall]
+      properties:
+        equity: {$ref: "#/components/schemas/Decimal"}
+        requirement: {$ref: "#/components/schemas/Decimal"}
+        excess: {$ref: "#/components/schemas/Decimal"}
+        shortfall: {$ref: "#/components/schemas/Decimal"}
+    Answer:
+      type: object
+      required: [account, equity, requirement, excess, shortfall, shard, position, epoch, price_age_ms, stale, incomplete, overridden]
+      properties:
+        account: {$ref: "#/components/schemas/Name"}
+        equity: {$ref: "#/components/schemas/Decimal"}
+        requirement: {$ref: "#/components/schemas/Decimal"}
+        excess: {$ref: "#/components/schemas/Decimal"}
+        shortfall: {$ref: "#/components/schemas/Decimal"}
+        shard: {type: integer, format: int64}
+        position: {type: integer, format: int64}
+        epoch: {type: integer, format: int64}
+        price_age_ms: {type: integer, description: An upper bound. 2147483647 if it is not known.}
+        stale: {type: boolean}
+        incomplete: {type: boolean}
+        overridden: {type: boolean}
+        token: {type: string}
+    AnswerList:
+      type: object
+      required: [accounts, total, tags, price_age_ms, stale, token]
+      properties:
+        accounts: {type: array, items: {$ref: "#/components/schemas/Answer"}}
+        total: {type: integer, format: int64}
+        tags: {type: array, items: {$ref: "#/components/schemas/Tag"}}
+        price_age_ms: {type: integer, description: An upper bound. 2147483647 if it is not known.}
+        stale: {type: boolean}
+        next_offset: {type: integer, format: int64}
+        token: {type: string}
+    Detail:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Answer"}]
+      required: [method, cash, books, position_count, positions, charges]
+      properties:
+        method: {type: string, enum: [rules, portfolio]}
+        cash: {type: object, additionalProperties: {$ref: "#/components/schemas/Decimal"}}
+        books: {type: array, items: {$ref: "#/components/schemas/Book"}}
+        position_count: {type: integer, format: int64}
+        positions: {type: array, items: {$ref: "#/components/schemas/Holding"}}
+        charges: {type: array, items: {$ref: "#/components/schemas/Charge"}}
+    Book:
+      type: object
+      required: [book, positions, value]
+      properties:
+        book: {type: string}
+        positions: {type: integer, format: int64}
+        value: {$ref: "#/components/schemas/Decimal"}
+    Holding:
+      type: object
+      required: [book, instrument, quantity, mark, value, currency]
+      properties:
+        book: {type: string}
+        instrument: {$ref: "#/components/schemas/Name"}
+        quantity: {$ref: "#/components/schemas/Decimal"}
+        mark: {$ref: "#/components/schemas/Decimal"}
+        value: {$ref: "#/components/schemas/Decimal"}
+        currency: {$ref: "#/components/schemas/Name"}
+    Charge:
+      type: object
+      required: [subject, rule, amount, currency]
+      properties:
+        subject: {$ref: "#/components/schemas/Name"}
+        rule: {type: string}
+        amount: {$ref: "#/components/schemas/Decimal"}
+        currency: {$ref: "#/components/schemas/Name"}
+        worst_scenario: {type: [string, "null"]}
+    Change:
+      type: object
+      required: [equity, requirement]
+      properties:
+        equity: {$ref: "#/components/schemas/Decimal"}
+        requirement: {$ref: "#/components/schemas/Decimal"}
+    Movement:
+      type: object
+      required: [account, from, to, before, after, prices, terms, cash, trades, token]
+      properties:
+        account: {$ref: "#/components/schemas/Name"}
+        from: {$ref: "#/components/schemas/Tag"}
+        to: {$ref: "#/components/schemas/Tag"}
+        before: {$ref: "#/components/schemas/Margin"}
+        after: {$ref: "#/components/schemas/Margin"}
+        prices: {$ref: "#/components/schemas/Change"}
+        terms: {$ref: "#/components/schemas/Change"}
+        cash: {$ref: "#/components/schemas/Change"}
+        trades: {$ref: "#/components/schemas/Change"}
+        token: {type: string}
+    Catalogue:
+      type: object
+      required: [instruments, token]
+      properties:
+        instruments: {type: array, items: {$ref: "#/components/schemas/Instrument"}}
+        token: {type: string}
+    Status:
+      type: object
+      required: [nodes]
+      properties:
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+    Node:
+      type: object
+      required: [name, site, url, up, shards]
+      properties:
+        name: {$ref: "#/components/schemas/Name"}
+        site: {$ref: "#/components/schemas/Name"}
+        url: {type: string}
+        up: {type: boolean}
+        shards: {type: array, items: {$ref: "#/components/schemas/Replica"}}
+        problem: {type: string}
+    Replica:
+      type: object
+      required: [shard, role, position, epoch, term, verified, serving, explanation]
+      properties:
+        shard: {type: integer, format: int64}
+        role: {type: string, enum: [leader, follower, candidate]}
+        position: {type: integer, format: int64}
+        epoch: {type: integer, format: int64}
+        term: {type: integer, format: int64}
+        verified: {type: boolean}
+        serving: {type: boolean}
+        explanation: {type: string}
+    Error:
+      type: object
+      required: [error]
+      properties:
+        error: {type: string}
+        row: {type: integer, format: int64}

@@ -1,0 +1,299 @@
+package org.shortfall.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import java.net.Socket;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.shortfall.cluster.NodeConfig;
+import org.shortfall.model.Token;
+
+/** The calls, against two shards. Each test has accounts of its own. */
+class ApiTest {
+    private static HttpCluster cluster;
+
+    @BeforeAll
+    static void start(@TempDir Path folder) throws Exception {
+        cluster = new HttpCluster(folder, 2, false);
+        cluster.post("a1", "/v1/instruments", "[{'instrument':'ACME','kind':'stock','price':'45'}]")
+                .ok();
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void aFillIsSavedOnceAndShowsAtEveryNodeAfterItsToken() throws Exception {
+        cluster.post("a1", "/v1/accounts", "[{'account':'a/b +é','cash':'12500'}]")
+                .ok();
+        JsonNode saved = cluster.post("c1", "/v1/fills", "[" + fill("once", 1, "a/b +é", 500) + "]")
+                .ok();
+        JsonNode again = cluster.post(
+                        "b2",
+                        "/v1/fills",
+                        "[%s,%s]".formatted(fill("once", 1, "a/b +é", 500), fill("once", 1, "a/b +é", 7)))
+                .ok();
+        assertThat(saved.findValuesAsText("status")).containsExactly("saved");
+        assertThat(again.findValuesAsText("status")).containsExactly("duplicate", "conflict");
+        for (String node : cluster.nodes.keySet()) {
+            JsonNode answer = cluster.get(
+                            node,
+                            "/v1/accounts/a%2Fb%20+%C3%A9?after="
+                                    + saved.get("token").asText())
+                    .ok();
+            assertThat(answer.fieldNames())
+                    .toIterable()
+                    .containsExactly(
+                            "account equity requirement excess shortfall shard position epoch price_age_ms stale incomplete overridden token"
+                                    .split(" "));
+            assertThat(answer.get("equity").textValue()).isEqualTo("12500.00");
+            assertThat(answer.get("requirement").textValue()).isEqualTo("5625.00");
+            assertThat(answer.get("stale").booleanValue())
+                    .as("no feed vouches for ACME")
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void theReturnedTokenCoversEveryTokenGiven() throws Exception {
+        Token empty = Token.parse(
+                cluster.post("a1", "/v1/fills", "[]").ok().get("token").asText());
+        String after = "?after=" + empty.including(1, 900_000) + "&after=" + empty.including(2, 800_000);
+        assertThat(cluster.post("a1", "/v1/fills" + after, "[]")
+                        .ok()
+                        .get("token")
+                        .asText())
+                .isEqualTo(empty.including(1, 900_000).including(2, 800_000).toString());
+        assertThat(cluster.get("a1", "/v1/accounts/X" + after).status()).isEqualTo(503);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {'source':'s'}                   | sequence is missing
+            {'quantty':1}                    | 'quantty' is not one of
+            {'price':{}}                     | price must be a string
+            7                                | expected an object
+            {%s,'quantity':1.5,'price':'1'}  | not a whole number
+            {%s,'quantity':1,'price':'1e-9'} | more than 8 decimals
+            {%s,'quantity':1,'price':'NaN'}  | not a number
+            {%s,'quantity':1e13,'price':'1'} | outside
+            {%s,'quantity':1,'price':'1','time':'2027-01-01T10:00:00'} | RFC 3339
+            {%s,'quantity':1,'price':'1','book':'\\ud800'}             | broken Unicode
+            """)
+    void aBadRowIsNamedAndNothingIsSaved(String row, String cause) throws Exception {
+        String bad = row.formatted("'source':'bad','sequence':2,'account':'NEVER','instrument':'ACME'");
+        HttpCluster.Result result = cluster.post("a1", "/v1/fills", "[" + fill("bad", 1, "NEVER", 1) + "," + bad + "]");
+        result.isError(400, cause);
+        assertThat(result.json().get("row").intValue()).isEqualTo(2);
+        cluster.get("a1", "/v1/accounts/NEVER").isError(404, "no account NEVER");
+    }
+
+    @Test
+    void badRequestsNameTheirCause() throws Exception {
+        cluster.post("a1", "/v1/fills", "").isError(400, "expected an array");
+        cluster.post("a1", "/v1/fills", "[" + fill("bad", 1, "NEVER", 1)).isError(400, "not valid JSON");
+        cluster.post("a1", "/v1/fills", "[] []").isError(400, "more after");
+        cluster.post("a1", "/v1/fills", "[{'book':'a','book':'b'}]").isError(400, "Duplicate field");
+        cluster.post("a1", "/v1/fills?after=x", "[" + fill("bad", 1, "NEVER", 1) + "]")
+                .isError(400, "malformed");
+        cluster.post("a1", "/v1/fills", " ".repeat(Exchange.MAX_BODY_BYTES + 1)).isError(413, "at most");
+        cluster.get("a1", "/v1/fills").isError(405, "takes POST");
+        cluster.get("a1", "/v2/fills").isError(404, "no such path");
+        cluster.get("a1", "/..%2FGateway.class").isError(404, "no such path");
+        cluster.get("a1", "/v1/accounts/X?afer=1").isError(400, "no parameter 'afer'");
+        cluster.get("a1", "/v1/accounts/X?stale=yes").isError(400, "only be ok");
+        cluster.get("a1", "/v1/shortfalls?limit=-1").isError(400, "limit");
+        cluster.get("a1", "/v1/accounts/NEVER").isError(404, "no account");
+    }
+
+    @Test
+    void everyCallButHealthNeedsATokenWithItsRole() throws Exception {
+        for (Route route : cluster.gateways.get("a1").routes()) {
+            if (route.role() == null) {
+                assertThat(route.path()).isIn("/healthz", "/readyz", "/", "/{file}");
+                continue;
+            }
+            String path = route.path().replaceAll("[{}]", "");
+            for (String token : List.of("", "wrong", "read", "fills", "prices")) {
+                if (!token.equals(route.role().label())) {
+                    cluster.send(cluster.request("a1", path, token)
+                                    .method(route.method().name(), BodyPublishers.noBody()))
+                            .isError(
+                                    cluster.tokens.containsKey(token) ? 403 : 401,
+                                    token.isEmpty() ? "Bearer" : "token");
+                }
+            }
+        }
+        cluster.send(cluster.request("a1", "/healthz", "")).ok();
+        cluster.send(cluster.request("a1", "/v1/cash", "fills").POST(BodyPublishers.ofString("[]")))
+                .ok();
+    }
+
+    @Test
+    void aFeedAtOneSiteNeedsAnImageThenMovesMarksAndMakesAnswersFresh() throws Exception {
+        cluster.post("a1", "/v1/instruments", "[{'instrument':'LIVE','kind':'stock','price':'10','feed':'live'}]")
+                .ok();
+        cluster.post("a1", "/v1/accounts", "[{'account':'FED'}]").ok();
+        cluster.post("a1", "/v1/positions", "[{'account':'FED','instrument':'LIVE','quantity':10}]")
+                .ok();
+        String tick = "{'instrument':'LIVE','price':'%s','time':'%s'}";
+        publish(1, false, "").isError(409, "send an image");
+        publish(2, true, tick.formatted("11", Instant.now().plusSeconds(60))).isError(400, "in the future");
+        publish(2, true, tick.formatted("12.5", Instant.now())).ok();
+        long[] sequence = {2};
+        HttpCluster.await(() -> {
+            publish(++sequence[0], false, "").ok();
+            return !cluster.get("b1", "/v1/accounts/FED").ok().get("stale").booleanValue();
+        });
+        assertThat(cluster.get("b1", "/v1/accounts/FED").ok().get("equity").asText())
+                .isEqualTo("125.00");
+        publish(sequence[0] + 2, false, "").isError(409, "send an image");
+        HttpCluster.await(
+                () -> cluster.get("b1", "/v1/accounts/FED").ok().get("stale").booleanValue());
+    }
+
+    @Test
+    void aClosedSourceIsRefusedByRow() throws Exception {
+        cluster.post("a1", "/v1/sources/closed/close", "").ok();
+        HttpCluster.Result result = cluster.post(
+                "a1", "/v1/fills", "[%s,%s]".formatted(fill("open", 1, "Z", 1), fill("closed", 1, "Z", 1)));
+        result.isError(422, "row 2");
+        assertThat(result.json().findValuesAsText("status")).containsExactly("saved", "refused");
+    }
+
+    @Test
+    void thePastAndTheDetailOfAnAccount() throws Exception {
+        cluster.post("a1", "/v1/accounts", "[{'account':'PAST','cash':'100'}]").ok();
+        long before =
+                cluster.get("a1", "/v1/accounts/PAST").ok().get("position").longValue();
+        cluster.post("a1", "/v1/cash", "[{'source':'past','sequence':1,'account':'PAST','amount':'0.25'}]")
+                .ok();
+        cluster.post("a1", "/v1/fills", "[" + fill("past", 2, "PAST", 4) + "]").ok();
+        JsonNode detail = cluster.get("b2", "/v1/accounts/PAST/detail").ok();
+        assertThat(detail.at("/positions/0/instrument").asText()).isEqualTo("ACME");
+        assertThat(detail.get("method").asText()).isEqualTo("rules");
+        JsonNode past = cluster.get("c1", "/v1/accounts/PAST?at=" + before).ok();
+        assertThat(past.get("equity").asText()).isEqualTo("100.00");
+        assertThat(past.get("position").longValue()).isEqualTo(before);
+        JsonNode why = cluster.get("c1", "/v1/accounts/PAST/why?from=" + before + "&to=" + detail.get("position"))
+                .ok();
+        assertThat(why.at("/cash/equity").textValue()).isEqualTo("0.25");
+        assertThat(why.at("/trades/requirement").textValue()).isEqualTo("45.00");
+    }
+
+    @Test
+    void shortfallsArePagedWorstFirstAndTheExportHasEveryone() throws Exception {
+        cluster.post(
+                        "a1",
+                        "/v1/accounts",
+                        "[{'account':'W2','cash':'-2e9'},{'account':'W3','cash':'-3e9'},{'account':'W1','cash':'-1e9'}]")
+                .ok();
+        JsonNode first = cluster.get("b1", "/v1/shortfalls?limit=2").ok();
+        assertThat(first.findValuesAsText("account")).containsExactly("W3", "W2");
+        JsonNode second = cluster.get("b1", "/v1/shortfalls?offset=" + first.get("next_offset"))
+                .ok();
+        assertThat(second.findValuesAsText("account")).startsWith("W1");
+        assertThat(second.has("next_offset")).isFalse();
+        assertThat(cluster.get("c2", "/v1/export").ok().findValuesAsText("account"))
+                .contains("W1", "W2", "W3");
+    }
+
+    @Test
+    void theCatalogueCanBeSentBackUnchanged() throws Exception {
+        cluster.post(
+                        "a1",
+                        "/v1/instruments",
+                        "[{'instrument':'P','kind':'put','price':2.5,'underlying':'ACME','strike':'40','expiry':'2030-01-18'}]")
+                .ok();
+        JsonNode listed = cluster.get("a1", "/v1/instruments").ok().get("instruments");
+        cluster.post("a1", "/v1/instruments", listed.toString()).ok();
+        assertThat(cluster.get("b2", "/v1/instruments").ok().get("instruments")).isEqualTo(listed);
+        assertThat(listed.findValuesAsText("expiry")).containsExactly("2030-01-18");
+    }
+
+    @Test
+    void pipelinedRequestsAreAnsweredInOrderAndGarbageEndsTheConnection() throws Exception {
+        NodeConfig node = cluster.folder.config().node("a1");
+        try (Socket socket = new Socket(node.host(), node.httpPort())) {
+            String requests = String.join(
+                    "\r\n\r\n",
+                    "GET /v1/accounts/NEVER HTTP/1.1\r\nAuthorization: Bearer read",
+                    "GET /v1/accounts/%zz HTTP/1.1\r\nAuthorization: Bearer read",
+                    "GET /metrics HTTP/1.1",
+                    "GET /healthz HTTP/1.1",
+                    "nonsense",
+                    "");
+            socket.getOutputStream().write(requests.getBytes(StandardCharsets.UTF_8));
+            String replies = new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+            assertThat(matches("(?<=HTTP/1.1 )\\d{3}", replies)).containsExactly("404", "400", "401", "200", "400");
+        }
+    }
+
+    @Test
+    void theAlertRulesUseOnlyMetricsThatExist() throws Exception {
+        cluster.post("a1", "/v1/prices", "{'sequence':1,'feed':'idle','image':true,'time':'2020-01-01T00:00:00Z'}")
+                .ok();
+        String metrics = cluster.get("a1", "/metrics").text();
+        assertThat(matches("(?m)^shortfall_\\w+", metrics))
+                .containsAll(matches("shortfall_\\w+", Files.readString(Path.of("../deploy/prometheus-alerts.yml"))));
+        assertThat(metrics).contains("shortfall_feed_age_seconds{feed=\"main\"} +Inf");
+        assertThat(cluster.get("c1", "/v1/status").ok().findValuesAsText("role"))
+                .hasSize(6)
+                .contains("follower");
+    }
+
+    @Test
+    void theOpenApiFileHasExactlyTheRoutes() throws Exception {
+        List<String> described = new ArrayList<>();
+        JsonNode paths = new YAMLMapper()
+                .readTree(
+                        cluster.send(cluster.request("a1", "/openapi.yaml", "")).text())
+                .get("paths");
+        paths.properties()
+                .forEach(path -> path.getValue()
+                        .fieldNames()
+                        .forEachRemaining(method -> described.add(method + " " + path.getKey())));
+        assertThat(cluster.gateways.get("a1").routes().stream()
+                        .filter(route -> !List.of("/", "/{file}").contains(route.path()))
+                        .map(route -> route.method().asciiName().toLowerCase() + " " + route.path()))
+                .containsExactlyInAnyOrderElementsOf(described);
+    }
+
+    private static List<String> matches(String pattern, String text) {
+        return Pattern.compile(pattern)
+                .matcher(text)
+                .results()
+                .map(MatchResult::group)
+                .toList();
+    }
+
+    private static HttpCluster.Result publish(long sequence, boolean image, String ticks) throws Exception {
+        return cluster.post(
+                "c2",
+                "/v1/prices",
+                "{'feed':'live','sequence':%d,'image':%b,'time':'%s','ticks':[%s]}"
+                        .formatted(sequence, image, Instant.now(), ticks));
+    }
+
+    private static String fill(String source, long sequence, String account, long quantity) {
+        return "{'source':'%s','sequence':%d,'account':'%s','instrument':'ACME','quantity':%d,'price':'45'}"
+                .formatted(source, sequence, account, quantity);
+    }
+}

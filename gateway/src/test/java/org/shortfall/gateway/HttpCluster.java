@@ -1,0 +1,128 @@
+package org.shortfall.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.cluster.NodeConfig;
+import org.shortfall.cluster.Role;
+import org.shortfall.node.Node;
+import org.shortfall.provision.Provisioner;
+import org.shortfall.provision.Topologies;
+
+/** Real nodes and gateways on loopback, in this process. Each role's name is a token that has that role. */
+final class HttpCluster implements AutoCloseable {
+    record Result(int status, String text) {
+        JsonNode json() throws IOException {
+            return Json.MAPPER.readTree(text);
+        }
+
+        JsonNode ok() throws IOException {
+            assertThat(status).as(text).isEqualTo(200);
+            return json();
+        }
+
+        void isError(int expected, String cause) throws IOException {
+            assertThat(status).as(text).isEqualTo(expected);
+            assertThat(json().get("error").asText()).contains(cause);
+        }
+    }
+
+    final ClusterFolder folder;
+    final Map<String, Set<Role>> tokens = new ConcurrentHashMap<>();
+    final Map<String, Node> nodes = new HashMap<>();
+    final Map<String, Gateway> gateways = new HashMap<>();
+    final HttpClient http;
+
+    HttpCluster(Path path, int shards, boolean tls) throws Exception {
+        folder = Provisioner.create(path, Topologies.local(shards, Topologies.freeBasePort(), tls));
+        for (Role role : Role.values()) {
+            tokens.put(role.label(), Set.of(role));
+        }
+        for (NodeConfig node : folder.config().nodes()) {
+            Node.initialise(folder, node);
+            nodes.put(node.name(), Node.start(folder, node.name()));
+            gateways.put(node.name(), Gateway.start(folder, node, token -> () -> tokens.getOrDefault(token, Set.of())));
+        }
+        http = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .sslContext(tls ? trusting(folder.caCertificate()) : SSLContext.getDefault())
+                .build();
+        for (String node : nodes.keySet()) {
+            await(() -> get(node, "/readyz").status() == 200);
+        }
+    }
+
+    static void await(Callable<Boolean> condition) throws Exception {
+        long startNs = System.nanoTime();
+        while (!condition.call()) {
+            assertThat(Duration.ofNanos(System.nanoTime() - startNs))
+                    .as("the wait")
+                    .isLessThan(Duration.ofSeconds(60));
+            Thread.sleep(10);
+        }
+    }
+
+    HttpRequest.Builder request(String node, String path, String token) {
+        URI uri = URI.create(folder.config().url(folder.config().node(node)) + path);
+        HttpRequest.Builder request = HttpRequest.newBuilder(uri).timeout(Duration.ofSeconds(60));
+        return token.isEmpty() ? request : request.header("Authorization", "Bearer " + token);
+    }
+
+    Result get(String node, String path) throws Exception {
+        return send(request(node, path, "admin"));
+    }
+
+    /** Single quotes in the body stand for double ones. */
+    Result post(String node, String path, String body) throws Exception {
+        return send(request(node, path, "admin").POST(HttpRequest.BodyPublishers.ofString(body.replace('\'', '"'))));
+    }
+
+    Result send(HttpRequest.Builder request) throws Exception {
+        HttpResponse<String> response = http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+        return new Result(response.statusCode(), response.body());
+    }
+
+    void stopNode(String name) {
+        nodes.remove(name).close();
+    }
+
+    @Override
+    public void close() {
+        http.shutdownNow();
+        gateways.values().forEach(Gateway::close);
+        nodes.values().parallelStream().forEach(Node::close);
+    }
+
+    private static SSLContext trusting(Path authority) throws Exception {
+        KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+        store.load(null);
+        try (InputStream in = Files.newInputStream(authority)) {
+            store.setCertificateEntry(
+                    "ca", CertificateFactory.getInstance("X.509").generateCertificate(in));
+        }
+        TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        trust.init(store);
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(null, trust.getTrustManagers(), null);
+        return context;
+    }
+}
