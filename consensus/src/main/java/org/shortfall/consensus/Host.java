@@ -41,6 +41,11 @@ public interface Host {
      */
     void installSnapshot(Snapshot snapshot);
 
+    /** What operators call a voter. */
+    default String nameOf(int member) {
+        return "member " + member;
+    }
+
     /** Something rare that belongs in the operator's log, in plain words. */
     void onEvent(String description);
 }

@@ -150,7 +150,7 @@ final class Roles {
             voter.host().onEvent("stepping down: the disk is slower than both followers");
             vacateTerm();
         } else {
-            voter.host().onEvent("handing over to member " + successor);
+            voter.host().onEvent("handing over to " + voter.host().nameOf(successor));
             election.voteFor(successor, standing.term() + 1);
         }
     }

@@ -42,7 +42,8 @@ final class SnapshotFetch {
         if (current == null || (current.stuck() && !same)) {
             download = new Download(voter, source, snapshot);
             voter.host()
-                    .onEvent("fetching the snapshot at entry " + snapshot.index() + " from member " + source.peer());
+                    .onEvent("fetching the snapshot at entry " + snapshot.index() + " from "
+                            + voter.host().nameOf(source.peer()));
         }
     }
 

@@ -60,9 +60,9 @@ record StatusReport(Voter voter, Roles roles, SnapshotServer snapshots, Snapshot
                     + OVERRIDE;
         }
         if (download != null) {
-            return "a snapshot from member %d: %d of %d bytes have come"
+            return "a snapshot from %s: %d of %d bytes have come"
                     .formatted(
-                            download.source(),
+                            voter.host().nameOf(download.source()),
                             download.writtenBytes(),
                             download.snapshot().sizeBytes());
         }
@@ -101,7 +101,7 @@ record StatusReport(Voter voter, Roles roles, SnapshotServer snapshots, Snapshot
     private String members(Predicate<Link> which) {
         String names = voter.links().stream()
                 .filter(which)
-                .map(link -> "member " + link.peer())
+                .map(link -> voter.host().nameOf(link.peer()))
                 .collect(Collectors.joining(" and "));
         return names.isEmpty() ? "another member" : names;
     }

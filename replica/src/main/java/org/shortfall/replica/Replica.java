@@ -1,6 +1,7 @@
 package org.shortfall.replica;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -83,7 +84,7 @@ public final class Replica {
                 recovered.disk(),
                 recovered.log(),
                 random,
-                new Effects(writer),
+                new Effects(writer, settings.members()),
                 clock.monotonicNs());
 
         long boot = random.nextLong() | 1;
@@ -235,8 +236,16 @@ public final class Replica {
     }
 
     private final class Effects extends SequencerHost {
-        Effects(JournalWriter writer) {
+        private final List<String> members;
+
+        Effects(JournalWriter writer, List<String> members) {
             super(surroundings, writer, transfers, stages);
+            this.members = members;
+        }
+
+        @Override
+        public String nameOf(int member) {
+            return members.get(member);
         }
 
         @Override

@@ -58,7 +58,7 @@ final class StatusReport {
         if (hashes.verdict() != StateHashes.Verdict.TRUSTED) {
             return "its state differs from a peer's, so it answers nothing until the third replica says which is right";
         } else if (waitingFor != null) {
-            return waitingFor;
+            return "waiting for " + waitingFor;
         } else if (progress.readable() == null) {
             return "catching up with the journal";
         }
