@@ -21,7 +21,6 @@ import org.shortfall.protocol.wire.Wire;
 
 /** Gathers one shard's inputs and reads into batches. A change of kind ends a batch, so that inputs keep their order. */
 final class Batcher {
-    private static final int MAX_POSTINGS = 1024;
     private static final int MAX_RECORDS = 256;
     private static final int FIRST_CAPACITY = 8;
 
@@ -60,7 +59,7 @@ final class Batcher {
             return;
         }
         acks.add(handler, index, input instanceof Input.ForAccount owned ? owned.account() : "");
-        if (acks.size() == (postings == null ? MAX_RECORDS : MAX_POSTINGS)) {
+        if (acks.size() == (postings == null ? MAX_RECORDS : Wire.MAX_POSTINGS)) {
             sendInputs();
         }
     }

@@ -15,6 +15,7 @@ import org.shortfall.model.Token;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedOutcome;
 import org.shortfall.protocol.NameSpace;
+import org.shortfall.protocol.Smile;
 import org.shortfall.protocol.service.Gate;
 import org.shortfall.protocol.service.Query;
 
@@ -28,6 +29,7 @@ final class ClusterClient implements ShortfallClient {
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
 
     ClusterClient(ClientOptions options) {
+        Thread.startVirtualThread(Smile::warmUp);
         context = new Context(options);
         dispatcher = new Dispatcher(context);
         inbox = new Inbox(context.loop(), dispatcher::flush);

@@ -17,9 +17,6 @@ import org.shortfall.protocol.wire.Wire;
 
 /** One shard's links and its calls in flight. Each call is sent, and sent again elsewhere, until it ends or times out. */
 final class Lane {
-    /** How long a call that every site has turned down rests before it goes round again. */
-    static final long RETRY_NS = MILLISECONDS.toNanos(20);
-
     private static final long WATCHED_PING_NS = MILLISECONDS.toNanos(9);
     private static final long STANDBY_PING_NS = MILLISECONDS.toNanos(200);
 
@@ -158,7 +155,7 @@ final class Lane {
             fail(call, timedOut(call));
             return;
         }
-        if (call.declined != 0 && !isHeld(call, Link::isWell) && nowNs - call.declinedNs >= RETRY_NS) {
+        if (call.declined != 0 && !isHeld(call, Link::isWell) && choice.hasRested(nowNs - call.declinedNs)) {
             call.declined = 0;
         }
         Link link = call.only != null ? call.only : choice.avoiding(call.declined);

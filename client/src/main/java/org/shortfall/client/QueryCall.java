@@ -1,7 +1,6 @@
 package org.shortfall.client;
 
 import org.jspecify.annotations.Nullable;
-import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Token;
 import org.shortfall.protocol.Smile;
 import org.shortfall.protocol.service.Gate;
@@ -39,7 +38,7 @@ final class QueryCall<R> extends Call {
         Thread.startVirtualThread(() -> {
             try {
                 handler.onResult(0, seen(decode(response), sentAtNs));
-            } catch (InvalidInputException e) {
+            } catch (RuntimeException e) {
                 fail(ShortfallException.invalid(e));
             }
         });

@@ -28,7 +28,9 @@ final class ShardStream {
     }
 
     void follow(long nowNs) {
-        if (declined != 0 && (leg == null || !leg.link.isWell()) && nowNs - declinedNs >= Lane.RETRY_NS) {
+        if (declined != 0
+                && (leg == null || !leg.link.isWell())
+                && lane.choice().hasRested(nowNs - declinedNs)) {
             declined = 0;
         }
         Link wanted = lane.choice().avoiding(declined);

@@ -17,8 +17,8 @@ import org.shortfall.protocol.service.Query;
  * A connection to a cluster. It uses its home site while that is well and another while it is not, and sends again
  * whatever is unanswered. It keeps its own {@link Token}, so its reads include its acknowledged inputs and never go back.
  *
- * <p>Any thread may call it. Handlers, listeners and the stages that depend on its futures run on the client's one
- * thread, and must not block. A call fails with a {@link ShortfallException}.
+ * <p>Any thread may call it. Handlers, listeners and the stages that depend on its futures run on the client's own
+ * threads, and must not block. A call fails with a {@link ShortfallException}.
  */
 public interface ShortfallClient extends AutoCloseable {
     /** Returns at once. Calls wait for their connections. */

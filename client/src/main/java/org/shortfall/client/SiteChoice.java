@@ -16,6 +16,9 @@ final class SiteChoice {
     /** How long a new client waits for home before it turns to a site that connected sooner. */
     private static final long HEAD_START_NS = SECONDS.toNanos(1);
 
+    private static final long REST_NS = MILLISECONDS.toNanos(20);
+    private static final long REST_IF_UNWELL_NS = MILLISECONDS.toNanos(500);
+
     private final Link home;
     private final List<Link> candidates;
     private final Comparator<Link> bestFirst;
@@ -68,6 +71,14 @@ final class SiteChoice {
         }
         Link other = best(declined);
         return other != null && other.isWell() ? other : null;
+    }
+
+    /**
+     * Whether a call that was turned down may go round again. While no node is serving, a window of calls that went
+     * round quickly would take the time that the nodes need to catch up.
+     */
+    boolean hasRested(long restedNs) {
+        return restedNs >= (current != null && current.isWell() ? REST_NS : REST_IF_UNWELL_NS);
     }
 
     /** Why a node turned this client away, if none has let it in. */

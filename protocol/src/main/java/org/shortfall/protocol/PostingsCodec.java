@@ -7,6 +7,8 @@ final class PostingsCodec {
     /** How many sources' latest numbers are remembered while a batch's sequences are coded. */
     private static final int SOURCE_SLOTS = 64;
 
+    private static final int MAX_LITERALS = NameSpace.ALL.size() * Postings.MAX_ROWS;
+
     private PostingsCodec() {}
 
     static void write(Postings postings, ByteWriter out) {
@@ -30,7 +32,7 @@ final class PostingsCodec {
         int rows = in.count("the number of rows in a batch", Postings.MAX_ROWS);
         Postings postings = new Postings(type, rows);
         postings.size = rows;
-        for (int i = in.count("the number of names in a batch", in.remaining()); i > 0; i--) {
+        for (int i = in.count("the number of names in a batch", MAX_LITERALS); i > 0; i--) {
             postings.addLiteral(Limits.optionalName("a name", in.string()));
         }
         for (NameSpace space : type.spaces()) {

@@ -21,17 +21,20 @@ import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Constructor;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.model.CashMovement;
 import org.shortfall.model.Input;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.SettledRange;
 import org.shortfall.protocol.service.Query;
 
 /**
- * Codes records as Smile, Jackson's binary JSON. An {@link Input} or a {@link Query} is wrapped in its class's
- * name, so a new kind needs no work here. A component may be null only if it is marked {@link Nullable}.
+ * Codes records as Smile, Jackson's binary JSON. An {@link Input} or a {@link Query} is wrapped in its class's name, so
+ * a new kind needs no work here. A component may be null only if it is marked {@link Nullable}.
  */
 public final class Smile {
     private static final ObjectMapper MAPPER = SmileMapper.builder()
@@ -48,6 +51,13 @@ public final class Smile {
             .build();
 
     private Smile() {}
+
+    /** The first use of each class takes tens of milliseconds, which a network loop can't spare. */
+    public static void warmUp() {
+        decode(encode(new Query.Status()), Query.class);
+        Input[] frequent = {new SettledRange("s", 0, 0), new CashMovement("s", 0, "a", BigDecimal.ZERO, "c")};
+        decodeList(encode(frequent), Input.class);
+    }
 
     public static byte[] encode(Object value) {
         try {

@@ -1,5 +1,6 @@
 package org.shortfall.node.session;
 
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -190,6 +191,8 @@ final class Calls {
                             result instanceof Listing listing
                                     ? new Response.Listed(id, listing)
                                     : new Response.Result(id, Smile.encode(result)));
+                } catch (UncheckedIOException e) {
+                    outbox.send(new Response.Failed(id, Failure.invalid("the result can't be encoded: " + e)));
                 } finally {
                     queries.decrementAndGet();
                 }

@@ -9,6 +9,7 @@ import org.shortfall.cluster.Access;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
+import org.shortfall.protocol.Smile;
 import org.shortfall.protocol.service.ShardService;
 import org.shortfall.transport.Connection;
 
@@ -30,6 +31,7 @@ public final class Sessions implements Function<Connection, Connection.Listener>
         this.cluster = cluster;
         this.service = service;
         this.access = access;
+        Thread.startVirtualThread(Smile::warmUp);
         // Each subscriber bounds its own share of the queue. The thread ends when it has had no work for a while.
         streamEncoder = new ThreadPoolExecutor(
                 0,

@@ -28,6 +28,8 @@ import org.shortfall.protocol.wire.Wire;
  * has not seen. It also keeps out what belongs to another shard.
  */
 final class Translator {
+    private static final int MAX_LITERALS = NameSpace.ALL.size() * Wire.MAX_POSTINGS;
+
     private final ClusterConfig cluster;
     private final ShardService service;
     private final List<Table> tables = NameSpace.ALL.stream().map(Table::new).toList();
@@ -52,7 +54,11 @@ final class Translator {
     /** Changes postings in place. */
     Body translate(Body body) {
         switch (body) {
-            case Postings postings -> postings.type().spaces().forEach(space -> translate(postings, space));
+            case Postings postings -> {
+                Limits.whole("the number of rows in a frame", postings.size(), 0, Wire.MAX_POSTINGS);
+                Limits.whole("the number of names in a frame", postings.literalCount(), 0, MAX_LITERALS);
+                postings.type().spaces().forEach(space -> translate(postings, space));
+            }
             case Records records -> records.inputs().forEach(this::check);
             default -> throw new InvalidInputException("only a leader may cut an epoch");
         }

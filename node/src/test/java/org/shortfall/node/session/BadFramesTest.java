@@ -75,6 +75,9 @@ class BadFramesTest extends WithCluster implements Connection.Listener {
         assertRefused(submit(fills("", 1)), "account is empty");
         assertRefused(submit(new Records(1, List.of(fill(1, first, 1)))), "travel as postings");
         assertRefused(submit(Epoch.of(1, Marks.NONE)), "only a leader");
+        Postings tooLong = fills(first, 1);
+        IntStream.range(0, Wire.MAX_POSTINGS).forEach(i -> tooLong.addFill(-1, i, -2, -1, -1, 1, 1, 1));
+        assertRefused(submit(tooLong), "rows in a frame 1025");
         Postings undefined = fills(first, 1);
         undefined.setRef(NameSpace.INSTRUMENT, 0, 5);
         assertRefused(submit(undefined), "instrument 5 is not in");

@@ -86,6 +86,21 @@ class FailoverTest extends WithCluster {
     }
 
     @Test
+    void callsRestWhileNoNodeServesAndResumeWhenOneDoes() {
+        FakeNode home = cluster.node("a1");
+        home.serving = false;
+        home.declining = true;
+        long startNs = System.nanoTime();
+        CompletableFuture<Ack> ack = cluster.pinned().submit(fill(1, first, 1));
+        await(() -> home.declines.get() >= 2);
+        assertThat(Duration.ofNanos(System.nanoTime() - startNs)).isGreaterThan(Duration.ofMillis(500));
+
+        home.declining = false;
+        home.serving = true;
+        assertThat(ack.join().outcome()).isEqualTo(Outcome.SAVED);
+    }
+
+    @Test
     void aNewConnectionIsToldTheNamesAgain() {
         ShortfallClient client = cluster.pinned();
         client.submit(fill(0, first, 1)).join();

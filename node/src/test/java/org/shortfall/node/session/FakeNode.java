@@ -42,6 +42,7 @@ class FakeNode implements ShardService {
     final BlockingQueue<Follower> followers = new LinkedBlockingQueue<>();
     final BlockingQueue<Runnable> heldReplies = new LinkedBlockingQueue<>();
     final Map<String, Long> marks = new ConcurrentHashMap<>();
+    final AtomicInteger declines = new AtomicInteger();
     final AtomicInteger images = new AtomicInteger();
     volatile long watermarkNs;
     volatile long nextFeedSequence = -1;
@@ -115,6 +116,7 @@ class FakeNode implements ShardService {
     @Override
     public void submit(Body body, boolean withAnswers, Reply<Receipt> reply) {
         if (declining) {
+            declines.incrementAndGet();
             reply.fail(Failure.unavailable("no leader"));
             return;
         }

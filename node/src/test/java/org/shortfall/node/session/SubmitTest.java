@@ -82,6 +82,17 @@ class SubmitTest extends WithCluster {
     }
 
     @Test
+    void aLongWaitForTheCommitDoesNotAgeTheAnswer() throws Exception {
+        ShortfallClient client = cluster.pinned();
+        client.submit(fill(1, first, 1)).join();
+        cluster.node("a1").freeze();
+        CompletableFuture<Ack> ack = client.submitAndRead(fill(2, first, 1));
+        Thread.sleep(1000);
+        cluster.node("a1").wake();
+        assertThat(ack.join().answer().priceAgeMs()).isLessThan(1000);
+    }
+
+    @Test
     void anInputForEveryShardWaitsForTheLast() throws Exception {
         ShortfallClient client = cluster.pinned();
         cluster.node("a2").holding = true;

@@ -13,6 +13,9 @@ public final class Wire {
     /** The total length of a dictionary's names. */
     public static final int MAX_NAME_CHARS = 1 << 26;
 
+    /** Of fills or opening positions in a frame. With the longest names that is still a small journal entry. */
+    public static final int MAX_POSTINGS = 1024;
+
     public static final int MAX_NAMES_IN_FRAME = 1024;
 
     private Wire() {}
