@@ -9,6 +9,7 @@ import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
+import java.util.concurrent.Executor;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,10 @@ import org.shortfall.model.InvalidInputException;
 /** One end's TLS, which trusts only the cluster's own authority. In a cluster without TLS it does nothing. */
 public final class Tls {
     private static final String TLS_13 = "TLSv1.3";
+
+    /** Checking a certificate takes milliseconds, which the loop can't spare. */
+    private static final Executor HANDSHAKES = Thread::startVirtualThread;
+
     private static final Tls NONE = new Tls(null);
 
     private final @Nullable SslContext context;
@@ -56,13 +61,15 @@ public final class Tls {
 
     void secureAccepted(Channel channel) {
         if (context != null) {
-            channel.pipeline().addLast(context.newHandler(channel.alloc()));
+            channel.pipeline().addLast(context.newHandler(channel.alloc(), HANDSHAKES));
         }
     }
 
     void secureDialed(Channel channel, NodeConfig expected) {
         if (context != null) {
-            channel.pipeline().addLast(context.newHandler(channel.alloc(), ClusterFolder.certifiedName(expected), -1));
+            channel.pipeline()
+                    .addLast(
+                            context.newHandler(channel.alloc(), ClusterFolder.certifiedName(expected), -1, HANDSHAKES));
         }
     }
 

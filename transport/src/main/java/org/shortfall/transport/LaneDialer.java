@@ -1,0 +1,114 @@
+package org.shortfall.transport;
+
+import io.netty.channel.Channel;
+import java.net.ProtocolException;
+import org.shortfall.cluster.Address;
+import org.shortfall.cluster.ClusterConfig;
+import org.shortfall.cluster.NodeConfig;
+import org.shortfall.transport.bundle.Bundle;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Dials a link's missing lanes, and replaces stalled ones, so that nothing waits on TCP's backed-off timers. A stalled
+ * lane stays until its replacement is ready, so a peer that was merely paused loses nothing.
+ */
+final class LaneDialer {
+    private static final Logger LOG = LoggerFactory.getLogger(LaneDialer.class);
+    private static final int CONNECT_TIMEOUT_MS = 500;
+
+    /** Past TCP's first retransmission, which usually frees a lane on a link that still works. */
+    private static final long STALLED_NS = 600_000_000;
+
+    private static final long SILENT_NS = 200_000_000;
+    private static final long SILENT_DIAL_INTERVAL_NS = 50_000_000;
+
+    private final ClusterConfig config;
+    private final NodeConfig self;
+    private final NodeConfig peer;
+    private final Address address;
+    private final Tls tls;
+    private final NetworkLoop loop;
+    private final PeerLink link;
+    private final boolean[] dialing;
+    private boolean urgentFirst;
+    private long dialedNs = -SILENT_DIAL_INTERVAL_NS;
+    private String lastProblem = "";
+    private boolean closed;
+
+    LaneDialer(ClusterConfig config, NodeConfig self, NodeConfig peer, Tls tls, NetworkLoop loop, PeerLink link) {
+        this.config = config;
+        this.self = self;
+        this.peer = peer;
+        this.address = config.peerAddress(self.site(), peer);
+        this.tls = tls;
+        this.loop = loop;
+        this.link = link;
+        dialing = new boolean[link.laneCount()];
+    }
+
+    /** Starts one dial at most, so that handshakes never crowd the loop. The two bundles take turns. */
+    void tick() {
+        boolean silent = link.silenceNs() > SILENT_NS;
+        if (silent && SocketBundle.nowNs() - dialedNs < SILENT_DIAL_INTERVAL_NS) {
+            return;
+        }
+        urgentFirst = !urgentFirst;
+        for (int i = 0; i < dialing.length; i++) {
+            int lane = (i + (urgentFirst ? 0 : link.urgentLaneCount())) % dialing.length;
+            if (!dialing[lane] && needsDial(lane, silent)) {
+                dial(lane);
+                return;
+            }
+        }
+    }
+
+    void close() {
+        closed = true;
+    }
+
+    private boolean needsDial(int lane, boolean silent) {
+        long stalledNs = link.stalledNs(lane);
+        if (stalledNs == Bundle.NEVER) {
+            return lane < link.wantedLaneCount();
+        }
+        return stalledNs > (silent ? SILENT_NS : STALLED_NS);
+    }
+
+    private void dial(int lane) {
+        dialing[lane] = true;
+        dialedNs = SocketBundle.nowNs();
+        Sockets.connect(address, loop, CONNECT_TIMEOUT_MS, _ -> dialing[lane] = false, channel -> greet(lane, channel));
+    }
+
+    private void greet(int lane, Channel channel) {
+        Hello hello = new Hello(
+                config.id(),
+                self.shard(),
+                config.memberNumber(self),
+                config.memberNumber(peer),
+                lane,
+                link.session(),
+                link.peerSession());
+        tls.secureDialed(channel, peer);
+        Handshake.await(channel, reply -> answered(hello, channel, reply), problem -> failed(lane, problem));
+        Handshake.greet(channel, hello);
+    }
+
+    private void answered(Hello hello, Channel channel, Hello reply) throws ProtocolException {
+        if (closed || !reply.equals(hello.reply(reply.session()))) {
+            throw new ProtocolException(closed ? "this node is stopping" : "the answer does not match the greeting");
+        }
+        dialing[hello.lane()] = false;
+        lastProblem = "";
+        link.adopt(channel, reply);
+    }
+
+    private void failed(int lane, String problem) {
+        dialing[lane] = false;
+        if (!closed && !problem.equals(lastProblem)) {
+            lastProblem = problem;
+            LOG.warn("Can't link to {} at {}: {}", peer.name(), address, problem);
+        }
+    }
+}

@@ -1,0 +1,184 @@
+package org.shortfall.transport;
+
+import io.netty.channel.Channel;
+import java.net.ProtocolException;
+import java.util.concurrent.ThreadLocalRandom;
+import org.shortfall.cluster.NodeConfig;
+import org.shortfall.transport.bundle.Shape;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The session with one peer: an urgent bundle and a bulk one. Lanes come and go within a session and nothing is lost.
+ * It ends when the peer starts a new one, closes every lane, or stays silent.
+ */
+final class PeerLink implements SocketBundle.Owner {
+    private static final Logger LOG = LoggerFactory.getLogger(PeerLink.class);
+    private static final long MAX_SILENCE_NS = 3_000_000_000L;
+    private static final int URGENT_LANES = 6;
+    private static final int MIN_BULK_LANES = 6;
+    private static final int MAX_BULK_LANES = 64;
+    private static final long ROUND_TRIP_PER_LANE_NS = 600_000;
+    private static final int URGENT_WINDOW_BYTES = 1 << 20;
+    private static final int BULK_WINDOW_BYTES = 16 << 20;
+
+    private final int member;
+    private final NodeConfig peer;
+    private final NetworkLoop loop;
+    private final PeerMesh.Listener listener;
+    private final Shape urgentShape;
+    private final Shape bulkShape;
+    private SocketBundle urgent;
+    private SocketBundle bulk;
+    private long session;
+    private long peerSession;
+
+    /** A link that can't lose packets gets one lane for each bundle. */
+    PeerLink(int member, NodeConfig peer, boolean lossless, NetworkLoop loop, PeerMesh.Listener listener) {
+        this.member = member;
+        this.peer = peer;
+        this.loop = loop;
+        this.listener = listener;
+        urgentShape = new Shape(lossless ? 1 : URGENT_LANES, false, URGENT_WINDOW_BYTES, PeerMesh.MAX_URGENT_BYTES);
+        bulkShape = new Shape(lossless ? 1 : MAX_BULK_LANES, true, BULK_WINDOW_BYTES, PeerMesh.MAX_BULK_BYTES);
+        startSession();
+    }
+
+    boolean isConnected() {
+        return peerSession != 0;
+    }
+
+    long session() {
+        return session;
+    }
+
+    long peerSession() {
+        return peerSession;
+    }
+
+    /** Lanes are numbered from 0, the urgent ones first. */
+    int laneCount() {
+        return urgentShape.lanes() + bulkShape.lanes();
+    }
+
+    /** A longer link needs more bulk lanes, to keep what one loss can hold up to a frame or two. */
+    int wantedLaneCount() {
+        long wanted = Math.max(MIN_BULK_LANES, urgent.roundTripNs() / ROUND_TRIP_PER_LANE_NS);
+        return urgentLaneCount() + (int) Math.min(bulkShape.lanes(), wanted);
+    }
+
+    int urgentLaneCount() {
+        return urgentShape.lanes();
+    }
+
+    long stalledNs(int lane) {
+        return lane < urgentLaneCount() ? urgent.stalledNs(lane) : bulk.stalledNs(lane - urgentLaneCount());
+    }
+
+    long silenceNs() {
+        return isConnected() ? SocketBundle.nowNs() - Math.max(urgent.heardNs(), bulk.heardNs()) : Long.MAX_VALUE;
+    }
+
+    boolean sendBulk(byte[] message) {
+        return isConnected() && bulk.send(message);
+    }
+
+    void sendUrgent(byte[] message) {
+        if (isConnected()) {
+            urgent.send(message);
+        }
+    }
+
+    /** Takes a lane that the peer dialed, and answers its greeting. */
+    void accept(Channel channel, Hello hello) throws ProtocolException {
+        if (hello.lane() < 0 || hello.lane() >= laneCount()) {
+            throw new ProtocolException("there is no lane " + hello.lane());
+        }
+        boolean current = reconcile(hello);
+        Handshake.greet(channel, hello.reply(session));
+        if (current) {
+            attach(hello, channel, false);
+        } else {
+            var _ = channel.close();
+        }
+    }
+
+    /** Takes a lane that this end dialed, once the peer has answered. */
+    void adopt(Channel channel, Hello reply) {
+        // An answer to an earlier session says nothing about this one.
+        if (reply.peerSession() == session && reconcile(reply)) {
+            attach(reply, channel, true);
+        } else {
+            Sockets.close(channel);
+        }
+    }
+
+    void tick() {
+        if (isConnected() && silenceNs() > MAX_SILENCE_NS) {
+            endSession("it has been silent for " + MAX_SILENCE_NS / 1_000_000 + " ms");
+        }
+        urgent.probe();
+        bulk.probe();
+    }
+
+    void close() {
+        urgent.close();
+        bulk.close();
+        peerSession = 0;
+    }
+
+    @Override
+    public void onRoom() {
+        listener.onWritable(member);
+    }
+
+    @Override
+    public void onLaneClosed() {
+        if (!urgent.hasLanes() && !bulk.hasLanes()) {
+            endSession("it closed the link");
+        }
+    }
+
+    @Override
+    public void onMalformedFrame(String problem) {
+        endSession("it sent a malformed frame: " + problem);
+    }
+
+    /** Ends the session if the peer has left it, and says whether the greeting belongs to the one that now holds. */
+    private boolean reconcile(Hello hello) {
+        if (isConnected() && hello.session() != peerSession) {
+            endSession("it has started afresh");
+        }
+        return hello.peerSession() == 0 || hello.peerSession() == session;
+    }
+
+    private void attach(Hello hello, Channel channel, boolean dialed) {
+        if (hello.lane() < urgentLaneCount()) {
+            urgent.attach(hello.lane(), channel, dialed);
+        } else {
+            bulk.attach(hello.lane() - urgentLaneCount(), channel, dialed);
+        }
+        if (!isConnected()) {
+            peerSession = hello.session();
+            LOG.info("Connected to {}", peer.name());
+            NetworkLoop.runGuarded(this::onRoom);
+        }
+    }
+
+    private void endSession(String reason) {
+        LOG.info("Lost {}: {}", peer.name(), reason);
+        close();
+        startSession();
+        NetworkLoop.runGuarded(() -> listener.onBulkLost(member));
+    }
+
+    private void startSession() {
+        session = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+        urgent = new SocketBundle(urgentShape, loop, this::deliver, this);
+        bulk = new SocketBundle(bulkShape, loop, this::deliver, this);
+    }
+
+    private void deliver(byte[] message) {
+        NetworkLoop.runGuarded(() -> listener.onMessage(member, message));
+    }
+}

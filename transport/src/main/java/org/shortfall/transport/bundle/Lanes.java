@@ -1,0 +1,140 @@
+package org.shortfall.transport.bundle;
+
+import java.util.Collection;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A bundle's lanes: whose turn it is, which are late, and the round trip by which that is judged. */
+final class Lanes {
+    private static final int MIN_FLIGHT_BYTES = 1 << 20;
+    private static final int MAX_FLIGHT_BYTES = 4 << 20;
+    private static final int FLIGHT_BYTES_PER_US = 100;
+    private static final long LATENESS_MARGIN_NS = 4_000_000;
+    private static final long FIRST_ROUND_TRIP_NS = 50_000_000;
+
+    private final @Nullable Lane[] lanes;
+    private int openCount;
+    private int turn;
+    private long roundTripNs = FIRST_ROUND_TRIP_NS;
+
+    Lanes(int count) {
+        lanes = new Lane[count];
+    }
+
+    int count() {
+        return lanes.length;
+    }
+
+    @Nullable
+    Lane get(int index) {
+        return lanes[index];
+    }
+
+    void set(int index, @Nullable Lane lane) {
+        openCount += (lane == null ? 0 : 1) - (lanes[index] == null ? 0 : 1);
+        lanes[index] = lane;
+    }
+
+    int openCount() {
+        return openCount;
+    }
+
+    long roundTripNs() {
+        return roundTripNs;
+    }
+
+    /** The next lane in turn that is on time and has room. */
+    @Nullable
+    Lane nextOnTime() {
+        return next(lane -> !lane.isLate() && hasRoom(lane));
+    }
+
+    /** Null while enough is in flight. A late lane serves only if no other can. */
+    @Nullable
+    Lane nextForNewSegment() {
+        long inFlightBytes = 0;
+        for (Lane lane : lanes) {
+            inFlightBytes += lane == null || lane.isLate() ? 0 : lane.inFlightBytes();
+        }
+        if (inFlightBytes >= flightLimitBytes()) {
+            return null;
+        }
+        Lane onTime = nextOnTime();
+        return onTime != null ? onTime : next(this::hasRoom);
+    }
+
+    @Nullable
+    Lane nextForReceipt() {
+        Lane onTime = nextOnTime();
+        return onTime != null ? onTime : next(_ -> true);
+    }
+
+    /** Takes the last frame to have arrived on each lane. Only the quickest counts toward the round trip. */
+    void confirm(long[] lastArrived, long nowNs) {
+        long sampleNs = Bundle.NEVER;
+        for (int index = 0; index < lastArrived.length; index++) {
+            Lane lane = lanes[index];
+            Lane.Sent last = lane == null ? null : lane.confirm(lastArrived[index], nowNs);
+            if (last != null) {
+                sampleNs = Math.min(sampleNs, nowNs - last.atNs());
+            }
+        }
+        if (sampleNs < roundTripNs / 4) {
+            roundTripNs = (roundTripNs + sampleNs) / 2;
+        } else if (sampleNs != Bundle.NEVER) {
+            roundTripNs += (Math.min(sampleNs, 2 * roundTripNs + LATENESS_MARGIN_NS) - roundTripNs) / 8;
+        }
+    }
+
+    /** Collects the segments that have become overdue. A single lane is never late, as there is no other way. */
+    void expire(long nowNs, Collection<Segment> stuck) {
+        for (Lane lane : lanes) {
+            if (lane != null && openCount > 1) {
+                lane.expire(nowNs - patienceNs(), stuck);
+            }
+        }
+    }
+
+    long nextExpiryNs() {
+        long oldestNs = Bundle.NEVER;
+        for (Lane lane : lanes) {
+            if (lane != null && openCount > 1) {
+                oldestNs = Math.min(oldestNs, lane.oldestWatchedNs());
+            }
+        }
+        return oldestNs == Bundle.NEVER ? Bundle.NEVER : oldestNs + patienceNs();
+    }
+
+    void flush() {
+        for (Lane lane : lanes) {
+            if (lane != null && lane.unflushed) {
+                lane.unflushed = false;
+                lane.wire.flush();
+            }
+        }
+    }
+
+    private long patienceNs() {
+        return roundTripNs + roundTripNs / 4 + LATENESS_MARGIN_NS;
+    }
+
+    private @Nullable Lane next(Predicate<Lane> fits) {
+        for (int i = 0; i < lanes.length; i++) {
+            turn = (turn + 1) % lanes.length;
+            Lane lane = lanes[turn];
+            if (lane != null && fits.test(lane)) {
+                return lane;
+            }
+        }
+        return null;
+    }
+
+    /** Many lanes together would fill every queue on the path, and urgent messages would wait in them. */
+    private long flightLimitBytes() {
+        return Math.clamp(roundTripNs * FLIGHT_BYTES_PER_US / 1000, MIN_FLIGHT_BYTES, MAX_FLIGHT_BYTES);
+    }
+
+    private boolean hasRoom(Lane lane) {
+        return lane.inFlightBytes() < 2 * MAX_FLIGHT_BYTES / openCount;
+    }
+}

@@ -1,0 +1,111 @@
+package org.shortfall.transport.bundle;
+
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Decides what goes on which lane, and keeps each segment until it has arrived. */
+final class Sender {
+    /** Fits TCP's first congestion window on an ordinary network, so a burst spreads over lanes instead of waiting. */
+    private static final int SMALL_SEGMENT_BYTES = 14_000;
+
+    /** A backlog goes out over several turns of the loop, which has heartbeats to answer too. */
+    private static final int MAX_BYTES_PER_POLL = 128 << 10;
+
+    interface Framer {
+        void write(Lane lane, Payload payload, @Nullable Segment segment, long nowNs);
+    }
+
+    private final Lanes lanes;
+    private final Framer framer;
+    private final Segmenter segmenter;
+    private final Redundancy redundancy;
+    private final ArrayDeque<Segment> kept = new ArrayDeque<>();
+    private final TreeSet<Segment> stuck = new TreeSet<>(Comparator.comparingLong(segment -> segment.payload.first()));
+    private long keptBytes;
+    private long nextNumber;
+
+    Sender(Shape shape, Lanes lanes, Framer framer) {
+        this.lanes = lanes;
+        this.framer = framer;
+        segmenter = new Segmenter(shape.ordered());
+        redundancy = new Redundancy(!shape.ordered());
+    }
+
+    long backlogBytes() {
+        return keptBytes + segmenter.weightBytes();
+    }
+
+    void add(byte[] message) {
+        segmenter.add(message);
+    }
+
+    void confirmBefore(long number) {
+        while (!kept.isEmpty() && kept.getFirst().payload.first() < number) {
+            Segment segment = kept.removeFirst();
+            segment.arrived = true;
+            stuck.remove(segment);
+            keptBytes -= segment.payload.weightBytes();
+        }
+    }
+
+    /** Takes back what was on a lane that has closed. */
+    void reclaim(Lane lane) {
+        lane.abandon(stuck);
+    }
+
+    /** Writes all that is due, and returns when more will be. */
+    long poll(long nowNs) {
+        lanes.expire(nowNs, stuck);
+        resendStuck(nowNs);
+        sendParity(nowNs);
+        int segmentBytes = Math.clamp(
+                segmenter.queuedBytes() / Math.max(1, lanes.openCount()), SMALL_SEGMENT_BYTES, Shape.MAX_SEGMENT_BYTES);
+        long leaveBytes = segmenter.queuedBytes() - MAX_BYTES_PER_POLL;
+        while (segmenter.queuedBytes() > 0) {
+            if (segmenter.queuedBytes() <= leaveBytes) {
+                return nowNs;
+            }
+            Lane lane = lanes.nextForNewSegment();
+            if (lane == null) {
+                break;
+            }
+            sendNew(lane, segmenter.cut(segmentBytes), nowNs);
+        }
+        return Math.min(redundancy.dueNs(), lanes.nextExpiryNs());
+    }
+
+    private void resendStuck(long nowNs) {
+        while (!stuck.isEmpty()) {
+            Segment segment = stuck.getFirst();
+            if (!segment.arrived) {
+                Lane lane = lanes.nextOnTime();
+                if (lane == null) {
+                    return;
+                }
+                framer.write(lane, segment.payload, segment, nowNs);
+            }
+            stuck.removeFirst();
+        }
+    }
+
+    private void sendNew(Lane lane, byte[] bytes, long nowNs) {
+        Segment segment = new Segment(Payload.segment(nextNumber++, bytes));
+        kept.add(segment);
+        keptBytes += segment.payload.weightBytes();
+        framer.write(lane, segment.payload, segment, nowNs);
+        if (lanes.openCount() > 1) {
+            redundancy.add(segment.payload, lanes.roundTripNs(), nowNs);
+            sendParity(nowNs);
+        }
+    }
+
+    private void sendParity(long nowNs) {
+        Payload parity = redundancy.takeDue(nowNs);
+        Lane lane = parity == null ? null : lanes.nextOnTime();
+        if (parity != null && lane != null) {
+            framer.write(lane, parity, null, nowNs);
+        }
+    }
+}

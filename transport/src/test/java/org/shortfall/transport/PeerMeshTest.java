@@ -1,0 +1,174 @@
+package org.shortfall.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.cluster.NodeConfig;
+import org.shortfall.provision.Provisioner;
+import org.shortfall.provision.Topologies;
+
+class PeerMeshTest {
+    private final List<Member> members = new ArrayList<>();
+    private final int basePort = Topologies.freeBasePort();
+
+    @TempDir
+    Path temp;
+
+    private final class Member implements PeerMesh.Listener {
+        final NetworkLoop loop = new NetworkLoop("member");
+        final Inbox<byte[]> messages = new Inbox<>();
+        final Inbox<Integer> lost = new Inbox<>();
+        final Inbox<Integer> writable = new Inbox<>();
+        final PeerMesh mesh;
+
+        Member(ClusterFolder folder, String name, boolean lossless) {
+            members.add(this);
+            mesh = PeerMesh.start(folder, folder.config().node(name), loop, this, lossless);
+        }
+
+        boolean send(int member, byte[] message) {
+            return CompletableFuture.supplyAsync(() -> mesh.sendBulk(member, message), loop)
+                    .join();
+        }
+
+        @Override
+        public void onMessage(int member, byte[] message) {
+            messages.add(message);
+        }
+
+        @Override
+        public void onBulkLost(int member) {
+            lost.add(member);
+        }
+
+        @Override
+        public void onWritable(int member) {
+            writable.add(member);
+        }
+    }
+
+    @AfterEach
+    void closeLoops() {
+        members.forEach(member -> member.loop.close());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false,true", "true,true", "true,false"})
+    void carriesBothChannelsBothWays(boolean tls, boolean lossless) throws Exception {
+        ClusterFolder folder = create("cluster", tls);
+        Member a = new Member(folder, "a1", lossless);
+        assertThat(a.send(2, new byte[1])).isFalse();
+        Member c = new Member(folder, "c1", lossless);
+        assertThat(a.writable.take()).isEqualTo(2);
+        assertThat(c.writable.take()).isEqualTo(0);
+
+        Random random = new Random(1);
+        for (int size : new int[] {0, 1, 70_000, PeerMesh.MAX_BULK_BYTES}) {
+            byte[] message = new byte[size];
+            random.nextBytes(message);
+            assertThat(a.send(2, message)).isTrue();
+            assertThat(c.send(0, c.messages.take())).isTrue();
+            assertThat(a.messages.take()).isEqualTo(message);
+        }
+        c.loop.execute(() -> c.mesh.sendUrgent(0, new byte[PeerMesh.MAX_URGENT_BYTES]));
+        assertThat(a.messages.take()).hasSize(PeerMesh.MAX_URGENT_BYTES);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a1,0,b1,1,true", "b1,1,a1,0,true", "a1,0,b1,1,false", "b1,1,a1,0,false"})
+    void aRestartIsReportedAndTheLinkComesBack(
+            String stays, int staysNumber, String goes, int goesNumber, boolean lossless) throws Exception {
+        ClusterFolder folder = create("cluster", true);
+        Member survivor = new Member(folder, stays, lossless);
+        Member first = new Member(folder, goes, lossless);
+        survivor.writable.take();
+        first.mesh.close();
+        first.loop.close();
+        assertThat(survivor.lost.take()).isEqualTo(goesNumber);
+
+        Member second = new Member(folder, goes, lossless);
+        assertThat(second.writable.take()).isEqualTo(staysNumber);
+        assertThat(survivor.writable.take()).isEqualTo(goesNumber);
+        assertThat(survivor.send(goesNumber, new byte[] {42})).isTrue();
+        assertThat(second.messages.take()).containsExactly(42);
+    }
+
+    @Test
+    void aFrozenPeerPushesBackAndIsGivenUpThenFoundAgain() throws Exception {
+        ClusterFolder folder = create("cluster", false);
+        Member a = new Member(folder, "a1", false);
+        Member b = new Member(folder, "b1", false);
+        a.writable.take();
+        Semaphore thaw = new Semaphore(0);
+        b.loop.execute(thaw::acquireUninterruptibly);
+        int taken = 0;
+        while (a.send(1, new byte[1 << 20])) {
+            taken++;
+        }
+        assertThat(taken).isLessThanOrEqualTo(17);
+        assertThat(a.lost.take()).isEqualTo(1);
+
+        thaw.release();
+        assertThat(b.lost.take()).isEqualTo(0);
+        assertThat(a.writable.take()).isEqualTo(1);
+    }
+
+    @Test
+    void turnsAwayOtherClustersShardsAndImpostors() throws Exception {
+        ClusterFolder folder = create("cluster", true);
+        NodeConfig a1 = folder.config().node("a1");
+        new Member(folder, "c1", true);
+        var id = folder.config().id();
+        assertThat(answer(folder, a1, new Hello(id, 1, 0, 2, 0, 5, 0))).isEqualTo("admitted");
+        assertThat(answer(folder, a1, new Hello(UUID.randomUUID(), 1, 0, 2, 0, 5, 0)))
+                .contains("another cluster");
+        assertThat(answer(folder, a1, new Hello(id, 2, 0, 2, 0, 5, 0))).contains("of shard 2");
+        assertThat(answer(folder, a1, new Hello(id, 1, 1, 2, 0, 5, 0))).contains("not that of b1");
+        assertThat(answer(folder, a1, new Hello(id, 1, 0, 2, 99, 5, 0))).contains("no lane 99");
+
+        ClusterFolder other = create("other", true);
+        Files.copy(folder.caCertificate(), other.caCertificate(), StandardCopyOption.REPLACE_EXISTING);
+        assertThat(answer(other, a1, new Hello(id, 1, 0, 2, 0, 5, 0))).isNotEqualTo("admitted");
+    }
+
+    @Test
+    void namesAPortInUse() {
+        ClusterFolder folder = create("cluster", false);
+        new Member(folder, "a1", true);
+        assertThatThrownBy(() -> new Member(folder, "a1", true))
+                .hasMessageContaining("can't listen on 127.0.0.1:" + basePort);
+    }
+
+    /** What c1 says to a greeting from the holder of a certificate. */
+    private String answer(ClusterFolder folder, NodeConfig holder, Hello hello) throws InterruptedException {
+        Inbox<String> answers = new Inbox<>();
+        NodeConfig c1 = folder.config().node("c1");
+        try (NetworkLoop loop = new NetworkLoop("caller")) {
+            Sockets.connect(c1.peerAddress(), loop, 5000, answers::add, channel -> {
+                Tls.forDialingPeer(folder, holder).secureDialed(channel, c1);
+                Handshake.await(channel, _ -> answers.add("admitted"), answers::add);
+                Handshake.greet(channel, hello);
+            });
+            return answers.take();
+        }
+    }
+
+    private ClusterFolder create(String name, boolean tls) {
+        return Provisioner.create(temp.resolve(name), Topologies.local(1, basePort, tls));
+    }
+}

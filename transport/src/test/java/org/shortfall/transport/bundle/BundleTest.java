@@ -1,0 +1,144 @@
+package org.shortfall.transport.bundle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.shortfall.transport.bundle.SimulatedLink.MS;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class BundleTest {
+    private static final Shape BULK = new Shape(16, true, 2 << 20, 1 << 20);
+    private static final Shape URGENT = new Shape(4, false, 1 << 20, 60_000);
+
+    static IntStream seeds() {
+        return IntStream.range(0, 120);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void everyMessageArrivesOnceWhateverTheLanesDo(int seed) {
+        Random random = new Random(seed);
+        boolean ordered = seed % 3 != 0;
+        Shape shape = new Shape(1 + random.nextInt(16), ordered, 300_000, ordered ? 200_000 : 60_000);
+        SimulatedLink link = new SimulatedLink(shape, seed % 2 == 0 ? 2 * MS : 35 * MS);
+        List<ByteBuf> taken = new ArrayList<>();
+        for (int step = 0; step < 1000; step++) {
+            byte[] message = new byte[random.nextInt(1 + (shape.maxMessageBytes() >> random.nextInt(20)))];
+            random.nextBytes(message);
+            if (link.sending.offer(message)) {
+                taken.add(Unpooled.wrappedBuffer(message));
+            }
+            int lane = random.nextInt(shape.lanes());
+            switch (random.nextInt(40)) {
+                case 0 -> link.replace(lane);
+                case 1 -> link.stall(lane, random.nextInt(400) * MS);
+                case 2 -> link.stallReceipts(lane, random.nextInt(400) * MS);
+                default -> link.run(random.nextInt(3) * MS);
+            }
+        }
+        link.run(1500 * MS);
+
+        List<ByteBuf> arrived =
+                link.arrivals.stream().map(SimulatedLink.Arrival::message).toList();
+        assertThat(ordered ? arrived : arrived.stream().sorted().toList())
+                .isEqualTo(ordered ? taken : taken.stream().sorted().toList());
+        assertThat(link.sending.isHalfEmpty()).isTrue();
+    }
+
+    @Test
+    void aStalledLaneDelaysNothingOnAShortLink() {
+        SimulatedLink link = warm(BULK, 2 * MS);
+        link.stall(3, 200 * MS);
+        assertThat(longestWaitNs(link)).isEqualTo(MS);
+    }
+
+    @Test
+    void aStalledLaneDelaysNoUrgentMessageOnALongLink() {
+        SimulatedLink link = warm(URGENT, 36 * MS);
+        link.stall(1, 200 * MS);
+        assertThat(longestWaitNs(link)).isEqualTo(18 * MS);
+    }
+
+    @Test
+    void onALongLinkParityCoversAStalledLaneForAThirdMoreBytes() {
+        SimulatedLink link = warm(BULK, 36 * MS);
+        link.stall(3, 200 * MS);
+        link.sentBytes = 0;
+        assertThat(longestWaitNs(link)).isLessThanOrEqualTo(21 * MS);
+        assertThat(link.sentBytes).isLessThan(1000 * 2500 * 4 / 3);
+    }
+
+    @Test
+    void whatIsStuckOnTwoLanesIsSentAgainLongBeforeTheyRecover() {
+        SimulatedLink link = warm(BULK, 2 * MS);
+        IntStream.range(3, 6).forEach(lane -> link.stall(lane, 200 * MS));
+        assertThat(longestWaitNs(link)).isBetween(2 * MS, 12 * MS);
+    }
+
+    @Test
+    void aFullWindowRefusesUntilTheOtherEndHasCaughtUp() {
+        SimulatedLink link = new SimulatedLink(BULK, 2 * MS);
+        IntStream.range(0, BULK.lanes()).forEach(lane -> link.stall(lane, 1000 * MS));
+        int taken = 0;
+        while (link.sending.offer(new byte[100_000])) {
+            taken++;
+            link.run(MS);
+        }
+        assertThat(taken).isEqualTo(21);
+        link.run(900 * MS);
+        assertThat(link.sending.isHalfEmpty()).isFalse();
+        assertThat(link.sending.stalledNs(0, link.nowNs)).isGreaterThan(800 * MS);
+
+        link.run(200 * MS);
+        assertThat(link.arrivals).hasSize(taken);
+        assertThat(link.sending.isHalfEmpty()).isTrue();
+    }
+
+    @Test
+    void aQuietLaneIsNotStalled() {
+        SimulatedLink link = new SimulatedLink(URGENT, 36 * MS);
+        link.run(5000 * MS);
+        assertThat(link.sending.stalledNs(2, link.nowNs)).isLessThan(50 * MS);
+    }
+
+    @Test
+    void refusesAMessagePastTheLimit() {
+        SimulatedLink link = new SimulatedLink(BULK, 2 * MS);
+        ByteBuf frame = Unpooled.buffer().writeLong(1).writeBoolean(false);
+        Payload.segment(0, ByteBuffer.allocate(4).putInt(Integer.MAX_VALUE).array())
+                .write(frame);
+        assertThatThrownBy(() -> link.receiving.receive(0, frame, 1)).hasMessageContaining("outside the limit");
+    }
+
+    private static SimulatedLink warm(Shape shape, long roundTripNs) {
+        SimulatedLink link = new SimulatedLink(shape, roundTripNs);
+        longestWaitNs(link);
+        return link;
+    }
+
+    /** Sends 1,000 messages of 2,500 bytes, two a millisecond. */
+    private static long longestWaitNs(SimulatedLink link) {
+        link.arrivals.clear();
+        for (int i = 0; i < 1000; i++) {
+            assertThat(link.sending.offer(
+                            ByteBuffer.allocate(2500).putLong(link.nowNs).array()))
+                    .isTrue();
+            link.run(MS / 2);
+        }
+        link.run(100 * MS);
+        assertThat(link.arrivals).hasSize(1000);
+        return link.arrivals.stream()
+                .mapToLong(arrival -> arrival.atNs() - arrival.message().getLong(0))
+                .max()
+                .orElseThrow();
+    }
+}
