@@ -4,7 +4,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -13,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.audit.Stops.Stop;
 import org.shortfall.ledger.AccountCopy;
 import org.shortfall.ledger.Census;
-import org.shortfall.ledger.Names;
 import org.shortfall.ledger.Valuation;
 import org.shortfall.margin.Holdings;
 import org.shortfall.model.InvalidInputException;
@@ -25,7 +23,8 @@ import org.shortfall.storage.Replay;
 
 /**
  * Answers recomputed from one node's files by the plain reference calculation. It only reads, so the node may be
- * running. Calls take as long as the replay, on the caller's thread. A position may fall inside a batch.
+ * running. A call replays on the caller's thread, and only {@link #recompute} goes on to use other cores. A position may
+ * fall inside a batch.
  *
  * <p>A position past the recorded commit throws {@link NotRecordedException}, and one that is no longer kept throws
  * {@link org.shortfall.storage.StorageException}.
@@ -46,12 +45,12 @@ public final class Audit {
     public Census recompute() {
         Reconstruction reconstruction = new Reconstruction(history.identity().shard(), _ -> true);
         play(reconstruction, Long.MAX_VALUE, Long.MAX_VALUE);
-        return census(reconstruction);
+        return reconstruction.census();
     }
 
     public Census recompute(long position) {
         List<Census> result = new ArrayList<>();
-        visit(_ -> true, new Stops(List.of(new Stop(position, found -> result.add(census(found))))));
+        visit(_ -> true, new Stops(List.of(new Stop(position, found -> result.add(found.census())))));
         return result.getFirst();
     }
 
@@ -129,14 +128,5 @@ public final class Audit {
     private NotRecordedException notRecorded(Stops stops, long reached) {
         return new NotRecordedException("position %d is not in the journal of %s: its committed inputs break off at %d"
                 .formatted(stops.nextPosition(), history.identity().node(), reached));
-    }
-
-    private static Census census(Reconstruction reconstruction) {
-        Names names = reconstruction.state().names().accounts();
-        List<Valuation> accounts = IntStream.range(0, names.size())
-                .mapToObj(id -> reconstruction.value(names.name(id)))
-                .filter(Objects::nonNull)
-                .toList();
-        return new Census(reconstruction.state().tag(), accounts);
     }
 }

@@ -5,13 +5,17 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.AccountCopy;
 import org.shortfall.ledger.BookEffects;
+import org.shortfall.ledger.Census;
 import org.shortfall.ledger.Effects;
+import org.shortfall.ledger.FrozenMarket;
 import org.shortfall.ledger.Listing;
+import org.shortfall.ledger.Names;
 import org.shortfall.ledger.ShardState;
 import org.shortfall.ledger.Valuation;
 import org.shortfall.margin.Book;
@@ -75,10 +79,34 @@ final class Reconstruction implements Effects {
 
     @Nullable
     AccountCopy copy(String account) {
+        return copy(account, state.frozenMarket());
+    }
+
+    private @Nullable AccountCopy copy(String account, FrozenMarket market) {
         int id = state.names().accounts().id(account);
         return id >= 0 && store.hasAccount(id)
-                ? new AccountCopy(state.tag(), store.write(id), state.frozenMarket(), state.names())
+                ? new AccountCopy(state.tag(), store.write(id), market, state.names())
                 : null;
+    }
+
+    /** Every chosen account. The plain calculation is slow, so the accounts are copied out and valued side by side. */
+    Census census() {
+        Names names = state.names().accounts();
+        FrozenMarket market = state.frozenMarket();
+        List<Map.Entry<String, AccountCopy>> copies = new ArrayList<>();
+        for (int id = 0; id < names.size(); id++) {
+            AccountCopy copy = copy(names.name(id), market);
+            if (copy != null) {
+                copies.add(Map.entry(names.name(id), copy));
+            }
+        }
+        Tag tag = state.tag();
+        return new Census(
+                tag,
+                copies.parallelStream()
+                        .map(copy -> Valuation.of(
+                                copy.getKey(), Reference.value(copy.getValue().holdings(), market), tag))
+                        .toList());
     }
 
     private boolean keeps(int account) {

@@ -160,18 +160,18 @@ public final class Ledger {
 
     /** Every account, at the position reached by the calls before this one. */
     public void census(Consumer<Census> done) {
-        list(_ -> true, Partitions.BY_ID, done);
+        list(_ -> true, Findings.BY_ID, done);
     }
 
     /** The accounts in shortfall, worst first and then by name, at the position reached by the calls before this one. */
     public void shortfalls(Consumer<Census> done) {
-        list(Margin::inShortfall, Partitions.WORST_FIRST, done);
+        list(Margin::inShortfall, Findings.WORST_FIRST, done);
     }
 
-    private void list(Predicate<Margin> wanted, Comparator<Partitions.Row> order, Consumer<Census> done) {
+    private void list(Predicate<Margin> wanted, Comparator<Findings.Row> order, Consumer<Census> done) {
         front.execute(() -> {
             Tag tag = applied;
-            Consumer<List<Valuation>> listed = accounts -> done.accept(new Census(tag, accounts));
+            Consumer<Findings> listed = accounts -> done.accept(new Census(tag, accounts));
             partitions.collect(names().accounts(), tag, Book::valueEveryone, wanted, order, listed);
         });
     }

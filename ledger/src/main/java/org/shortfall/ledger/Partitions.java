@@ -2,10 +2,8 @@ package org.shortfall.ledger;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
@@ -21,14 +19,6 @@ import org.shortfall.model.Tag;
 
 /** Shares accounts out by id, asks the partitions together and joins their answers. It has no state of its own. */
 final class Partitions {
-    /** A valuation with the account's id, which orders accounts alike on every replica. */
-    record Row(int id, Valuation valuation) {}
-
-    static final Comparator<Row> BY_ID = Comparator.comparingInt(Row::id);
-    static final Comparator<Row> WORST_FIRST = Comparator.comparing(
-                    (Row row) -> row.valuation.margin().excess())
-            .thenComparing(row -> row.valuation.account());
-
     private final List<Partition> all;
     private final int count;
 
@@ -98,38 +88,28 @@ final class Partitions {
         }
     }
 
-    /**
-     * From the front, which is at {@code now}: runs a pass in each partition and joins what it reports. The rows are
-     * sorted as they are found, so that the join, which is not sliced, only merges.
-     */
+    /** From the front, which is at {@code now}: runs a pass in each partition and joins what it reports. */
     void collect(
             Names names,
             Tag now,
             BiFunction<Book, Book.Listener, Pass> start,
             Predicate<Margin> wanted,
-            Comparator<Row> order,
-            Consumer<List<Valuation>> done) {
-        List<Collection<Row>> found = new ArrayList<>();
-        all.forEach(_ -> found.add(new TreeSet<>(order)));
-        Runnable arrive = afterAll(count, () -> done.accept(merge(found, order)));
+            Comparator<Findings.Row> order,
+            Consumer<Findings> done) {
+        List<List<Findings.Row>> found =
+                all.stream().<List<Findings.Row>>map(_ -> new ArrayList<>()).toList();
+        Runnable arrive = afterAll(count, () -> done.accept(new Findings(found, order)));
         for (int index = 0; index < count; index++) {
             Partition partition = all.get(index);
-            Collection<Row> rows = found.get(index);
+            List<Findings.Row> rows = found.get(index);
             Book.Listener listener = (local, value) -> {
                 if (wanted.test(value.margin())) {
                     int id = partition.accountId(local);
-                    rows.add(new Row(id, Valuation.of(names.name(id), value, now)));
+                    rows.add(new Findings.Row(id, Valuation.of(names.name(id), value, now)));
                 }
             };
             partition.submit(now, now, false, book -> partition.value(start.apply(book, listener), arrive));
         }
-    }
-
-    private static List<Valuation> merge(List<Collection<Row>> found, Comparator<Row> order) {
-        List<Row> rows = new ArrayList<>();
-        found.forEach(rows::addAll);
-        rows.sort(order);
-        return rows.stream().map(Row::valuation).toList();
     }
 
     private static Runnable afterAll(int arrivals, Runnable done) {

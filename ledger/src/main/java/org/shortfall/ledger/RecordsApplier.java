@@ -42,9 +42,8 @@ final class RecordsApplier {
             retryReleased();
             verdicts.set(i, verdict, accountOf(input));
         }
-        if (!done.isEmpty()) {
-            state.requests.remember(records.requestId(), done);
-        }
+        done.or(doneBefore);
+        state.requests.remember(records.requestId(), done);
     }
 
     /** Such an input has no identity but its request's. All others can tell a repeat by themselves. */

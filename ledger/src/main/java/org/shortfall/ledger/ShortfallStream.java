@@ -64,17 +64,16 @@ final class ShortfallStream {
     @SuppressWarnings("NonAtomicVolatileUpdate") // Only the front writes it.
     void sweep(Tag tag) {
         unswept++;
-        Consumer<List<Valuation>> swept = inTurn(crossed -> {
+        Consumer<Findings> swept = inTurn(crossed -> {
             unswept--;
             deliver(tag, crossed);
         });
-        partitions.collect(accounts, tag, Book::sweep, _ -> true, Partitions.BY_ID, swept);
+        partitions.collect(accounts, tag, Book::sweep, _ -> true, Findings.BY_ID, swept);
         if (!awaitingEpoch.isEmpty()) {
             List<Consumer<Census>> waiting = awaitingEpoch;
             awaitingEpoch = new ArrayList<>();
-            Consumer<List<Valuation>> listed =
-                    inTurn(list -> waiting.forEach(done -> done.accept(new Census(tag, list))));
-            partitions.collect(accounts, tag, Book::valueEveryone, Margin::inShortfall, Partitions.WORST_FIRST, listed);
+            Consumer<Findings> listed = inTurn(list -> waiting.forEach(done -> done.accept(new Census(tag, list))));
+            partitions.collect(accounts, tag, Book::valueEveryone, Margin::inShortfall, Findings.WORST_FIRST, listed);
         }
     }
 
@@ -102,13 +101,17 @@ final class ShortfallStream {
         return latestFirst.reversed();
     }
 
-    private Consumer<List<Valuation>> inTurn(Consumer<List<Valuation>> delivery) {
+    /** Findings are sorted by the partition that ends last, as the front would hold up every account meanwhile. */
+    private Consumer<Findings> inTurn(Consumer<List<Valuation>> delivery) {
         Turn turn = new Turn();
         turns.add(turn);
-        return result -> front.execute(() -> {
-            turn.delivery = () -> delivery.accept(result);
-            deliverFinished();
-        });
+        return findings -> {
+            List<Valuation> sorted = findings.sorted();
+            front.execute(() -> {
+                turn.delivery = () -> delivery.accept(sorted);
+                deliverFinished();
+            });
+        };
     }
 
     private void deliverFinished() {

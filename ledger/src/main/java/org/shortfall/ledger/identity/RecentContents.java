@@ -1,11 +1,7 @@
 package org.shortfall.ledger.identity;
 
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
@@ -26,11 +22,10 @@ final class RecentContents implements Section {
 
     private record Key(int source, long number) {}
 
-    /** A fingerprint never changes once it is present, so a snapshot needs to copy only the mask. */
+    /** A fingerprint never changes once it is present, so a snapshot can share the page. */
     private static final class Page {
         final Key key;
         final int[] fingerprints = new int[Long.SIZE];
-        long present;
         long serial;
 
         Page(Key key) {
@@ -38,18 +33,18 @@ final class RecentContents implements Section {
         }
     }
 
-    private record FrozenPage(Page page, long present, long serial) {}
-
     private final Map<Key, Page> pages = new HashMap<>();
-    private final SequencedSet<Page> oldestFirst = new LinkedHashSet<>();
     private final @Nullable Page[] latestOfSource = new Page[CACHED_SOURCES];
+    // The queue is a ring, with each page's mask of present fingerprints beside it, so that two copies freeze it.
+    private final @Nullable Page[] ring = new Page[PAGES];
+    private final long[] masks = new long[PAGES];
     private long latestSerial;
 
     /** Whether the identity is remembered with another fingerprint. */
     boolean differs(int source, long sequence, int fingerprint) {
         Page page = find(source, sequence >>> PAGE_BITS);
-        int slot = (int) sequence & (Long.SIZE - 1);
-        return page != null && (page.present & 1L << slot) != 0 && page.fingerprints[slot] != fingerprint;
+        int index = (int) sequence & (Long.SIZE - 1);
+        return page != null && (masks[slot(page.serial)] & 1L << index) != 0 && page.fingerprints[index] != fingerprint;
     }
 
     void put(int source, long sequence, int fingerprint) {
@@ -57,13 +52,14 @@ final class RecentContents implements Section {
         if (page == null) {
             page = new Page(new Key(source, sequence >>> PAGE_BITS));
             latestOfSource[source % CACHED_SOURCES] = page;
-            enqueue(page, latestSerial + 1);
+            enqueue(page, latestSerial + 1, 0);
         } else if (latestSerial - page.serial >= PAGES / 2) {
-            enqueue(page, latestSerial + 1);
+            ring[slot(page.serial)] = null;
+            enqueue(page, latestSerial + 1, masks[slot(page.serial)]);
         }
-        int slot = (int) sequence & (Long.SIZE - 1);
-        page.present |= 1L << slot;
-        page.fingerprints[slot] = fingerprint;
+        int index = (int) sequence & (Long.SIZE - 1);
+        masks[slot(page.serial)] |= 1L << index;
+        page.fingerprints[index] = fingerprint;
     }
 
     private @Nullable Page find(int source, long number) {
@@ -75,34 +71,41 @@ final class RecentContents implements Section {
         return page;
     }
 
-    private void enqueue(Page page, long serial) {
+    private void enqueue(Page page, long serial, long mask) {
+        Page dropped = ring[slot(serial)];
+        if (dropped != null) {
+            pages.remove(dropped.key);
+            latestOfSource[dropped.key.source % CACHED_SOURCES] = null;
+        }
         latestSerial = serial;
         page.serial = serial;
         pages.put(page.key, page);
-        oldestFirst.addLast(page);
-        while (oldestFirst.getFirst().serial <= serial - PAGES) {
-            Page dropped = oldestFirst.removeFirst();
-            pages.remove(dropped.key);
-            if (latestOfSource[dropped.key.source % CACHED_SOURCES] == dropped) {
-                latestOfSource[dropped.key.source % CACHED_SOURCES] = null;
-            }
-        }
+        ring[slot(serial)] = page;
+        masks[slot(serial)] = mask;
+    }
+
+    private static int slot(long serial) {
+        return (int) serial & (PAGES - 1);
     }
 
     @Override
     public Items freeze() {
-        List<FrozenPage> frozen = new ArrayList<>(oldestFirst.size());
-        oldestFirst.forEach(page -> frozen.add(new FrozenPage(page, page.present, page.serial)));
-        return Items.of(frozen, RecentContents::write);
+        @Nullable Page[] frozenRing = ring.clone();
+        long[] frozenMasks = masks.clone();
+        int count = (int) Math.min(latestSerial, PAGES);
+        long oldestSerial = latestSerial - count + 1;
+        return new Items(count, (out, index) -> {
+            long serial = oldestSerial + index;
+            Page page = frozenRing[slot(serial)];
+            if (page != null) {
+                write(page, serial, frozenMasks[slot(serial)], out);
+            }
+        });
     }
 
-    private static void write(FrozenPage frozen, ByteWriter out) {
-        Page page = frozen.page;
-        out.varint(page.key.source)
-                .varint(page.key.number)
-                .varint(frozen.serial)
-                .i64(frozen.present);
-        for (long rest = frozen.present; rest != 0; rest &= rest - 1) {
+    private static void write(Page page, long serial, long mask, ByteWriter out) {
+        out.varint(page.key.source).varint(page.key.number).varint(serial).i64(mask);
+        for (long rest = mask; rest != 0; rest &= rest - 1) {
             out.i32(page.fingerprints[Long.numberOfTrailingZeros(rest)]);
         }
     }
@@ -110,9 +113,8 @@ final class RecentContents implements Section {
     @Override
     public void restore(ByteReader item) {
         Page page = new Page(new Key((int) item.varint(), item.varint()));
-        enqueue(page, item.varint());
-        page.present = item.i64();
-        for (long rest = page.present; rest != 0; rest &= rest - 1) {
+        enqueue(page, item.varint(), item.i64());
+        for (long rest = masks[slot(page.serial)]; rest != 0; rest &= rest - 1) {
             page.fingerprints[Long.numberOfTrailingZeros(rest)] = item.i32();
         }
     }

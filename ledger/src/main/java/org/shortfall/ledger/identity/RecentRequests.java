@@ -1,10 +1,11 @@
 package org.shortfall.ledger.identity;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
-import java.util.List;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.SequencedMap;
+import java.util.Queue;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.protocol.ByteReader;
@@ -16,28 +17,36 @@ import org.shortfall.protocol.ByteReader;
 public final class RecentRequests implements Section {
     public static final int REMEMBERED = 65_536;
 
-    private final SequencedMap<Long, BitSet> doneByRequest = new LinkedHashMap<>();
+    private record Request(long id, BitSet done) {}
+
+    private final Map<Long, Request> byId = new HashMap<>();
+    private final Queue<Request> oldestFirst = new ArrayDeque<>();
 
     /** Which of the request's inputs have set their terms: none, for a new request. The caller must not change it. */
     public BitSet done(long requestId) {
-        return doneByRequest.getOrDefault(requestId, new BitSet());
+        Request request = byId.get(requestId);
+        return request == null ? new BitSet() : request.done;
     }
 
+    /** A request that gets further on a second try is queued again, and its first place in the queue is then void. */
     public void remember(long requestId, BitSet done) {
-        doneByRequest.put(requestId, done);
-        if (doneByRequest.size() > REMEMBERED) {
-            doneByRequest.pollFirstEntry();
+        if (done(requestId).equals(done)) {
+            return;
+        }
+        Request request = new Request(requestId, done);
+        byId.put(requestId, request);
+        oldestFirst.add(request);
+        if (oldestFirst.size() > REMEMBERED) {
+            Request dropped = oldestFirst.remove();
+            byId.remove(dropped.id, dropped);
         }
     }
 
     @Override
     public Items freeze() {
-        List<Map.Entry<Long, BitSet>> frozen =
-                doneByRequest.entrySet().stream().map(Map.Entry::copyOf).toList();
         return Items.of(
-                frozen,
-                (request, out) ->
-                        out.i64(request.getKey()).bytes(request.getValue().toByteArray()));
+                new ArrayList<>(oldestFirst),
+                (request, out) -> out.i64(request.id).bytes(request.done.toByteArray()));
     }
 
     @Override
