@@ -19,8 +19,11 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Function;
 import org.shortfall.model.Answer;
+import org.shortfall.model.Fill;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Margin;
+import org.shortfall.model.Scenarios;
+import org.shortfall.model.Tick;
 import org.shortfall.model.Token;
 
 /** The product's JSON: names in snake case, and decimals as strings. */
@@ -35,7 +38,10 @@ public final class Json {
                     .addSerializer(BigDecimal.class, as(BigDecimal::toPlainString))
                     .addSerializer(LocalDate.class, as(LocalDate::toString))
                     .addSerializer(Token.class, as(Token::toString))
-                    .addSerializer(Instrument.class, as(JsonViews::instrument))
+                    .addSerializer(Instrument.class, as(InputViews::instrument))
+                    .addSerializer(Fill.class, as(InputViews::fill))
+                    .addSerializer(Tick.class, as(InputViews::tick))
+                    .addSerializer(Scenarios.class, as(InputViews::scenarios))
                     .addSerializer(Margin.class, as(JsonViews::margin))
                     .addSerializer(Answer.class, as(JsonViews::answer)))
             .build();
@@ -58,6 +64,12 @@ public final class Json {
             fields.put((String) namesAndValues[i], namesAndValues[i + 1]);
         }
         return fields;
+    }
+
+    /** Such as {@code cash_movement}. */
+    static String typeOf(Object value) {
+        return new PropertyNamingStrategies.SnakeCaseStrategy()
+                .translate(value.getClass().getSimpleName());
     }
 
     /** A record's fields, to which more may be added. */

@@ -6,11 +6,8 @@ import java.util.Map;
 import org.shortfall.client.NodeReport;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.model.Answer;
-import org.shortfall.model.Decimals;
-import org.shortfall.model.Instrument;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Margin;
-import org.shortfall.model.Rates;
 import org.shortfall.model.Tag;
 
 /** The public field names, in order, as {@link Json} writes them. */
@@ -36,34 +33,6 @@ public final class JsonViews {
     static Map<String, Object> age(long ageMs, boolean stale) {
         return Json.object(
                 "price_age_ms", Math.min(ageMs, Answer.UNKNOWN_AGE), "stale", stale || ageMs > Limits.FRESH_MS);
-    }
-
-    /** With the names that define one, so that it can be sent back. */
-    static Map<String, Object> instrument(Instrument terms) {
-        Rates rates = terms.rates();
-        Map<String, Object> fields = Json.object("instrument", terms.instrument(), "kind", terms.kind());
-        fields.put("price", Decimals.format(terms.price()));
-        fields.put("multiplier", terms.multiplier());
-        if (terms.underlying() != null) {
-            fields.put("underlying", terms.underlying());
-        }
-        if (terms.expiry() != null) {
-            fields.put("expiry", terms.expiry());
-        }
-        if (terms.liquidQuantity() != Instrument.ALWAYS_LIQUID) {
-            fields.put("liquid_quantity", terms.liquidQuantity());
-        }
-        fields.put("strike", Decimals.format(terms.strike()));
-        fields.put("contract_margin", Decimals.format(terms.contractMargin()));
-        fields.put("long_rate", Decimals.format(rates.longRate()));
-        fields.put("short_rate", Decimals.format(rates.shortRate()));
-        fields.put("option_rate", Decimals.format(rates.optionRate()));
-        fields.put("move_down", Decimals.format(rates.moveDown()));
-        fields.put("move_up", Decimals.format(rates.moveUp()));
-        fields.put("addon_rate", Decimals.format(rates.addonRate()));
-        fields.put("currency", terms.currency());
-        fields.put("feed", terms.feed());
-        return fields;
     }
 
     static Map<String, Object> margin(Margin margin) {

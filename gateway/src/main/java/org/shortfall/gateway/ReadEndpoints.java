@@ -1,6 +1,8 @@
 package org.shortfall.gateway;
 
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,6 +18,7 @@ import org.shortfall.model.Token;
 import org.shortfall.protocol.service.AccountAt;
 import org.shortfall.protocol.service.Listing;
 import org.shortfall.protocol.service.Query;
+import org.shortfall.protocol.service.SuspenseList;
 
 /** The calls that read replicated state, at this node's own site. */
 final class ReadEndpoints {
@@ -38,6 +41,8 @@ final class ReadEndpoints {
                 Route.get("/v1/accounts/{account}", this::account, "at").onConnectionThread(),
                 Route.get("/v1/accounts/{account}/detail", this::detail, "limit"),
                 Route.get("/v1/accounts/{account}/why", call -> costly(() -> why(call)), "from", "to"),
+                Route.read(HttpMethod.POST, "/v1/accounts/{account}/what-if", this::whatIf, "at"),
+                Route.get("/v1/suspense", this::suspense, "limit"),
                 Route.get("/v1/shortfalls", this::shortfalls, "offset", "limit"),
                 Route.get("/v1/export", call -> costly(() -> export(call))),
                 Route.get("/v1/instruments", call -> costly(() -> instruments(call))));
@@ -77,6 +82,38 @@ final class ReadEndpoints {
         Query.Why query = new Query.Why(
                 call.named("account"), call.whole("from", Long.MAX_VALUE), call.whole("to", Long.MAX_VALUE));
         return askAbout(call, query).thenApply(seen -> Reply.ok(withToken(Json.fieldsOf(seen.value()), seen.token())));
+    }
+
+    private CompletableFuture<Reply> whatIf(Call call) {
+        Long position = call.parameter("at") == null ? null : call.whole("at", Long.MAX_VALUE);
+        Query.WhatIf query = new Query.WhatIf(call.named("account"), position, SuppositionBody.read(call));
+        Supplier<CompletableFuture<Reply>> ask = () -> askAbout(call, query)
+                .thenApply(seen ->
+                        Reply.aging(ms -> withToken(Json.fieldsOf(seen.value().agedBy(ms)), seen.token())));
+        return position == null ? ask.get() : costly(ask);
+    }
+
+    private CompletableFuture<Reply> suspense(Call call) {
+        Query.Suspense query = new Query.Suspense(call.whole("limit", DEFAULT_LIMIT, MAX_LIMIT));
+        return client.queryEveryShard(query, call.consistency()).thenApply(seen -> {
+            List<Map<String, Object>> items = new ArrayList<>();
+            for (int shard = 1; shard <= seen.value().size(); shard++) {
+                for (SuspenseList.Item item : seen.value().get(shard - 1).items()) {
+                    items.add(Json.object(
+                            "shard",
+                            shard,
+                            "position",
+                            item.position(),
+                            "waits_for",
+                            item.waitsFor(),
+                            "type",
+                            Json.typeOf(item.input()),
+                            "input",
+                            item.input()));
+                }
+            }
+            return Reply.ok(withToken(Json.object("items", items), seen.token()));
+        });
     }
 
     private CompletableFuture<Reply> shortfalls(Call call) {

@@ -199,6 +199,37 @@ class ApiTest {
     }
 
     @Test
+    void aWhatIfChangesNothing() throws Exception {
+        cluster.post("a1", "/v1/accounts", "[{'account':'MAYBE','cash':'1000'}]")
+                .ok();
+        String proposal =
+                "{'prices':[{'instrument':'ACME','price':'40'}],'fills':[{'instrument':'ACME','quantity':100}],'cash':[{'amount':'-100'}]}";
+        JsonNode forecast =
+                cluster.post("b1", "/v1/accounts/MAYBE/what-if", proposal).ok();
+        assertThat(forecast.at("/supposed/shortfall").textValue()).isEqualTo("100.00");
+        assertThat(forecast.at("/actual/excess").textValue()).isEqualTo("1000.00");
+        assertThat(cluster.get("b1", "/v1/accounts/MAYBE").ok().get("excess").textValue())
+                .isEqualTo("1000.00");
+    }
+
+    @Test
+    void aFillForAnUnknownInstrumentShowsInSuspense() throws Exception {
+        cluster.post("a1", "/v1/accounts", "[{'account':'WAITS'}]").ok();
+        cluster.post("a1", "/v1/fills", "[" + fill("waits", 1, "WAITS", 3).replace("ACME", "NEW") + "]")
+                .ok();
+        assertThat(cluster.get("c1", "/v1/accounts/WAITS")
+                        .ok()
+                        .get("incomplete")
+                        .booleanValue())
+                .isTrue();
+        assertThat(cluster.get("c1", "/v1/suspense").ok().get("items")).anySatisfy(item -> {
+            assertThat(item.get("waits_for").asText()).contains("NEW");
+            assertThat(item.get("type").asText()).isEqualTo("fill");
+            assertThat(item.at("/input/price").textValue()).isEqualTo("45");
+        });
+    }
+
+    @Test
     void shortfallsArePagedWorstFirstAndTheExportHasEveryone() throws Exception {
         cluster.post(
                         "a1",

@@ -212,6 +212,38 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/Movement"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/{account}/what-if:
+    post:
+      operationId: whatIf
+      summary: "The margin after proposed fills, cash or prices. It changes nothing (role read)"
+      parameters:
+        - $ref: "#/components/parameters/account"
+        - {name: at, in: query, description: "Start from this position", schema: {type: integer, minimum: 0}}
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/stale"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Supposition"}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Forecast"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/suspense:
+    get:
+      operationId: listSuspense
+      summary: "The oldest saved inputs that wait for a name to be defined (role read)"
+      parameters:
+        - {name: limit, in: query, description: "For each shard", schema: {type: integer, minimum: 0, maximum: 100000, default: 100}}
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/stale"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Suspense"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/shortfalls:
     get:
       operationId: listShortfalls
@@ -531,6 +563,59 @@ components:
         terms: {$ref: "#/components/schemas/Change"}
         cash: {$ref: "#/components/schemas/Change"}
         trades: {$ref: "#/components/schemas/Change"}
+        token: {type: string}
+    Supposition:
+      type: object
+      additionalProperties: false
+      properties:
+        stock_move: {$ref: "#/components/schemas/Decimal"}
+        prices:
+          type: array
+          items:
+            type: object
+            required: [instrument, price]
+            properties:
+              instrument: {$ref: "#/components/schemas/Name"}
+              price: {$ref: "#/components/schemas/Decimal"}
+        fills:
+          type: array
+          items:
+            type: object
+            required: [instrument, quantity]
+            properties:
+              instrument: {$ref: "#/components/schemas/Name"}
+              quantity: {type: integer, format: int64}
+              price: {$ref: "#/components/schemas/Decimal"}
+        cash:
+          type: array
+          items:
+            type: object
+            required: [amount]
+            properties:
+              amount: {$ref: "#/components/schemas/Decimal"}
+              currency: {$ref: "#/components/schemas/Name"}
+    Forecast:
+      type: object
+      required: [actual, supposed, token]
+      properties:
+        actual: {$ref: "#/components/schemas/Answer"}
+        supposed: {$ref: "#/components/schemas/Margin"}
+        token: {type: string}
+    Suspense:
+      type: object
+      required: [items, token]
+      properties:
+        items:
+          type: array
+          items:
+            type: object
+            required: [shard, position, waits_for, type, input]
+            properties:
+              shard: {type: integer}
+              position: {type: integer, format: int64}
+              waits_for: {type: string}
+              type: {type: string, examples: [fill, cash_movement]}
+              input: {type: object}
         token: {type: string}
     Catalogue:
       type: object

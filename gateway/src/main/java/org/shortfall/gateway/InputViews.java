@@ -1,0 +1,82 @@
+package org.shortfall.gateway;
+
+import java.util.List;
+import java.util.Map;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Fill;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.Rates;
+import org.shortfall.model.Scenarios;
+import org.shortfall.model.Tick;
+import org.shortfall.model.Times;
+import org.shortfall.model.rows.RowKind;
+
+/** Inputs that hold scaled prices or times, with the fields that they are sent with. */
+final class InputViews {
+    private InputViews() {}
+
+    static Map<String, Object> fill(Fill fill) {
+        return Json.object(
+                "source",
+                fill.source(),
+                "sequence",
+                fill.sequence(),
+                "account",
+                fill.account(),
+                "book",
+                fill.book(),
+                "instrument",
+                fill.instrument(),
+                "quantity",
+                fill.quantity(),
+                "price",
+                Decimals.format(fill.price()),
+                "time",
+                time(fill.timeNs()));
+    }
+
+    static Map<String, Object> tick(Tick tick) {
+        return Json.object(
+                "instrument", tick.instrument(), "price", Decimals.format(tick.price()), "time", time(tick.timeNs()));
+    }
+
+    static Map<String, Object> scenarios(Scenarios vector) {
+        Map<String, Object> fields = Json.object("instrument", vector.instrument());
+        List<String> columns = RowKind.SCENARIOS.required();
+        for (int point = 0; point < Scenarios.POINTS; point++) {
+            fields.put(columns.get(1 + point), Decimals.format(vector.gains().get(point)));
+        }
+        return fields;
+    }
+
+    static Map<String, Object> instrument(Instrument terms) {
+        Rates rates = terms.rates();
+        Map<String, Object> fields = Json.object("instrument", terms.instrument(), "kind", terms.kind());
+        fields.put("price", Decimals.format(terms.price()));
+        fields.put("multiplier", terms.multiplier());
+        if (terms.underlying() != null) {
+            fields.put("underlying", terms.underlying());
+        }
+        if (terms.expiry() != null) {
+            fields.put("expiry", terms.expiry());
+        }
+        if (terms.liquidQuantity() != Instrument.ALWAYS_LIQUID) {
+            fields.put("liquid_quantity", terms.liquidQuantity());
+        }
+        fields.put("strike", Decimals.format(terms.strike()));
+        fields.put("contract_margin", Decimals.format(terms.contractMargin()));
+        fields.put("long_rate", Decimals.format(rates.longRate()));
+        fields.put("short_rate", Decimals.format(rates.shortRate()));
+        fields.put("option_rate", Decimals.format(rates.optionRate()));
+        fields.put("move_down", Decimals.format(rates.moveDown()));
+        fields.put("move_up", Decimals.format(rates.moveUp()));
+        fields.put("addon_rate", Decimals.format(rates.addonRate()));
+        fields.put("currency", terms.currency());
+        fields.put("feed", terms.feed());
+        return fields;
+    }
+
+    private static String time(long timeNs) {
+        return Times.toInstant(timeNs).toString();
+    }
+}
