@@ -80,6 +80,7 @@ final class Lanes {
             }
         }
         if (sampleNs < roundTripNs / 4) {
+            // The first guess, or a stall, has left the estimate far too high.
             roundTripNs = (roundTripNs + sampleNs) / 2;
         } else if (sampleNs != Bundle.NEVER) {
             roundTripNs += (Math.min(sampleNs, 2 * roundTripNs + LATENESS_MARGIN_NS) - roundTripNs) / 8;
