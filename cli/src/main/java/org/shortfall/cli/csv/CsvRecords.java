@@ -25,6 +25,7 @@ final class CsvRecords implements AutoCloseable {
     private final CsvParser parser;
     private final List<String> cells = new ArrayList<>();
     private int line = 1;
+    private boolean broken;
 
     /** The text is not CSV with this separator. */
     static final class Malformed extends RuntimeException {
@@ -44,17 +45,18 @@ final class CsvRecords implements AutoCloseable {
         }
     }
 
-    /** The next record, valid until the next call, or null at the end. */
+    /** The next record, valid until the next call, or null at the end. A failure is the end. */
     @Nullable
     List<String> next() {
         try {
-            while (parser.nextToken() != null) {
+            while (!broken && parser.nextToken() != null) {
                 if (readCells()) {
                     return cells;
                 }
             }
             return null;
         } catch (IOException e) {
+            broken = true;
             throw explain(e);
         }
     }

@@ -20,7 +20,7 @@ import org.shortfall.model.Times;
 
 /** Reads one file's dates and times, and never guesses what 01/02/2027 means, or a time's zone. */
 final class Dates {
-    private static final Pattern DATE_AND_TIME = Pattern.compile("(?i)(?<date>.+?)"
+    private static final Pattern DATE_AND_TIME = Pattern.compile("(?i)(?<date>[0-9]{4}-[0-9]{2}-[0-9]{2}|.+?)"
             + "(?:(?:T|,?\\h+)(?<time>[0-9]{1,2}:[0-9]{2}(?::[0-9]{2}(?:[.,][0-9]{1,9})?)?)\\h*(?<half>[AP]M)?"
             + "\\h*(?<zone>Z|UTC|GMT|[-+][0-9]{2}(?::?[0-9]{2})?)?)?");
     private static final Pattern YEAR_FIRST = Pattern.compile("([0-9]{4})[-/.]([0-9]{1,2})[-/.]([0-9]{1,2})");

@@ -1,14 +1,21 @@
 package org.shortfall.cli.csv;
 
+import java.math.BigDecimal;
 import java.util.Collection;
 import java.util.function.LongConsumer;
+import java.util.regex.Pattern;
+import org.shortfall.model.Account;
 import org.shortfall.model.Instrument;
+import org.shortfall.model.InvalidInputException;
 
 /** All that can be found wrong with a file before any of it is sent. */
 public final class FileCheck {
     /** Keys are compared in one pass for each so many bytes of file, which bounds memory. */
     private static final long BYTES_PER_KEY_PASS = 512L << 20;
 
+    private static final Pattern TOTAL = Pattern.compile("(?i)(grand )?(totals?|sum):?");
+
+    private BigDecimal cashSoFar = BigDecimal.ZERO;
     private final BadRows badRows = new BadRows();
     private long rows;
     private long waitingRows;
@@ -60,6 +67,9 @@ public final class FileCheck {
                     progress.accept(++rows);
                     firstShare.add(input);
                     references.check(input);
+                    if (input instanceof Account account) {
+                        requireNotATotal(account);
+                    }
                     waitingRows += references.waits(input) ? 1 : 0;
                 },
                 badRows);
@@ -69,5 +79,15 @@ public final class FileCheck {
             file.forEach((input, _) -> keys.add(input), new BadRows());
             keys.report(file, badRows);
         }
+    }
+
+    /** In any other kind of file, a spreadsheet's row of totals lacks some required cell. */
+    private void requireNotATotal(Account account) {
+        if (rows > 1
+                && account.cash().compareTo(cashSoFar) == 0
+                && TOTAL.matcher(account.account()).matches()) {
+            throw new InvalidInputException("'" + account.account() + "' is the sum of the rows above: remove it");
+        }
+        cashSoFar = cashSoFar.add(account.cash());
     }
 }

@@ -1,7 +1,12 @@
 package org.shortfall.cli.csv;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import org.shortfall.model.Input;
@@ -32,21 +37,15 @@ public final class InputFile {
 
     /** Passes on each row with its line. A row that can't be read, or that the consumer refuses, is a bad row. */
     public void forEach(ObjIntConsumer<Input> consumer, BadRows badRows) {
-        Function<Row, Input> reader = kind.reader();
         try (CsvRecords records = new CsvRecords(path, header.separator())) {
-            try {
-                for (List<String> cells = records.next(); cells != null; cells = records.next()) {
-                    if (records.line() <= header.line()) {
-                        continue;
-                    }
-                    try {
-                        consumer.accept(reader.apply(new Row(cells, header, numbers, dates, nowNs)), records.line());
-                    } catch (InvalidInputException e) {
-                        badRows.add(records.line(), String.valueOf(e.getMessage()));
-                    }
+            for (Batch batch = readBatch(records); !batch.isEmpty(); ) {
+                // Parsing is half the work, so the next batch is read while this one is used.
+                CompletableFuture<Batch> ahead = CompletableFuture.supplyAsync(() -> readBatch(records));
+                try {
+                    batch.passOn(consumer, badRows);
+                } finally {
+                    batch = await(ahead);
                 }
-            } catch (CsvRecords.Malformed e) {
-                badRows.add(records.line(), String.valueOf(e.getMessage()));
             }
         }
     }
@@ -62,5 +61,64 @@ public final class InputFile {
     /** Whether the first pass learned only part-way through how the file spells its numbers or dates. */
     boolean needsAnotherReading() {
         return numbers.needAnotherReading() || dates.needAnotherReading();
+    }
+
+    private Batch readBatch(CsvRecords records) {
+        Batch batch = new Batch();
+        Function<Row, Input> reader = kind.reader();
+        try {
+            for (List<String> cells; !batch.isFull() && (cells = records.next()) != null; ) {
+                try {
+                    if (records.line() > header.line()) {
+                        batch.add(reader.apply(new Row(cells, header, numbers, dates, nowNs)), records.line());
+                    }
+                } catch (InvalidInputException e) {
+                    batch.problems.put(records.line(), String.valueOf(e.getMessage()));
+                }
+            }
+        } catch (CsvRecords.Malformed e) {
+            batch.problems.put(records.line(), String.valueOf(e.getMessage()));
+        }
+        return batch;
+    }
+
+    private static Batch await(CompletableFuture<Batch> batch) {
+        try {
+            return batch.join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+
+    private static final class Batch {
+        private static final int ROWS = 4096;
+
+        final Map<Integer, String> problems = new HashMap<>();
+        private final List<Input> inputs = new ArrayList<>(ROWS);
+        private final int[] lines = new int[ROWS];
+
+        boolean isEmpty() {
+            return inputs.isEmpty() && problems.isEmpty();
+        }
+
+        boolean isFull() {
+            return inputs.size() + problems.size() == ROWS;
+        }
+
+        void add(Input input, int line) {
+            lines[inputs.size()] = line;
+            inputs.add(input);
+        }
+
+        void passOn(ObjIntConsumer<Input> consumer, BadRows badRows) {
+            problems.forEach(badRows::add);
+            for (int i = 0; i < inputs.size(); i++) {
+                try {
+                    consumer.accept(inputs.get(i), lines[i]);
+                } catch (InvalidInputException e) {
+                    badRows.add(lines[i], String.valueOf(e.getMessage()));
+                }
+            }
+        }
     }
 }

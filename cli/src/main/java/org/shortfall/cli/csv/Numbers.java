@@ -11,7 +11,7 @@ import org.shortfall.model.Limits;
 
 /** Reads one file's numbers as people and spreadsheets spell them, and never guesses what 1,234 or 1.234 means. */
 final class Numbers {
-    private static final int MAX_PLAIN_DIGITS = 18;
+    private static final int MAX_PLAIN_LENGTH = 18;
     private static final Pattern WITH_POINT = pattern("\\.", ",");
     private static final Pattern WITH_COMMA = pattern(",", "\\.");
     private static final Pattern SIGNED =
@@ -68,6 +68,10 @@ final class Numbers {
         if (isPlainWhole(text)) {
             return BigDecimal.valueOf(Long.parseLong(text));
         }
+        if (isPlainWithPoint(text)) {
+            mark.require(DecimalMark.POINT, column, text);
+            return new BigDecimal(text);
+        }
         Matcher parts = SIGNED.matcher(Limits.optionalName(column, text));
         if (!parts.matches()) {
             throw notANumber(column, text);
@@ -121,13 +125,25 @@ final class Numbers {
     }
 
     private static boolean isPlainWhole(String text) {
-        int start = text.startsWith("-") ? 1 : 0;
-        for (int i = start; i < text.length(); i++) {
+        return text.length() <= MAX_PLAIN_LENGTH && isDigits(text, text.startsWith("-") ? 1 : 0, text.length());
+    }
+
+    /** The usual spelling, which needs no pattern. Three digits after a point might be a group. */
+    private static boolean isPlainWithPoint(String text) {
+        int point = text.indexOf('.');
+        return text.length() <= MAX_PLAIN_LENGTH
+                && text.length() - point != 4
+                && isDigits(text, text.startsWith("-") ? 1 : 0, point)
+                && isDigits(text, point + 1, text.length());
+    }
+
+    private static boolean isDigits(String text, int start, int end) {
+        for (int i = start; i < end; i++) {
             if (text.charAt(i) < '0' || text.charAt(i) > '9') {
                 return false;
             }
         }
-        return text.length() > start && text.length() <= MAX_PLAIN_DIGITS;
+        return start < end;
     }
 
     /** Groups have three digits, or two before the last as in India. */

@@ -1,0 +1,157 @@
+package org.shortfall.cli.csv;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.shortfall.cli.csv.FileKind.ACCOUNTS;
+import static org.shortfall.cli.csv.FileKind.FILLS;
+import static org.shortfall.cli.csv.FileKind.INSTRUMENTS;
+import static org.shortfall.cli.csv.FileKind.POSITIONS;
+import static org.shortfall.cli.csv.FileKind.PRICES;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Input;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.Tick;
+
+class FileCheckTest {
+    private static final long NOW_NS = 1_800_000_000_000_000_000L;
+    private static final List<Instrument> DEFINED =
+            List.of(Instrument.stock("ALPHA", Decimals.ONE), Instrument.future("CL", Decimals.ONE, 1000, 0));
+
+    @TempDir
+    Path folder;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "instrument,price\nALPHA,1234\nCL,-37.63\n",
+                "\uFEFF\"instrument\",\"price\"\r\n\"ALPHA\",\"1,234.00\"\r\nCL,-37.63",
+                "instrument,price\rALPHA,1234\rCL,-37.63\r",
+                "sep=;\nPrices, as of \"Friday\";\n;\n Instrument ; PRICE ;\nALPHA;1.234;\n\n;;\nCL;-37,63;\n",
+                "price\tnote\tinstrument\n1 234\t\"two\nlines\"\tALPHA\u00A0\n(37.63)\t\tCL\n",
+                ",,\n,Instrument,Price\n,ALPHA,\"1.234\"\n,CL,\"-37,63\"\n"
+            })
+    void filesAsPeopleSaveThemReadAlike(String text) throws IOException {
+        InputFile file = file(PRICES, text);
+        assertThat(FileCheck.of(file, DEFINED, _ -> {}).badRows().describe()).isEmpty();
+        List<Input> inputs = new ArrayList<>();
+        file.forEach((input, _) -> inputs.add(input), new BadRows());
+        assertThat(inputs)
+                .containsExactly(
+                        new Tick("ALPHA", 1234 * Decimals.ONE, NOW_NS), new Tick("CL", -3_763_000_000L, NOW_NS));
+    }
+
+    @Test
+    void everyBadRowIsNamedByItsLine() throws IOException {
+        assertThat(problems(FILLS, """
+            source,sequence,account,instrument,quantity,price,note
+            x,1,A,ALPHA,5,10,"two
+            lines"
+
+            x,2,A,ALPHA,5,-10
+            x,3,A,CL,5,-10
+            x,4,,CL,5,10
+            x,1,A,ALPHA,6,10
+            x,3,A,CL,5,-10
+            x,5,A,CL,1,000,10,note
+            x,6,A,UNDEFINED,5,10
+            x,7,A,CL,5,10,"never closed
+            x,8,A,CL,5,10
+            """))
+                .satisfiesExactly(
+                        row -> assertThat(row).startsWith("line 5: price -10 is negative"),
+                        row -> assertThat(row).isEqualTo("line 7: account is empty"),
+                        row -> assertThat(row).startsWith("line 8: it has the same source and sequence as line 2"),
+                        row -> assertThat(row).startsWith("line 10: 'note' has no column"),
+                        row -> assertThat(row).startsWith("line 12: its quotes are broken"));
+    }
+
+    @Test
+    void instrumentsMayReferToLaterRowsOrToTheCluster() throws IOException {
+        assertThat(problems(INSTRUMENTS, """
+            instrument,kind,price,underlying,strike,currency
+            C1,call,1,LATER,5,EUR
+            C2,Call,1,ALPHA,5,
+            C3,call,1,NOWHERE,5,
+            F,future,1,,,
+            LATER,stock,1,,,EUR
+            EUR,fx,1.1,,,
+            S,stock,1,,,GBP
+            ALPHA,fx,1,,,
+            """))
+                .containsExactly(
+                        "line 4: underlying 'NOWHERE' is not a defined instrument",
+                        "line 5: future F needs a contract_margin",
+                        "line 8: currency 'GBP' is not defined as an instrument of kind fx",
+                        "line 9: ALPHA can't change its kind to or from fx");
+    }
+
+    @Test
+    void priceFromTheFutureIsBad() throws IOException {
+        assertThat(problems(PRICES, "instrument,price,time\nCL,1,2100-01-01T00:00:00Z\n"))
+                .containsExactly("line 2: time 2100-01-01T00:00:00Z is in the future");
+    }
+
+    @Test
+    void rowOfTotalsIsNotAnAccount() throws IOException {
+        assertThat(problems(ACCOUNTS, "account,cash\nA,1\nB,2\nTotal,3\n")).hasSize(1);
+        assertThat(problems(ACCOUNTS, "account,cash\nA,1\nB,2\nTOTAL,7\n")).isEmpty();
+    }
+
+    @Test
+    void repeatedKeysAreFoundInAnyNumberOfPasses() throws IOException {
+        StringBuilder text = new StringBuilder("account,instrument,quantity\n");
+        for (int row = 0; row < 10_100; row++) {
+            text.append("A%d,ALPHA,%d\n".formatted(row % 10_000, row));
+        }
+        for (int passes : new int[] {1, 3}) {
+            FileCheck check = FileCheck.of(file(POSITIONS, text.toString()), DEFINED, _ -> {}, passes);
+            assertThat(check.rows()).isEqualTo(10_100);
+            assertThat(check.badRows().count()).isEqualTo(100);
+            assertThat(check.badRows().describe()).hasSize(51).endsWith("and 50 more");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"multipler", "Mult", "ccy", "long rate (%) 2027"})
+    void misspeltOptionalColumnIsNotPassedOver(String column) {
+        assertThatThrownBy(() -> file(INSTRUMENTS, "instrument,kind,price," + column + "\n"))
+                .hasMessageContaining("column '" + column + "' is unknown");
+    }
+
+    @Test
+    void headerProblemsAreNamed() {
+        assertThatThrownBy(() -> file(POSITIONS, "")).hasMessageContaining("no header row");
+        assertThatThrownBy(() -> file(POSITIONS, "account,instrument,qty\n"))
+                .hasMessageContaining("no column quantity");
+        assertThatThrownBy(() -> file(PRICES, "instrument,price,Price\n")).hasMessageContaining("two columns");
+    }
+
+    @Test
+    void otherEncodingsAreRefused() throws IOException {
+        Path path = Files.writeString(
+                folder.resolve("latin.csv"),
+                "account\n" + "A\n".repeat(20_000) + "M\u00FCller\n",
+                StandardCharsets.ISO_8859_1);
+        assertThatThrownBy(() -> FileCheck.of(new InputFile(path, ACCOUNTS, Spelling.UNSTATED, 0), DEFINED, _ -> {}))
+                .hasMessageContaining("save it as \"CSV UTF-8\"");
+    }
+
+    private List<String> problems(FileKind kind, String text) throws IOException {
+        return FileCheck.of(file(kind, text), DEFINED, _ -> {}).badRows().describe();
+    }
+
+    private InputFile file(FileKind kind, String text) throws IOException {
+        return new InputFile(Files.writeString(folder.resolve("file.csv"), text), kind, Spelling.UNSTATED, NOW_NS);
+    }
+}
