@@ -3,8 +3,12 @@ package org.shortfall.cli;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.client.ClientOptions;
+import org.shortfall.client.Consistency;
+import org.shortfall.client.Seen;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.model.Limits;
+import org.shortfall.protocol.service.Query;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -34,5 +38,13 @@ final class ClientOption {
     ShortfallClient connect() {
         ClientOptions options = defaultsFor(cluster.open(), site).withTimeout(Duration.ofSeconds(timeoutS));
         return ShortfallClient.open(site == null ? options : options.pinnedToSite());
+    }
+
+    /** Connects, and asks the account's shard one question. */
+    <R> Seen<R> askAbout(String account, Query<R> query, Consistency consistency) {
+        try (ShortfallClient client = connect()) {
+            int shard = client.cluster().shardOf(Limits.name("the account", account));
+            return client.query(shard, query, consistency).join();
+        }
     }
 }

@@ -1,10 +1,7 @@
 package org.shortfall.cli;
 
-import java.util.Comparator;
 import java.util.List;
-import org.shortfall.cli.csv.TableWriter;
 import org.shortfall.client.ShortfallClient;
-import org.shortfall.model.Answer;
 import org.shortfall.protocol.service.Listing;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -21,12 +18,7 @@ final class ExportCommand extends Subcommand {
     void run() {
         try (ShortfallClient cluster = client.connect()) {
             List<Listing> shards = cluster.export(stale.consistency()).join().value();
-            try (TableWriter table = new TableWriter(out(), AnswerFields.ALL)) {
-                shards.stream()
-                        .flatMap(shard -> shard.answers().stream())
-                        .sorted(Comparator.comparing(Answer::account))
-                        .forEach(answer -> table.write(AnswerFields.of(answer)));
-            }
+            AnswerCsv.writeWithAges(out(), shards.stream().flatMap(shard -> shard.answers().stream()));
         }
     }
 }

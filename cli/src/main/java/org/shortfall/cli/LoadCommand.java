@@ -7,13 +7,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cli.csv.BadRows;
 import org.shortfall.cli.csv.FileCheck;
-import org.shortfall.cli.csv.FileKind;
 import org.shortfall.cli.csv.InputFile;
 import org.shortfall.cli.csv.Spelling;
 import org.shortfall.client.Consistency;
@@ -24,11 +24,13 @@ import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Times;
+import org.shortfall.model.rows.RowKind;
 import org.shortfall.protocol.service.Query;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.TypeConversionException;
 
 @Command(name = "load", description = "Load a CSV file. A bad file loads nothing; loading again doubles nothing.")
 @SuppressWarnings("NullAway.Init")
@@ -42,7 +44,7 @@ final class LoadCommand extends Subcommand {
             input -> kindOf(input).isOption());
 
     @Parameters(index = "0", paramLabel = "KIND", description = "One of: ${COMPLETION-CANDIDATES}.")
-    private FileKind kind;
+    private RowKind kind;
 
     @Parameters(index = "1", paramLabel = "FILE", description = "A UTF-8 CSV file, or - for standard input.")
     private Path path;
@@ -79,6 +81,14 @@ final class LoadCommand extends Subcommand {
         }
     }
 
+    static RowKind kindNamed(String name) {
+        return Arrays.stream(RowKind.values())
+                .filter(kind -> kind.toString().equalsIgnoreCase(name))
+                .findFirst()
+                .orElseThrow(() -> new TypeConversionException(
+                        "'" + name + "' is not one of " + Arrays.toString(RowKind.values())));
+    }
+
     private void load(Path source) {
         try (ShortfallClient cluster = client.connect()) {
             InputFile file;
@@ -86,7 +96,7 @@ final class LoadCommand extends Subcommand {
             try (Progress progress = new Progress("Checking", Progress.UNKNOWN_TOTAL)) {
                 Spelling spelling = new Spelling(decimalMark, dateOrder, timeZone);
                 file = new InputFile(source, kind, spelling, Times.toNs(Instant.now()));
-                check = FileCheck.of(file, kind == FileKind.ACCOUNTS ? List.of() : instrumentsOf(cluster), progress);
+                check = FileCheck.of(file, kind == RowKind.ACCOUNTS ? List.of() : instrumentsOf(cluster), progress);
             } catch (InvalidInputException e) {
                 throw new InvalidInputException("nothing was loaded from " + path + ": " + e.getMessage());
             }
@@ -105,7 +115,7 @@ final class LoadCommand extends Subcommand {
     private Upload send(ShortfallClient cluster, InputFile file, long rows) {
         try (Progress progress = new Progress("Loading", rows)) {
             Upload upload = new Upload(cluster, progress);
-            for (Predicate<Input> round : kind == FileKind.INSTRUMENTS ? INSTRUMENT_ROUNDS : ONE_ROUND) {
+            for (Predicate<Input> round : kind == RowKind.INSTRUMENTS ? INSTRUMENT_ROUNDS : ONE_ROUND) {
                 BadRows changed = new BadRows();
                 file.forEach(
                         (input, line) -> {

@@ -4,6 +4,7 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import org.shortfall.model.rows.RowKind;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -27,6 +28,9 @@ import picocli.CommandLine.ScopeType;
             LoadCommand.class,
             GetCommand.class,
             ShortfallsCommand.class,
+            WhatIfCommand.class,
+            WhyCommand.class,
+            SuspenseCommand.class,
             ExportCommand.class,
             RecomputeCommand.class,
             AttestCommand.class,
@@ -46,6 +50,7 @@ public final class Main {
                 .setErr(err)
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
+                .registerConverter(RowKind.class, LoadCommand::kindNamed)
                 .setParameterExceptionHandler(Failures::reportUsage)
                 .setExecutionExceptionHandler((failure, command, _) -> Failures.report(failure, command.getErr()))
                 .execute(arguments);

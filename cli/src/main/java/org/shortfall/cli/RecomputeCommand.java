@@ -1,12 +1,10 @@
 package org.shortfall.cli;
 
 import java.nio.file.Path;
-import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.audit.Audit;
-import org.shortfall.cli.csv.TableWriter;
 import org.shortfall.ledger.Census;
-import org.shortfall.ledger.Valuation;
+import org.shortfall.model.Answer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -29,10 +27,10 @@ final class RecomputeCommand extends Subcommand {
     void run() {
         Audit audit = Audit.of(folder, archive);
         Census census = position == null ? audit.recompute() : audit.recompute(position);
-        try (TableWriter table = new TableWriter(out(), AnswerFields.REPLICATED)) {
-            census.accounts().stream()
-                    .sorted(Comparator.comparing(Valuation::account))
-                    .forEach(value -> table.write(AnswerFields.of(value.account(), value.margin(), census.tag())));
-        }
+        AnswerCsv.writeWithoutAges(
+                out(),
+                census.accounts().stream()
+                        .map(value ->
+                                new Answer(value.account(), value.margin(), census.tag(), Answer.UNKNOWN_AGE, true)));
     }
 }

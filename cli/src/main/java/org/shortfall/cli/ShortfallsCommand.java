@@ -32,7 +32,7 @@ final class ShortfallsCommand extends Subcommand {
                         margin.shortfall(),
                         margin.equity(),
                         margin.requirement(),
-                        AnswerFields.warnings(answer));
+                        AnswerText.warnings(answer));
             }
             table.print(out());
             out().println(page.total() + " in shortfall" + (page.stale() ? ", by STALE prices." : "."));

@@ -1,12 +1,11 @@
 package org.shortfall.cli;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
 import java.util.List;
-import java.util.Map;
 import org.shortfall.client.NodeReport;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.NodeConfig;
+import org.shortfall.gateway.JsonViews;
 import org.shortfall.protocol.service.NodeStatus;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -20,52 +19,31 @@ final class StatusCommand extends Subcommand {
     @Option(names = "--json", description = "Print JSON.")
     private boolean json;
 
-    record NodeJson(String name, String site, String url, boolean up, String explanation, List<ShardJson> shards) {}
-
-    record ShardJson(int shard, String role, long position, long epoch, long term, boolean verified, boolean serving) {}
-
     @Override
-    void run() throws JsonProcessingException {
+    void run() {
         try (ShortfallClient client = ShortfallClient.open(ClientOption.defaultsFor(cluster.open(), null))) {
-            List<NodeJson> nodes = client.status().join().stream()
-                    .map(report -> describe(client.cluster(), report))
-                    .toList();
+            List<NodeReport> reports = client.status().join();
             if (json) {
-                printJson(Map.of("nodes", nodes));
+                printJson(JsonViews.status(client.cluster(), reports));
             } else {
-                printTable(client.cluster(), nodes);
+                printTable(client.cluster(), reports);
             }
         }
     }
 
-    private static NodeJson describe(ClusterConfig cluster, NodeReport report) {
-        NodeConfig node = report.node();
-        NodeStatus status = report.status();
-        if (status == null) {
-            return new NodeJson(node.name(), node.site(), cluster.url(node), false, report.problem(), List.of());
-        }
-        ShardJson shard = new ShardJson(
-                status.shard(),
-                status.role(),
-                status.position(),
-                status.epoch(),
-                status.term(),
-                status.verified(),
-                status.serving());
-        return new NodeJson(node.name(), node.site(), cluster.url(node), true, status.explanation(), List.of(shard));
-    }
-
-    private void printTable(ClusterConfig cluster, List<NodeJson> nodes) {
+    private void printTable(ClusterConfig cluster, List<NodeReport> reports) {
         TextTable table = new TextTable().add("NODE", "SITE", "SHARD", "ROLE", "POSITION", "URL", "STATE");
-        for (NodeJson node : nodes) {
+        for (NodeReport report : reports) {
+            NodeConfig node = report.node();
+            NodeStatus status = report.status();
             table.add(
-                    node.name,
-                    node.site,
-                    cluster.node(node.name).shard(),
-                    node.up ? node.shards.getFirst().role : "down",
-                    node.up ? node.shards.getFirst().position : "-",
-                    node.url,
-                    node.explanation);
+                    node.name(),
+                    node.site(),
+                    node.shard(),
+                    status == null ? "down" : status.role(),
+                    status == null ? "-" : status.position(),
+                    cluster.url(node),
+                    status == null ? report.problem() : status.explanation());
         }
         table.print(out());
     }

@@ -1,9 +1,9 @@
 package org.shortfall.cli;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.concurrent.Callable;
+import org.shortfall.gateway.Json;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
 
@@ -29,7 +29,7 @@ abstract class Subcommand implements Callable<Integer> {
         return spec.commandLine().getErr();
     }
 
-    final void printJson(Object value) throws JsonProcessingException {
-        out().println(new ObjectMapper().writeValueAsString(value));
+    final void printJson(Object value) {
+        out().println(new String(Json.encode(value), StandardCharsets.UTF_8));
     }
 }

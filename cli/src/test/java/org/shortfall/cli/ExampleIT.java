@@ -72,6 +72,24 @@ class ExampleIT {
     }
 
     @Test
+    void analystAsksWhatIfAndWhy() throws Exception {
+        startAndLoad(1);
+        assertThat(output("what-if", "LONG", "--fill", "ALPHA=-100@40", "--cash", "-500", "--cluster", cluster))
+                .containsSubsequence("Equity", "12,500.00", "11,500.00", "Requirement", "5,625.00", "4,500.00");
+        long before = answer("LONG").get("position").asLong();
+
+        Path cash = Files.writeString(
+                folder.resolve("cash.csv"), "source;sequence;account;amount\nbank;1;LONG;1.000,50\nbank;2;NEW;5");
+        output("load", "cash", cash, "--cluster", cluster);
+        JsonNode after = answer("LONG");
+        assertThat(after.get("equity").textValue()).isEqualTo("13500.50");
+        assertThat(output("get", "LONG", "--at", before, "--cluster", cluster)).contains("12,500.00");
+        assertThat(output("why", "LONG", "--from", before, "--to", after.get("position"), "--cluster", cluster))
+                .containsPattern("Cash +1,000.50");
+        assertThat(output("suspense", "--cluster", cluster)).contains("account NEW");
+    }
+
+    @Test
     void killedLeaderComesBackWithAnEmptyDisk() throws Exception {
         Process up = startAndLoad(1);
         String leader = leader();
@@ -129,6 +147,10 @@ class ExampleIT {
             assertThat(firstColumns(output("export", "--site", site, "--cluster", cluster)))
                     .containsExactlyInAnyOrderElementsOf(expected);
         }
+    }
+
+    private JsonNode answer(String account) throws IOException {
+        return new ObjectMapper().readTree(output("get", account, "--json", "--cluster", cluster));
     }
 
     private JsonNode status() throws IOException {

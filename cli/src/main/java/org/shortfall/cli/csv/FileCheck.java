@@ -7,6 +7,7 @@ import java.util.regex.Pattern;
 import org.shortfall.model.Account;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.rows.RowKind;
 
 /** All that can be found wrong with a file before any of it is sent. */
 public final class FileCheck {
@@ -58,7 +59,7 @@ public final class FileCheck {
 
     private void run(InputFile file, Collection<Instrument> defined, LongConsumer progress, int keyPasses) {
         References references = new References(defined);
-        if (file.kind() == FileKind.INSTRUMENTS) {
+        if (file.kind() == RowKind.INSTRUMENTS) {
             file.forEach((input, _) -> references.define((Instrument) input), new BadRows());
         }
         RepeatedKeys firstShare = new RepeatedKeys(0, keyPasses);

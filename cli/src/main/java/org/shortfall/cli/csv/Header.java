@@ -6,7 +6,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.rows.RowKind;
 
 /**
  * Where a file's columns are.
@@ -21,18 +24,18 @@ record Header(char separator, int line, int width, Map<String, Integer> columns,
     private record Candidate(char separator, int line, List<String> cells, long knownCells) {}
 
     /** The header is the early row, under any separator, that names the most columns of this kind of file. */
-    static Header find(Path file, FileKind kind) {
+    static Header find(Path file, RowKind kind) {
         Candidate best = new Candidate(',', 0, List.of(), 0);
         for (int i = 0; i < SEPARATORS.length(); i++) {
             best = improve(best, file, SEPARATORS.charAt(i), kind);
         }
         if (best.knownCells == 0) {
-            throw new InvalidInputException("the file has no header row; " + kind.describeColumns());
+            throw new InvalidInputException("the file has no header row; " + describeColumns(kind));
         }
         return of(best, kind);
     }
 
-    private static Candidate improve(Candidate start, Path file, char separator, FileKind kind) {
+    private static Candidate improve(Candidate start, Path file, char separator, RowKind kind) {
         Candidate best = start;
         try (CsvRecords records = new CsvRecords(file, separator)) {
             for (int row = 0; row <= MAX_TITLE_ROWS; row++) {
@@ -41,7 +44,7 @@ record Header(char separator, int line, int width, Map<String, Integer> columns,
                     break;
                 }
                 long known =
-                        cells.stream().filter(c -> kind.columnNamed(c) != null).count();
+                        cells.stream().filter(c -> columnNamed(kind, c) != null).count();
                 if (known > best.knownCells) {
                     best = new Candidate(separator, records.line(), List.copyOf(cells), known);
                 }
@@ -52,13 +55,13 @@ record Header(char separator, int line, int width, Map<String, Integer> columns,
         }
     }
 
-    private static Header of(Candidate row, FileKind kind) {
+    private static Header of(Candidate row, RowKind kind) {
         Map<String, Integer> columns = new HashMap<>();
         List<String> ignored = new ArrayList<>();
         int width = 0;
         for (int i = 0; i < row.cells.size(); i++) {
             String cell = row.cells.get(i);
-            String column = kind.columnNamed(cell);
+            String column = columnNamed(kind, cell);
             if (column != null && columns.put(column, i) != null) {
                 throw new InvalidInputException("line " + row.line + ": there are two columns named " + column);
             } else if (column == null && !cell.isEmpty()) {
@@ -71,12 +74,12 @@ record Header(char separator, int line, int width, Map<String, Integer> columns,
         return header;
     }
 
-    private void requireComplete(FileKind kind) {
+    private void requireComplete(RowKind kind) {
         List<String> missing =
                 kind.required().stream().filter(c -> !columns.containsKey(c)).toList();
         if (!missing.isEmpty()) {
             throw new InvalidInputException("line %d: the header has no column %s; %s"
-                    .formatted(line, String.join(" or ", missing), kind.describeColumns()));
+                    .formatted(line, String.join(" or ", missing), describeColumns(kind)));
         }
         // A misspelt optional column would quietly give every row the default.
         for (String column : kind.optional()) {
@@ -90,8 +93,21 @@ record Header(char separator, int line, int width, Map<String, Integer> columns,
         }
     }
 
+    /** The column that a header's cell names, whatever its case and spacing. */
+    private static @Nullable String columnNamed(RowKind kind, String cell) {
+        String simple = simplify(cell);
+        return Stream.concat(kind.required().stream(), kind.optional().stream())
+                .filter(column -> column.replace("_", "").equals(simple))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private static String describeColumns(RowKind kind) {
+        return "a file of " + kind + " needs " + String.join(", ", kind.required());
+    }
+
     /** Leaves out case, spaces and punctuation. */
-    static String simplify(String name) {
+    private static String simplify(String name) {
         return name.toLowerCase(Locale.ROOT).replaceAll("[^\\p{L}\\p{N}]", "");
     }
 

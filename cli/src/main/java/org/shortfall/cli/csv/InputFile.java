@@ -7,22 +7,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import org.shortfall.model.Input;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.rows.RowKind;
 
 /** A CSV file as inputs. It holds no rows: each pass reads the file again. */
 public final class InputFile {
     private final Path path;
-    private final FileKind kind;
+    private final RowKind kind;
     private final Header header;
     private final Numbers numbers;
     private final Dates dates;
     private final long nowNs;
 
     /** Reads the header. {@code nowNs} is the time of rows that give none. */
-    public InputFile(Path path, FileKind kind, Spelling spelling, long nowNs) {
+    public InputFile(Path path, RowKind kind, Spelling spelling, long nowNs) {
         this.path = path;
         this.kind = kind;
         this.header = Header.find(path, kind);
@@ -54,7 +54,7 @@ public final class InputFile {
         return path;
     }
 
-    FileKind kind() {
+    RowKind kind() {
         return kind;
     }
 
@@ -65,12 +65,11 @@ public final class InputFile {
 
     private Batch readBatch(CsvRecords records) {
         Batch batch = new Batch();
-        Function<Row, Input> reader = kind.reader();
         try {
             for (List<String> cells; !batch.isFull() && (cells = records.next()) != null; ) {
                 try {
                     if (records.line() > header.line()) {
-                        batch.add(reader.apply(new Row(cells, header, numbers, dates, nowNs)), records.line());
+                        batch.add(kind.read(new Row(cells, header, numbers, dates, nowNs)), records.line());
                     }
                 } catch (InvalidInputException e) {
                     batch.problems.put(records.line(), String.valueOf(e.getMessage()));

@@ -2,11 +2,11 @@ package org.shortfall.cli.csv;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.shortfall.cli.csv.FileKind.ACCOUNTS;
-import static org.shortfall.cli.csv.FileKind.FILLS;
-import static org.shortfall.cli.csv.FileKind.INSTRUMENTS;
-import static org.shortfall.cli.csv.FileKind.POSITIONS;
-import static org.shortfall.cli.csv.FileKind.PRICES;
+import static org.shortfall.model.rows.RowKind.ACCOUNTS;
+import static org.shortfall.model.rows.RowKind.FILLS;
+import static org.shortfall.model.rows.RowKind.INSTRUMENTS;
+import static org.shortfall.model.rows.RowKind.POSITIONS;
+import static org.shortfall.model.rows.RowKind.PRICES;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -22,6 +22,7 @@ import org.shortfall.model.Decimals;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Tick;
+import org.shortfall.model.rows.RowKind;
 
 class FileCheckTest {
     private static final long NOW_NS = 1_800_000_000_000_000_000L;
@@ -147,11 +148,11 @@ class FileCheckTest {
                 .hasMessageContaining("save it as \"CSV UTF-8\"");
     }
 
-    private List<String> problems(FileKind kind, String text) throws IOException {
+    private List<String> problems(RowKind kind, String text) throws IOException {
         return FileCheck.of(file(kind, text), DEFINED, _ -> {}).badRows().describe();
     }
 
-    private InputFile file(FileKind kind, String text) throws IOException {
+    private InputFile file(RowKind kind, String text) throws IOException {
         return new InputFile(Files.writeString(folder.resolve("file.csv"), text), kind, Spelling.UNSTATED, NOW_NS);
     }
 }

@@ -1,0 +1,56 @@
+package org.shortfall.cli;
+
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.shortfall.model.Answer;
+import org.shortfall.model.Margin;
+import org.shortfall.model.Tag;
+
+/** Answers for a person to read. */
+final class AnswerText {
+    private AnswerText() {}
+
+    static String title(Answer answer) {
+        return TextTable.printable(answer.account() + "  " + warnings(answer)).strip();
+    }
+
+    /** All that should make a person doubt the figures. */
+    static String warnings(Answer answer) {
+        List<String> warnings = new ArrayList<>();
+        if (answer.stale()) {
+            warnings.add("STALE");
+        }
+        if (answer.margin().incomplete()) {
+            warnings.add("INCOMPLETE");
+        }
+        if (answer.margin().overridden()) {
+            warnings.add("PRICE OVERRIDDEN");
+        }
+        return String.join(", ", warnings);
+    }
+
+    /** Adds the margins side by side. */
+    static TextTable figures(TextTable table, Margin... margins) {
+        return table.add(row("  Equity", Margin::equity, margins))
+                .add(row("  Requirement", Margin::requirement, margins))
+                .add(row("  Excess", Margin::excess, margins))
+                .add(row("  Shortfall", Margin::shortfall, margins));
+    }
+
+    static String tagAndAge(Answer answer) {
+        Tag tag = answer.tag();
+        String age = answer.priceAgeMs() == Answer.UNKNOWN_AGE
+                ? "no live feed vouches for its prices"
+                : "prices are at most " + answer.priceAgeMs() + " ms old";
+        return "Shard " + tag.shard() + ", position " + tag.position() + ", epoch " + tag.epoch() + "; " + age + ".";
+    }
+
+    private static Object[] row(String label, Function<Margin, BigDecimal> figure, Margin... margins) {
+        return Stream.concat(Stream.of(label), Arrays.stream(margins).map(figure))
+                .toArray();
+    }
+}

@@ -1,0 +1,42 @@
+package org.shortfall.cli;
+
+import java.util.List;
+import org.shortfall.client.ShortfallClient;
+import org.shortfall.model.Input;
+import org.shortfall.model.Limits;
+import org.shortfall.protocol.service.Query;
+import org.shortfall.protocol.service.SuspenseList;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "suspense", description = "List the saved inputs that wait for a name to be defined, oldest first.")
+final class SuspenseCommand extends Subcommand {
+    @Mixin
+    private ClientOption client = new ClientOption();
+
+    @Mixin
+    private StaleOption stale = new StaleOption();
+
+    @Option(names = "--limit", paramLabel = "N", description = "How many for each shard. Default: ${DEFAULT-VALUE}.")
+    private int limit = 20;
+
+    @Override
+    void run() {
+        Limits.whole("--limit", limit, 1, Integer.MAX_VALUE);
+        try (ShortfallClient cluster = client.connect()) {
+            List<SuspenseList> shards = cluster.queryEveryShard(new Query.Suspense(limit), stale.consistency())
+                    .join()
+                    .value();
+            TextTable table = new TextTable().add("SHARD", "POSITION", "INPUT", "ACCOUNT", "WAITS FOR");
+            for (int shard = 1; shard <= shards.size(); shard++) {
+                for (SuspenseList.Item item : shards.get(shard - 1).items()) {
+                    String account = item.input() instanceof Input.ForAccount input ? input.account() : "";
+                    table.add(
+                            shard, item.position(), item.input().getClass().getSimpleName(), account, item.waitsFor());
+                }
+            }
+            table.print(out());
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package org.shortfall.cli;
+
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.protocol.service.Forecast;
+import org.shortfall.protocol.service.Query;
+import org.shortfall.protocol.service.Supposition;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "what-if", description = "Show an account's answer after proposed changes. It changes nothing.")
+@SuppressWarnings("NullAway.Init")
+final class WhatIfCommand extends Subcommand {
+    private static final Pattern TRADE = Pattern.compile("(.+)=([-+]?[0-9]{1,18})(?:@(.+))?");
+
+    @Parameters(paramLabel = "ACCOUNT")
+    private String account;
+
+    @Option(
+            names = "--fill",
+            paramLabel = "INSTRUMENT=QUANTITY[@PRICE]",
+            description = "A trade; at the mark by default.")
+    private List<String> fills = new ArrayList<>();
+
+    @Option(names = "--price", paramLabel = "INSTRUMENT=PRICE", description = "Another mark.")
+    private Map<String, String> prices = new HashMap<>();
+
+    @Option(names = "--move", paramLabel = "SHARE", description = "Move every stock, such as -0.1 for 10%% down.")
+    private String stockMove = "0";
+
+    @Option(names = "--cash", paramLabel = "AMOUNT", description = "A deposit in USD, or a withdrawal if negative.")
+    private String cash = "0";
+
+    @Option(names = "--at", paramLabel = "POSITION", description = "As of this position of the account's shard.")
+    private @Nullable Long position;
+
+    @Mixin
+    private ClientOption client;
+
+    @Mixin
+    private StaleOption stale;
+
+    @Option(names = "--json", description = "Print JSON.")
+    private boolean json;
+
+    @Override
+    void run() {
+        Forecast forecast = client.askAbout(
+                        account, new Query.WhatIf(account, position, supposition()), stale.consistency())
+                .value();
+        if (json) {
+            printJson(forecast);
+            return;
+        }
+        out().println(AnswerText.title(forecast.actual()));
+        AnswerText.figures(
+                        new TextTable().add("", "ACTUAL", "SUPPOSED"),
+                        forecast.actual().margin(),
+                        forecast.supposed())
+                .print(out());
+        out().println(AnswerText.tagAndAge(forecast.actual()));
+    }
+
+    private Supposition supposition() {
+        Map<String, Long> marks = new HashMap<>();
+        prices.forEach((instrument, price) -> marks.put(instrument, Decimals.parse("--price", price)));
+        BigDecimal amount = Decimals.parseNumber("--cash", cash);
+        return new Supposition(
+                Decimals.parse("--move", stockMove),
+                marks,
+                fills.stream().map(WhatIfCommand::trade).toList(),
+                Map.of(Instrument.BASE_CURRENCY, amount));
+    }
+
+    private static Supposition.Trade trade(String text) {
+        Matcher parts = TRADE.matcher(text);
+        if (!parts.matches()) {
+            throw new InvalidInputException("--fill '" + text + "' should look like ACME=100 or ACME=-100@45.50");
+        }
+        String price = parts.group(3);
+        return new Supposition.Trade(
+                parts.group(1), Long.parseLong(parts.group(2)), price == null ? null : Decimals.parse("price", price));
+    }
+}
