@@ -54,11 +54,17 @@ final class QueryCall<R> extends Call {
         if (!(result instanceof Valued valued)) {
             return new Seen<>(result, floor);
         }
-        if (!(query instanceof Query.AsOf)) {
-            context.saw(valued.tag().shard(), gate, valued.tag().position());
+        R aged = query.resultType().cast(valued.agedBy(toMs(System.nanoTime() - sentAtNs)));
+        if (looksBack()) {
+            return new Seen<>(aged, floor);
         }
-        Valued aged = valued.agedBy(toMs(System.nanoTime() - sentAtNs));
-        return new Seen<>(query.resultType().cast(aged), floor.including(valued.tag()));
+        context.saw(valued.tag().shard(), gate, valued.tag().position());
+        return new Seen<>(aged, floor.including(valued.tag()));
+    }
+
+    /** A past position in a token would spare the next read its check with the leader. */
+    private boolean looksBack() {
+        return query instanceof Query.AsOf || (query instanceof Query.WhatIf whatIf && whatIf.position() != null);
     }
 
     @Override

@@ -82,7 +82,7 @@ record Service(
     }
 
     @Override
-    public void read(String[] accounts, int[] ids, Gate gate, Reply<@Nullable Answer[]> reply) {
+    public void read(String[] accounts, Gate gate, Reply<@Nullable Answer[]> reply) {
         gates.pass(
                 gate,
                 reply.after(opening -> opening.ledger()

@@ -13,7 +13,6 @@ import org.shortfall.model.Answer;
 import org.shortfall.model.CloseSource;
 import org.shortfall.protocol.Records;
 import org.shortfall.protocol.service.Gate;
-import org.shortfall.protocol.service.NameIds;
 import org.shortfall.protocol.service.NodeStatus;
 import org.shortfall.protocol.service.Query;
 import org.shortfall.protocol.service.Reply;
@@ -45,10 +44,7 @@ class DarkSiteTest {
             s.expectNoAcknowledgements();
             List<Answer> answers = new ArrayList<>();
             s.a.call(service -> service.read(
-                    new String[] {Firm.account(0)},
-                    new int[] {NameIds.UNKNOWN},
-                    Gate.STALE_OK,
-                    Reply.of(read -> answers.add(read[0]), _ -> {})));
+                    new String[] {Firm.account(0)}, Gate.STALE_OK, Reply.of(read -> answers.add(read[0]), _ -> {})));
             s.run(50);
             assertThat(answers).singleElement().matches(Answer::stale);
         });

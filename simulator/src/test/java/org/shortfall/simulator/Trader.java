@@ -155,7 +155,6 @@ final class Trader {
         pickSite()
                 .call(service -> service.read(
                         account,
-                        new int[] {NameIds.UNKNOWN},
                         gate,
                         Reply.of(
                                 answers -> {

@@ -1,7 +1,6 @@
 package org.shortfall.node.session;
 
 import java.io.UncheckedIOException;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +16,6 @@ import org.shortfall.protocol.FeedOutcome;
 import org.shortfall.protocol.Smile;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.Listing;
-import org.shortfall.protocol.service.NameIds;
 import org.shortfall.protocol.service.Query;
 import org.shortfall.protocol.service.Reply;
 import org.shortfall.protocol.service.ShardService;
@@ -100,10 +98,8 @@ final class Calls {
     private void read(Request.Read read) {
         long id = read.id();
         String[] accounts = read.accounts().toArray(String[]::new);
-        int[] ids = new int[accounts.length];
-        Arrays.fill(ids, NameIds.UNKNOWN);
-        Reply<@Nullable Answer[]> reply = new Counted<>(id, ids.length, it -> new Response.Answered(id, it));
-        service.read(accounts, ids, read.gate(), reply);
+        Reply<@Nullable Answer[]> reply = new Counted<>(id, accounts.length, it -> new Response.Answered(id, it));
+        service.read(accounts, read.gate(), reply);
     }
 
     private void publish(Request.Publish publish) {

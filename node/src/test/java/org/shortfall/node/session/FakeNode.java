@@ -125,7 +125,7 @@ class FakeNode implements ShardService {
     }
 
     @Override
-    public void read(String[] accounts, int[] ids, Gate gate, Reply<Answer[]> reply) {
+    public void read(String[] accounts, Gate gate, Reply<Answer[]> reply) {
         gates.add(gate);
         answer(reply, Arrays.stream(accounts).map(state::answer).toArray(Answer[]::new));
     }
@@ -160,7 +160,7 @@ class FakeNode implements ShardService {
     @Override
     public <R> void query(Query<R> query, Gate gate, Reply<R> reply) {
         Object result = switch (query) {
-            case Query.Export _ -> listing(state.everyone(), Integer.MAX_VALUE);
+            case Query.Export _, Query.AsOf _ -> listing(state.everyone(), Integer.MAX_VALUE);
             case Query.Shortfalls worst ->
                 listing(
                         state.everyone().stream()

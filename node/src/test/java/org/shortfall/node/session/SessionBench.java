@@ -148,9 +148,9 @@ final class SessionBench {
         }
 
         @Override
-        public void read(String[] accounts, int[] ids, Gate gate, Reply<Answer[]> reply) {
+        public void read(String[] accounts, Gate gate, Reply<Answer[]> reply) {
             position++;
-            reply.succeed(answers(ids.length));
+            reply.succeed(answers(accounts.length));
         }
 
         @Override

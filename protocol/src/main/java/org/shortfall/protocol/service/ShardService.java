@@ -26,10 +26,8 @@ public interface ShardService {
 
     /**
      * Values accounts. The result has null for an account that the shard has never heard of.
-     *
-     * @param ids each account's id, or {@link NameIds#UNKNOWN} to have its name looked up once the gate opens
      */
-    void read(String[] accounts, int[] ids, Gate gate, Reply<@Nullable Answer[]> reply);
+    void read(String[] accounts, Gate gate, Reply<@Nullable Answer[]> reply);
 
     /** Takes a feed's message to this site, whose refs are this shard's ids. */
     void publish(FeedMessage message, Consumer<FeedOutcome> reply);
