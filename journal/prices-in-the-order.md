@@ -49,6 +49,12 @@ uncommitted will survive: its first epoch holds every mark that its committed jo
 the repeats lose to themselves under latest-wins. Within a term, epochs commit in order or not at all, which is why they
 are never forwarded to another leader.
 
+## Pacing
+
+At first a lagging ledger only lengthened epochs, up to 50 ms. Then the first sweep after a full load was seen to take
+2 s, which would queue 40 epochs that each need a sweep of their own, with fills behind them. The leader now also pauses
+while four are unswept. Conflation holds the ticks meanwhile.
+
 ## Cover over a lossy path
 
 A watermark from another site is true only if the leader has every mark before it. Repeating all unshown marks in each

@@ -3,7 +3,8 @@ package org.shortfall.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import io.swagger.v3.parser.OpenAPIV3Parser;
+import io.swagger.v3.parser.core.models.SwaggerParseResult;
 import java.net.Socket;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.charset.StandardCharsets;
@@ -291,19 +292,19 @@ class ApiTest {
     }
 
     @Test
-    void theOpenApiFileHasExactlyTheRoutes() throws Exception {
+    void theOpenApiFileIsValidAndHasExactlyTheRoutes() throws Exception {
         List<String> described = new ArrayList<>();
-        JsonNode paths = new YAMLMapper()
-                .readTree(
-                        cluster.send(cluster.request("a1", "/openapi.yaml", "")).text())
-                .get("paths");
-        paths.properties()
-                .forEach(path -> path.getValue()
-                        .fieldNames()
-                        .forEachRemaining(method -> described.add(method + " " + path.getKey())));
+        SwaggerParseResult parsed = new OpenAPIV3Parser()
+                .readContents(
+                        cluster.send(cluster.request("a1", "/openapi.yaml", "")).text());
+        assertThat(parsed.getMessages()).isEmpty();
+        parsed.getOpenAPI()
+                .getPaths()
+                .forEach((path, item) ->
+                        item.readOperationsMap().keySet().forEach(method -> described.add(method + " " + path)));
         assertThat(cluster.gateways.get("a1").routes().stream()
                         .filter(route -> !List.of("/", "/{file}").contains(route.path()))
-                        .map(route -> route.method().asciiName().toLowerCase() + " " + route.path()))
+                        .map(route -> route.method() + " " + route.path()))
                 .containsExactlyInAnyOrderElementsOf(described);
     }
 

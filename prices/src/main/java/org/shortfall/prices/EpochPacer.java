@@ -13,10 +13,14 @@ final class EpochPacer {
 
     static final int MAX_UNCOMMITTED_EPOCHS = 40;
 
+    /** Each epoch must be swept, and inputs queue behind them, so more would only add to the wait. */
+    static final int MAX_UNSWEPT_EPOCHS = 4;
+
     private final IntSupplier unsweptEpochs;
     private final ArrayDeque<Long> uncommittedCutsNs = new ArrayDeque<>();
     private long intervalNs = SHORTEST_NS;
     private long cutAtNs;
+    private boolean firstOfTerm;
 
     EpochPacer(IntSupplier unsweptEpochs) {
         this.unsweptEpochs = unsweptEpochs;
@@ -30,14 +34,19 @@ final class EpochPacer {
         uncommittedCutsNs.clear();
         intervalNs = SHORTEST_NS;
         cutAtNs = nowNs - LONGEST_NS;
+        firstOfTerm = true;
     }
 
     boolean mayCut(long nowNs) {
-        return nowNs - cutAtNs >= intervalNs && uncommittedCutsNs.size() < MAX_UNCOMMITTED_EPOCHS;
+        return firstOfTerm
+                || (nowNs - cutAtNs >= intervalNs
+                        && uncommittedCutsNs.size() < MAX_UNCOMMITTED_EPOCHS
+                        && unsweptEpochs.getAsInt() < MAX_UNSWEPT_EPOCHS);
     }
 
     /** Call for each epoch proposed. */
     void proposed(long nowNs) {
+        firstOfTerm = false;
         uncommittedCutsNs.add(nowNs);
         if (nowNs == cutAtNs) {
             return;
