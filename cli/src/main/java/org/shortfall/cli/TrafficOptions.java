@@ -21,7 +21,7 @@ final class TrafficOptions {
     @Option(
             names = "--warm-up",
             paramLabel = "N",
-            description = "Seconds at the first step's rates before measuring. Default: ${DEFAULT-VALUE}.")
+            description = "Unmeasured seconds first, which climb to the first step's rates. Default: ${DEFAULT-VALUE}.")
     private int warmUpSeconds = 10;
 
     @Option(

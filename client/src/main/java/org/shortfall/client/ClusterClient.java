@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.model.Answer;
+import org.shortfall.model.Clock;
 import org.shortfall.model.Input;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Tick;
@@ -111,9 +112,10 @@ final class ClusterClient implements ShortfallClient {
     }
 
     @Override
-    public FeedPublisher feed(String name, Duration flushInterval) {
+    public FeedPublisher feed(String name, Duration flushInterval, Clock sourceClock) {
         Limits.whole("the flush interval in milliseconds", flushInterval.toMillis(), 0, Limits.FRESH_MS);
-        Feed feed = new Feed(context, dispatcher, inbox, Limits.name("feed", name), flushInterval.toNanos());
+        Feed feed =
+                new Feed(context, dispatcher, inbox, Limits.name("feed", name), flushInterval.toNanos(), sourceClock);
         onLoop(() -> dispatcher.add(feed));
         return feed;
     }

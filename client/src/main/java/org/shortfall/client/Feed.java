@@ -16,6 +16,7 @@ final class Feed implements FeedPublisher, Dispatcher.Standing {
     private final Dispatcher dispatcher;
     private final Inbox inbox;
     private final long flushIntervalNs;
+    private final Clock sourceClock;
     private final TickTable table = new TickTable();
     private final List<FeedTarget> targets;
 
@@ -25,7 +26,8 @@ final class Feed implements FeedPublisher, Dispatcher.Standing {
 
     private long flushedNs;
 
-    Feed(Context context, Dispatcher dispatcher, Inbox inbox, String name, long flushIntervalNs) {
+    Feed(Context context, Dispatcher dispatcher, Inbox inbox, String name, long flushIntervalNs, Clock sourceClock) {
+        this.sourceClock = sourceClock;
         this.context = context;
         this.dispatcher = dispatcher;
         this.inbox = inbox;
@@ -83,7 +85,7 @@ final class Feed implements FeedPublisher, Dispatcher.Standing {
             throw ShortfallException.unavailable("the feed's publisher is closed");
         }
         if (Limits.whole(what, timeNs, 0, Long.MAX_VALUE) > table.latestAllowedNs() || !flushDue) {
-            table.allowUpTo(Clock.SYSTEM.wallNs() + MAX_AHEAD_NS);
+            table.allowUpTo(sourceClock.wallNs() + MAX_AHEAD_NS);
         }
         if (timeNs > table.latestAllowedNs()) {
             throw new InvalidInputException(what + " " + Times.toInstant(timeNs) + " is in the future");

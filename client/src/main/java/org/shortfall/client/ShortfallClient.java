@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.model.Answer;
+import org.shortfall.model.Clock;
 import org.shortfall.model.Input;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Token;
@@ -87,7 +88,12 @@ public interface ShortfallClient extends AutoCloseable {
     }
 
     /** The same, conflating ticks over another interval. */
-    FeedPublisher feed(String name, Duration flushInterval);
+    default FeedPublisher feed(String name, Duration flushInterval) {
+        return feed(name, flushInterval, Clock.SYSTEM);
+    }
+
+    /** The same, for a host with a better clock than its system's by which to tell a tick from the future. */
+    FeedPublisher feed(String name, Duration flushInterval, Clock sourceClock);
 
     /** Passes one message to the home site, for a feed that numbers its own messages and sends its own images. */
     CompletableFuture<FeedOutcome> publish(

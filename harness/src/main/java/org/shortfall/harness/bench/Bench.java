@@ -61,8 +61,8 @@ public final class Bench {
         long thirdNs = (schedule.endNs() - measuredFromNs) / 3;
         clock.sleepUntil(measuredFromNs + thirdNs);
         String site = cluster.leaderSite();
+        progress.accept(String.format(Locale.ROOT, "Losing site %s at %.3f s", site, clock.nowNs() / 1e9));
         outage.begin(cluster, site);
-        progress.accept(String.format(Locale.ROOT, "Site %s lost at %.3f s", site, clock.nowNs() / 1e9));
         clock.sleepUntil(measuredFromNs + 2 * thirdNs);
         outage.end(cluster, site);
         progress.accept(String.format(Locale.ROOT, "Site %s brought back at %.3f s", site, clock.nowNs() / 1e9));

@@ -81,10 +81,10 @@ final class AnswerJudge {
                 firstAnswer(batch, index, answer.orElse(null), stage.clock().nowNs()));
     }
 
-    Handler<Optional<Answer>> forRereads(Batch batch, AtomicLong answered) {
+    Handler<Optional<Answer>> forRereads(Batch batch, RereadRound round) {
         return handler((answer, index) -> {
             answered(batch, index, answer.orElse(null), stage.clock().nowNs());
-            answered.incrementAndGet();
+            round.answered(answer.isPresent() && !answer.get().stale());
         });
     }
 

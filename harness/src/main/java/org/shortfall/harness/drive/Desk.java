@@ -2,7 +2,6 @@ package org.shortfall.harness.drive;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.harness.results.Measure;
 import org.shortfall.harness.results.Meter;
@@ -17,7 +16,8 @@ final class Desk implements Worker {
     /** With this many waits left open by stale answers, nothing new is sent. That bounds the memory. */
     private static final int MAX_QUEUED_REREADS = 500_000;
 
-    private static final int REREADS_AT_ONCE = 8_192;
+    private static final int FEWEST_REREADS = 64;
+    private static final int MOST_REREADS = 16_384;
     private static final long REREAD_PAUSE_NS = 2_000_000;
 
     private final Stage stage;
@@ -25,8 +25,7 @@ final class Desk implements Worker {
     private final List<Venue> venues;
     private final AnswerJudge judge;
     private final Meter sendMeter;
-    private final AtomicLong rereadsAnswered = new AtomicLong();
-    private long rereadsSent;
+    private RereadRound round = new RereadRound(0);
     private long nextRereadNs;
     private long begunWaits;
 
@@ -91,14 +90,14 @@ final class Desk implements Worker {
         }
     }
 
-    /** One round at a time, so that a stale spell does not bring on a storm of reads. */
+    /** One round at a time, and a small one until answers are fresh again, so that a stale spell brings no storm. */
     private void reread(long nowNs) {
-        if (judge.queuedRereads() == 0 || rereadsAnswered.get() < rereadsSent || nowNs < nextRereadNs) {
+        if (judge.queuedRereads() == 0 || !round.isOver() || nowNs < nextRereadNs) {
             return;
         }
-        Batch batch = judge.takeRereads(REREADS_AT_ONCE);
-        rereadsSent += batch.size();
-        nextRereadNs = nowNs + REREAD_PAUSE_NS + batch.size() * 2_000L;
-        client.readAll(batch.names(stage.workload().accounts()), judge.forRereads(batch, rereadsAnswered));
+        Batch batch = judge.takeRereads(Math.clamp(8L * round.fresh(), FEWEST_REREADS, MOST_REREADS));
+        round = new RereadRound(batch.size());
+        nextRereadNs = nowNs + REREAD_PAUSE_NS;
+        client.readAll(batch.names(stage.workload().accounts()), judge.forRereads(batch, round));
     }
 }

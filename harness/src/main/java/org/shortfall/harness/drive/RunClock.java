@@ -11,18 +11,30 @@ import org.shortfall.protocol.service.NodeStatus;
 import org.shortfall.protocol.service.Query;
 
 /** Time since the start of a run, on the monotonic clock. It is negative before the start. */
-public final class RunClock {
+public final class RunClock implements Clock {
     private static final int OFFSET_PROBES = 10;
 
     private final long startNs;
+    private final long startWallNs;
 
     /** {@code offsetNs} is how far the clock that the run goes by is ahead of this host's. */
     public RunClock(long startMs, long offsetNs) {
-        startNs = System.nanoTime() + startMs * 1_000_000 - (Clock.SYSTEM.wallNs() + offsetNs);
+        startWallNs = startMs * 1_000_000;
+        startNs = System.nanoTime() + startWallNs - (Clock.SYSTEM.wallNs() + offsetNs);
     }
 
     public long nowNs() {
         return System.nanoTime() - startNs;
+    }
+
+    @Override
+    public long monotonicNs() {
+        return nowNs();
+    }
+
+    @Override
+    public long wallNs() {
+        return startWallNs + nowNs();
     }
 
     public void sleepUntil(long timeNs) {

@@ -75,7 +75,7 @@ final class Ticker implements Worker {
 
         Feed(int index) {
             this.index = index;
-            publisher = client.feed(Instruments.feedName(index));
+            publisher = client.feed(Instruments.feedName(index), FeedPublisher.DEFAULT_FLUSH_INTERVAL, stage.clock());
             ticks = stage.workload().ticks(stage.schedule(), index);
             delayNs = TickStream.delayNs(index, stage.siteIndex());
             more = ticks.next();

@@ -18,7 +18,7 @@ import org.shortfall.harness.workload.Source;
 /** One part of a run, under way. It has as many clients and threads as its rates need. */
 public final class Traffic {
     private static final long FILLS_AND_READS_PER_DESK_S = 200_000;
-    private static final long TICKS_PER_TICKER_S = 1_500_000;
+    private static final long TICKS_PER_TICKER_S = 750_000;
 
     private final Stage stage;
     private final NodeWatcher nodeWatcher;

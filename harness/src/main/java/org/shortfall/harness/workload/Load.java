@@ -11,4 +11,8 @@ public record Load(long fillsPerS, long ticksPerS, long readsPerS) {
         Limits.whole("ticks a second", ticksPerS, 0, MAX_PER_S);
         Limits.whole("reads a second", readsPerS, 0, MAX_PER_S);
     }
+
+    Load times(double factor) {
+        return new Load(Math.round(factor * fillsPerS), Math.round(factor * ticksPerS), Math.round(factor * readsPerS));
+    }
 }

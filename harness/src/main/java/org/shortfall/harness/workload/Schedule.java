@@ -4,7 +4,7 @@ import java.util.List;
 import org.shortfall.model.Limits;
 
 /**
- * One run's traffic: a warm-up at the first step's rates, then each step in turn. Times count from the start of the
+ * One run's traffic: a warm-up that climbs to the first step's rates in its first half, then each step in turn. Times count from the start of the
  * warm-up.
  *
  * @param bursts false spaces the traffic evenly
@@ -45,6 +45,10 @@ public record Schedule(long seed, Day day, boolean bursts, int warmUpS, int step
 
     Load loadIn(int second) {
         Load load = steps.get(Math.max(0, stepAt(second * NS_PER_S)));
+        int climbS = warmUpS / 2;
+        if (second < climbS) {
+            return load.times((second + 1.0) / (climbS + 1));
+        }
         return day == Day.AUCTION && second == eventS()
                 ? new Load(5 * load.fillsPerS(), 5 * load.ticksPerS(), load.readsPerS())
                 : load;
