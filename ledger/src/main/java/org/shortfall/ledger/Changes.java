@@ -60,9 +60,24 @@ final class Changes {
         size += WIDTH;
     }
 
+    /** It stops at anything but a trade, which might define what later rows name. */
+    private void prefetch(Book target, int from) {
+        int[] accounts = new int[Math.min(Book.PREFETCH_FILLS, (size - from) / WIDTH)];
+        int[] instruments = new int[accounts.length];
+        int count = 0;
+        for (int at = from; count < accounts.length && (int) (rows[at] >> Integer.SIZE) == TRADE; at += WIDTH) {
+            accounts[count] = (int) rows[at];
+            instruments[count++] = (int) rows[at + 1];
+        }
+        target.prefetch(accounts, instruments, count);
+    }
+
     void applyTo(Book target, Verdicts verdicts) {
         int other = 0;
         for (int at = 0; at < size; at += WIDTH) {
+            if (at % (WIDTH * Book.PREFETCH_FILLS) == 0) {
+                prefetch(target, at);
+            }
             int kind = (int) (rows[at] >> Integer.SIZE);
             int account = (int) rows[at];
             int book = (int) (rows[at + 1] >> Integer.SIZE);

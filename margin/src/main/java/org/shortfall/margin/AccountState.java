@@ -45,12 +45,6 @@ final class AccountState {
         for (int currency : currencies()) {
             cash.put(currency, new BigDecimal(cash(currency).amount(), Decimals.PLACES));
         }
-        List<Lot> held = new ArrayList<>(lots.size());
-        lots.forEach((instrument, book, _, quantity) -> {
-            if (quantity != 0) {
-                held.add(new Lot(instrument, book, lots.exact(instrument, book, quantity)));
-            }
-        });
-        return new Holdings(method, incomplete, cash, held);
+        return new Holdings(method, incomplete, cash, lots.all());
     }
 }

@@ -2,51 +2,35 @@ package org.shortfall.margin;
 
 import java.math.BigInteger;
 
-/** Cash in one currency, in hundred-millionths. It has no limit, and makes no garbage below 10^28. */
+/** Cash in one currency, in hundred-millionths. It has no limit, and ordinary trades make no garbage. */
 final class Balance {
-    private static final int NARROW_BITS = 120;
-
-    private final Int128 narrow = new Int128();
+    private long narrow;
     private BigInteger spilled = BigInteger.ZERO;
 
-    /** Takes out the cost of a trade. */
-    void pay(long quantity, Terms terms, long price) {
-        long units = quantity * terms.multiplier();
-        if (Math.multiplyHigh(quantity, terms.multiplier()) != units >> 63) {
-            add(Rules.units(terms, BigInteger.valueOf(quantity)).multiply(BigInteger.valueOf(-price)));
-            return;
-        }
-        narrow.addProduct(units, -price);
-        if (!narrow.fits(NARROW_BITS)) {
+    /** The size of the amount must be under 2^62. */
+    void add(long amount) {
+        narrow += amount;
+        if (Math.abs(narrow) >= 1L << 62) {
             add(BigInteger.ZERO);
         }
     }
 
     void add(BigInteger amount) {
         BigInteger total = amount().add(amount);
-        narrow.clear();
-        if (total.bitLength() > NARROW_BITS) {
-            spilled = total;
-        } else {
-            spilled = BigInteger.ZERO;
-            narrow.add(total);
-        }
+        boolean fits = total.bitLength() < 62;
+        narrow = fits ? total.longValue() : 0;
+        spilled = fits ? BigInteger.ZERO : total;
+    }
+
+    long touch() {
+        return narrow;
     }
 
     BigInteger amount() {
-        return spilled.add(narrow.toBigInteger());
+        return spilled.add(BigInteger.valueOf(narrow));
     }
 
     boolean isZero() {
-        return spilled.signum() == 0 ? narrow.isZero() : amount().signum() == 0;
-    }
-
-    /** Adds the balance to {@code sum}, unless it is too large for that. Returns whether it did. */
-    boolean addTo(Int128 sum) {
-        if (spilled.signum() != 0) {
-            return false;
-        }
-        sum.add(narrow);
-        return true;
+        return amount().signum() == 0;
     }
 }

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Decimals;
@@ -22,22 +21,23 @@ import org.shortfall.model.Method;
  * A change of terms or marks first finishes any {@link Pass} that values accounts.
  */
 public final class Book {
+    public static final int PREFETCH_FILLS = 64;
+
     /** What reaching an account costs, and what building its exposure costs for each lot, in {@link Pass}'s units. */
     private static final int ACCOUNT_WORK = 100;
 
     private static final int BUILD_WORK = 25;
 
-    private final Shared shared = Shared.create();
-    private final Instruments instruments = shared.instruments();
+    private final Instruments instruments = new Instruments();
+    private final Engine engine = new Engine(instruments);
     private final List<Pass> passes = new ArrayList<>();
     private final BitSet defined = new BitSet();
-    /** Defined accounts that have no exposure. */
-    private final BitSet unwatched = new BitSet();
-
     private final BitSet inShortfall = new BitSet();
     private final AccountCodec codec = new AccountCodec();
     private @Nullable AccountState[] accounts = new AccountState[0];
-    private @Nullable Exposure[] exposures = new Exposure[0];
+
+    @SuppressWarnings("unused") // Written so that the compiler keeps the reads that fetch memory ahead.
+    private long touched;
 
     /** Hears of accounts during a {@link Pass}. It may read the book, but not change it. */
     @FunctionalInterface
@@ -51,9 +51,13 @@ public final class Book {
     /** Defines an instrument at {@code openingMark}, or changes its terms and keeps its mark. */
     public void defineInstrument(int instrument, Terms terms, long openingMark) {
         if (!instruments.isDefined(instrument)) {
-            define(instrument, terms, openingMark);
+            instruments.define(instrument, terms);
+            instruments.setMark(instrument, openingMark);
+            engine.listed(instrument);
         } else if (!terms.equals(instruments.terms(instrument))) {
-            relist(instrument, () -> define(instrument, terms, instruments.mark(instrument)));
+            beforeMarketChange();
+            engine.forgetThoseWithFamiliesSetAside();
+            relist(instrument, () -> instruments.define(instrument, terms));
         }
     }
 
@@ -94,7 +98,7 @@ public final class Book {
             put(account, new AccountState(method));
         } else if (method != account(account).method) {
             toChange(account).method = method;
-            unwatch(account);
+            engine.forget(account);
         }
     }
 
@@ -108,21 +112,39 @@ public final class Book {
 
     /** {@code currency} is {@link Terms#USD} or an instrument. The amount has any size, and at most 8 decimals. */
     public void addCash(int account, int currency, BigDecimal amount) {
-        toChange(account).cash(currency).add(amount.setScale(Decimals.PLACES).unscaledValue());
-        Exposure exposure = exposures[account];
-        if (exposure != null) {
-            exposure.cashMoved(currency);
+        addCash(account, currency, amount.setScale(Decimals.PLACES).unscaledValue());
+    }
+
+    /**
+     * A hint that these defined accounts are about to trade these defined instruments. A fill spends its time waiting
+     * for memory a dozen times over. Here the waits of up to {@link #PREFETCH_FILLS} overlap.
+     */
+    public void prefetch(int[] traders, int[] traded, int count) {
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            AccountState state = account(traders[i]);
+            sum += instruments.touch(traded[i])
+                    + state.lots.size()
+                    + state.cash(Terms.USD).touch();
         }
+        for (int i = 0; i < count; i++) {
+            sum += account(traders[i]).lots.touch(traded[i]);
+        }
+        touched = sum + engine.touch(traders, traded, count);
     }
 
     public void fill(int account, int book, int instrument, long quantity, long price) {
         Terms terms = instruments.terms(instrument);
         AccountState state = toChange(account);
         state.lots.add(instrument, book, quantity);
-        state.cash(terms.currency()).pay(quantity, terms, price);
-        Exposure exposure = exposures[account];
-        if (exposure != null && !exposure.fill(instrument, terms, quantity, price)) {
-            unwatch(account);
+        engine.positionMoved(account, instrument, quantity);
+        if (Math.abs((double) quantity * terms.multiplier() * price) < Totals.SMALL) {
+            long proceeds = -quantity * terms.multiplier() * price;
+            state.cash(terms.currency()).add(proceeds);
+            engine.cashMoved(account, terms.currency(), proceeds);
+        } else {
+            BigInteger units = Rules.units(terms, BigInteger.valueOf(quantity));
+            addCash(account, terms.currency(), units.multiply(BigInteger.valueOf(-price)));
         }
     }
 
@@ -130,7 +152,7 @@ public final class Book {
     public boolean open(int account, int book, int instrument, long quantity) {
         boolean isFirst = toChange(account).lots.open(instrument, book, quantity);
         if (isFirst) {
-            expose(account, instrument, BigInteger.valueOf(quantity));
+            engine.positionMoved(account, instrument, quantity);
         }
         return isFirst;
     }
@@ -138,14 +160,9 @@ public final class Book {
     /** Every lot of an instrument that is not zero, by account and then book. It searches each account. */
     public List<Holder> holders(int instrument) {
         List<Holder> holders = new ArrayList<>();
-        defined.stream().forEach(account -> {
-            Lots lots = account(account).lots;
-            lots.forEachOf(instrument, (_, book, _, quantity) -> {
-                if (quantity != 0) {
-                    holders.add(new Holder(account, new Lot(instrument, book, lots.exact(instrument, book, quantity))));
-                }
-            });
-        });
+        defined.stream()
+                .forEach(account ->
+                        account(account).lots.of(instrument).forEach(lot -> holders.add(new Holder(account, lot))));
         return holders;
     }
 
@@ -154,18 +171,12 @@ public final class Book {
         Lots lots = toChange(account).lots;
         BigInteger change = quantity.subtract(lots.quantity(instrument, book));
         lots.set(instrument, book, false, quantity);
-        expose(account, instrument, change);
+        engine.positionMoved(account, instrument, Lots.narrow(change));
     }
 
     /** The account's exact value now. */
     public Valuation value(int account) {
-        Exposure exposure = exposure(account);
-        if (exposure == null) {
-            return Reference.value(holdings(account), instruments);
-        }
-        Valuation valuation = exposure.value();
-        exposure.arm(inShortfall.get(account));
-        return valuation;
+        return engine.value(account, account(account));
     }
 
     /** A copy of the account, for {@link Reference}. */
@@ -197,13 +208,14 @@ public final class Book {
      */
     public Pass sweep(Listener crossed) {
         beforeMarketChange();
-        BitSet due = (BitSet) unwatched.clone();
-        shared.bounds().addDueAccountsTo(due);
-        return begin(due, true, account -> {
+        return begin(engine.doubtfulAccounts(inShortfall::get), true, account -> {
             int work = work(account);
-            if (value(account).margin().inShortfall() != inShortfall.get(account)) {
-                inShortfall.flip(account);
-                crossed.valued(account, value(account));
+            if (engine.mayHaveLeft(account, inShortfall.get(account))) {
+                Valuation valuation = value(account);
+                if (valuation.margin().inShortfall() != inShortfall.get(account)) {
+                    inShortfall.flip(account);
+                    crossed.valued(account, valuation);
+                }
             }
             return work;
         });
@@ -232,9 +244,10 @@ public final class Book {
     }
 
     private int work(int account) {
-        Exposure exposure = exposures[account];
         return ACCOUNT_WORK
-                + (exposure == null ? BUILD_WORK * account(account).lots.size() : exposure.size());
+                + (engine.follows(account)
+                        ? 0
+                        : BUILD_WORK * account(account).lots.size());
     }
 
     private Pass begin(BitSet toVisit, boolean usesMarket, Pass.Visit visit) {
@@ -259,69 +272,31 @@ public final class Book {
         return account(account);
     }
 
-    private void define(int instrument, Terms terms, long mark) {
-        instruments.define(instrument, terms, mark);
-        shared.bounds().define(instrument, terms, mark);
+    private void addCash(int account, int currency, BigInteger amount) {
+        toChange(account).cash(currency).add(amount);
+        engine.cashMoved(account, currency, amount);
     }
 
     private void move(int instrument, long mark) {
+        if (!instruments.isDefined(instrument)) {
+            throw new IllegalArgumentException("instrument " + instrument + " is not defined");
+        }
         instruments.setMark(instrument, mark);
-        shared.bounds().moved(instrument, instruments.terms(instrument), mark);
+        engine.markMoved(instrument);
     }
 
-    /** Changes anything but a mark: takes out the positions that depend on the instrument, and puts them back after. */
     private void relist(int instrument, Runnable change) {
         beforeMarketChange();
-        List<Holder> withdrawn = new ArrayList<>();
-        for (int account : shared.bounds().accountsUsing(instrument)) {
-            for (Lot lot : Objects.requireNonNull(exposures[account]).withdraw(instrument)) {
-                withdrawn.add(new Holder(account, lot));
-            }
-        }
-        change.run();
-        if (withdrawn.isEmpty() || instruments.isResolved(instrument)) {
-            withdrawn.forEach(held ->
-                    expose(held.account(), held.lot().instrument(), held.lot().quantity()));
-        } else {
-            withdrawn.forEach(held -> unwatch(held.account()));
-        }
-    }
-
-    private void expose(int account, int instrument, BigInteger quantity) {
-        Exposure exposure = exposures[account];
-        if (exposure != null
-                && (quantity.bitLength() >= Long.SIZE || !exposure.add(instrument, quantity.longValue()))) {
-            unwatch(account);
-        }
-    }
-
-    /** Built when first needed. Null for an account so large that only the reference can value it. */
-    private @Nullable Exposure exposure(int account) {
-        if (account >= exposures.length || exposures[account] == null) {
-            AccountState state = account(account);
-            exposures[account] = Exposure.build(shared, account, state);
-            unwatched.set(account, exposures[account] == null);
-        }
-        return exposures[account];
-    }
-
-    private void unwatch(int account) {
-        Exposure exposure = exposures[account];
-        if (exposure != null) {
-            exposure.close();
-            exposures[account] = null;
-            unwatched.set(account);
-        }
+        engine.relist(instrument, change);
     }
 
     private void put(int account, AccountState state) {
         if (account >= accounts.length) {
             accounts = Arrays.copyOf(accounts, 2 * account + 1);
-            exposures = Arrays.copyOf(exposures, accounts.length);
         }
         accounts[account] = state;
         defined.set(account);
-        unwatched.set(account);
+        engine.forget(account);
     }
 
     private AccountState account(int account) {

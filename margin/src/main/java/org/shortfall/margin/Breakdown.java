@@ -53,6 +53,16 @@ public record Breakdown(
      */
     public record Currency(
             int currency, BigDecimal cash, BigDecimal equity, BigDecimal requirement, long usdPerUnit, long addOnRate) {
+        Currency plus(Currency other) {
+            return new Currency(
+                    currency,
+                    cash.add(other.cash),
+                    equity.add(other.equity),
+                    requirement.add(other.requirement),
+                    usdPerUnit,
+                    addOnRate);
+        }
+
         public BigDecimal equityUsd() {
             return Rules.times(equity, usdPerUnit);
         }

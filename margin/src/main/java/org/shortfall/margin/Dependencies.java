@@ -2,7 +2,7 @@ package org.shortfall.margin;
 
 import java.util.Arrays;
 
-/** Counts a sleeve's uses of each feed and of overridden marks, so that closing a position needs no search. */
+/** Counts an account's uses of each feed and of overridden marks, so that closing a position needs no search. */
 final class Dependencies {
     private int[] usesByFeed = new int[0];
     private long feedMask;

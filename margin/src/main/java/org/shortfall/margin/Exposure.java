@@ -1,171 +1,241 @@
 package org.shortfall.margin;
 
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.agrona.collections.IntArrayList;
 import org.shortfall.model.Decimals;
-import org.shortfall.model.Kind;
 import org.shortfall.model.Margin;
 
 /**
- * An account in the form that is quick to value: a {@link Sleeve} for each currency. It all derives from the {@link
- * AccountState}, so it can be closed and built again at any time.
+ * An account as the engine follows it: its {@link Entries}, and a sleeve of the {@link Totals} for each currency. It
+ * all derives from the {@link AccountState}, so it can be closed and built again at any time.
+ *
+ * <p>A position that the lists cannot hold is set aside, with the rest of its family: an underlying and the options on
+ * it. Those few positions are valued by the {@link Reference} each time.
  */
 final class Exposure {
-    private static final long PER_CENT = Decimals.ONE / 100;
-    /** A total of this many bits fits a long as cents, and so does a difference of two. */
-    private static final int CENTS_BITS = 80;
-    /** Rounding equity and requirement moves the excess by less than this. */
-    private static final double ROUNDING_CENTS = 3;
+    static final int TOUCH_STEPS = 3;
 
-    private final Shared shared;
+    private static final long PER_CENT = Decimals.ONE / 100;
+
+    private final Instruments instruments;
+    private final Totals totals;
     private final int account;
     private final AccountState state;
-    private final Sleeve home;
+    private final Entries entries;
+    private final Dependencies dependencies = new Dependencies();
+    private final int usdSleeve;
     private List<ForeignSleeve> foreign = List.of();
-    private double excessCents;
+    private List<Integer> familiesSetAside = List.of();
 
-    private Exposure(Shared shared, int account, AccountState state) {
-        this.shared = shared;
+    private static final class ForeignSleeve {
+        final int currency;
+        final int sleeve;
+        int positions;
+
+        ForeignSleeve(int currency, int sleeve) {
+            this.currency = currency;
+            this.sleeve = sleeve;
+        }
+    }
+
+    Exposure(ByInstrument index, int account, AccountState state) {
+
         this.account = account;
         this.state = state;
-        home = new Sleeve(shared, account, state.method, state.lots.instruments());
+        instruments = index.instruments();
+        totals = index.totals();
+        usdSleeve = totals.open(account);
+        entries = new Entries(index, state.method, state.lots.instruments());
+        state.currencies()
+                .forEach(currency -> addCash(currency, state.cash(currency).amount()));
+        state.lots.forEach((instrument, _, _, quantity) -> add(instrument, quantity));
     }
 
-    /** Null if the account holds too many units for a sleeve. */
-    static @Nullable Exposure build(Shared shared, int account, AccountState state) {
-        Exposure exposure = new Exposure(shared, account, state);
-        state.currencies().forEach(exposure::cashMoved);
-        if (state.lots.forEachNet((instrument, quantity) -> exposure.add(instrument, quantity))) {
-            return exposure;
+    /** Whether the account's USD sleeve is all there is to it. */
+    boolean isPlain() {
+        return foreign.isEmpty() && familiesSetAside.isEmpty();
+    }
+
+    boolean hasSetAside() {
+        return !familiesSetAside.isEmpty();
+    }
+
+    void addCash(int currency, long amount) {
+        totals.add(Totals.equityCell(sleeve(currency)), 1, amount);
+    }
+
+    void addCash(int currency, BigInteger amount) {
+        totals.add(Totals.equityCell(sleeve(currency)), amount);
+    }
+
+    /** Adds to a position. The quantity may be {@link Lots#WIDE}. */
+    void add(int instrument, long quantity) {
+        Terms terms = instruments.terms(instrument);
+        int family = terms.kind().isOption() ? terms.underlying() : instrument;
+        if (quantity == 0 || (hasSetAside() && familiesSetAside.contains(family))) {
+            return;
         }
-        exposure.close();
-        return null;
-    }
-
-    int size() {
-        int size = home.size();
-        for (int i = 0; i < foreign.size(); i++) {
-            size += foreign.get(i).sleeve().size();
-        }
-        return size;
-    }
-
-    void cashMoved(int currency) {
-        shared.bounds().wake(sleeve(currency).watch());
-    }
-
-    /** Adds to a position. Returns false if this exposure must be closed. */
-    boolean add(int instrument, long quantity) {
-        Terms terms = shared.instruments().terms(instrument);
-        Sleeve sleeve = sleeve(terms.currency());
-        shared.bounds().wake(sleeve.watch());
-        return sleeve.add(instrument, terms, quantity);
-    }
-
-    /** Like {@link #add}, for a trade whose cost has come out of cash. It need not make the account due. */
-    boolean fill(int instrument, Terms terms, long quantity, long price) {
-        Sleeve sleeve = sleeve(terms.currency());
-        shared.bounds()
-                .spend(sleeve.watch(), Math.abs((double) quantity) * mostEffectPerContract(instrument, terms, price));
-        return sleeve.add(instrument, terms, quantity) && !sleeve.isSparse();
-    }
-
-    /** The most that trading one contract can do to the excess, with the marks anywhere in their bands. */
-    private double mostEffectPerContract(int instrument, Terms terms, long price) {
-        Instruments instruments = shared.instruments();
-        long mark = instruments.mark(instrument);
-        double perUnit = Math.abs(mark - price) + 2 * shared.bounds().reach(instrument);
-        if (terms.kind().isOption()) {
-            perUnit += 2 * shared.bounds().reach(terms.underlying()) + Rules.CLASS_MINIMUM;
-            int underlying = terms.underlying();
-            perUnit += Rules.joinsClass(state.method, instruments.hasScenarios(instrument))
-                    ? instruments.largestScenario(instrument)
-                    : Math.max(
-                            mark,
-                            Rules.shortOptionCharge(
-                                    terms, instruments.terms(underlying).rates(), instruments.mark(underlying)));
+        long old = entries.quantity(instrument);
+        boolean summable = Math.abs((double) quantity) <= 2.0 * Quantities.MOST;
+        if (summable && entries.admits(instrument, terms, old, old + quantity)) {
+            set(instrument, terms, old, old + quantity);
         } else {
-            perUnit +=
-                    instruments.quotes(state.method).largerCharge(instrument) + Rules.concentrationCharge(terms, mark);
+            members(family).forEachInt(this::remove);
+            familiesSetAside = new ArrayList<>(familiesSetAside);
+            familiesSetAside.add(family);
         }
-        return perUnit * terms.multiplier() + (terms.kind() == Kind.FUTURE ? terms.contractMargin() : 0);
     }
 
-    /** See {@link Sleeve#withdraw}. The positions go back in by {@link #add}. */
-    List<Lot> withdraw(int instrument) {
-        shared.bounds().wake(home.watch());
-        List<Lot> withdrawn = home.withdraw(instrument);
-        foreign.forEach(other -> withdrawn.addAll(other.sleeve().withdraw(instrument)));
-        return withdrawn;
+    /** Reads what a trade would change, a level of pointers deeper at each step. See {@link Book#prefetch}. */
+    long touch(int step, int instrument) {
+        return switch (step) {
+            case 0 -> totals.cells()[Totals.equityCell(usdSleeve)] + dependencies.feedMask() + entries.size();
+            case 1 -> entries.quantity(instrument);
+            default -> entries.touchCharges(instrument, instruments.terms(instrument));
+        };
     }
 
+    void close() {
+        for (int instrument : entries.instruments()) {
+            remove(instrument);
+        }
+        totals.close(usdSleeve);
+        foreign.forEach(other -> totals.close(other.sleeve));
+    }
+
+    /** At the applied marks, which must be the latest. */
     Valuation value() {
-        Int128 equity = new Int128();
-        Int128 requirement = new Int128();
-        home.addTotals(equity, requirement);
-        if (!foreign.isEmpty()
-                || !state.cash(Terms.USD).addTo(equity)
-                || !equity.fits(CENTS_BITS)
-                || !requirement.fits(CENTS_BITS)) {
+        if (!isPlain() || !totals.isNarrow(usdSleeve)) {
             return valueInDecimals();
         }
-        requirement.add(PER_CENT - 1);
-        long equityCents = equity.floorDiv(PER_CENT);
-        long requirementCents = requirement.floorDiv(PER_CENT);
-        excessCents = (double) (equityCents - requirementCents);
-        Dependencies dependencies = home.dependencies();
+        long[] cells = totals.cells();
         Margin margin = new Margin(
-                BigDecimal.valueOf(equityCents, 2),
-                BigDecimal.valueOf(requirementCents, 2),
+                BigDecimal.valueOf(Math.floorDiv(cells[Totals.equityCell(usdSleeve)], PER_CENT), 2),
+                BigDecimal.valueOf(Math.ceilDiv(cells[Totals.requirementCell(usdSleeve)], PER_CENT), 2),
                 state.incomplete,
                 dependencies.overridden());
         return new Valuation(margin, dependencies.feedMask());
     }
 
+    /** False only if the account is certainly still on the given side. It spares a sweep the exact conversions. */
+    boolean mayHaveLeft(boolean shortfall) {
+        if (hasSetAside() || !totals.isNarrow(usdSleeve)) {
+            return true;
+        }
+        long[] cells = totals.cells();
+        double excess = 0;
+        double size = 0;
+        for (int i = -1; i < foreign.size(); i++) {
+            int sleeve = i < 0 ? usdSleeve : foreign.get(i).sleeve;
+            int currency = i < 0 ? Terms.USD : foreign.get(i).currency;
+            if (!totals.isNarrow(sleeve)) {
+                return true;
+            }
+            double rate = (double) usdPerUnit(currency) / Decimals.ONE;
+            double equity = rate * cells[Totals.equityCell(sleeve)];
+            double requirement = rate * cells[Totals.requirementCell(sleeve)];
+            double addOn = Math.abs(equity) * addOnRate(currency) / Decimals.ONE;
+            excess += equity - requirement - addOn;
+            size += Math.abs(equity) + Math.abs(requirement) + addOn;
+        }
+        return (shortfall ? -excess : excess) <= 2 * PER_CENT + 1e-9 * size;
+    }
+
     private Valuation valueInDecimals() {
-        List<Breakdown.Currency> currencies = new ArrayList<>(1 + foreign.size());
-        currencies.add(home.totals(Terms.USD, state.cash(Terms.USD), Decimals.ONE, 0));
-        long feedMask = home.dependencies().feedMask();
-        boolean overridden = home.dependencies().overridden();
+        SortedMap<Integer, Breakdown.Currency> currencies = new TreeMap<>();
+        currencies.put(Terms.USD, totalsOf(Terms.USD, usdSleeve));
+        long feedMask = dependencies.feedMask();
+        boolean overridden = dependencies.overridden();
         for (ForeignSleeve other : foreign) {
-            currencies.add(other.totals());
-            feedMask |= other.feedMask();
-            overridden |= other.overridden();
+            if (other.positions > 0 || !state.cash(other.currency).isZero()) {
+                currencies.put(other.currency, totalsOf(other.currency, other.sleeve));
+                feedMask |= 1L << instruments.terms(other.currency).feed();
+                overridden |= instruments.isOverridden(other.currency);
+            }
         }
-        Margin margin = Rules.margin(currencies, state.incomplete, overridden);
-        excessCents = margin.excess().unscaledValue().doubleValue();
-        return new Valuation(margin, feedMask);
+        if (hasSetAside()) {
+            Breakdown rest =
+                    Reference.explain(new Holdings(state.method, false, Map.of(), lotsSetAside()), instruments);
+            rest.currencies().forEach(more -> currencies.merge(more.currency(), more, Breakdown.Currency::plus));
+            feedMask |= rest.valuation().feedMask();
+            overridden |= rest.valuation().margin().overridden();
+        }
+        return new Valuation(Rules.margin(currencies.values(), state.incomplete, overridden), feedMask);
     }
 
-    /** Straight after {@link #value}: makes the account due once it may be on the other side than the one given. */
-    void arm(boolean inShortfall) {
-        double slack = ((inShortfall ? -excessCents : excessCents) - ROUNDING_CENTS) * PER_CENT;
-        double share = slack / (1 + foreign.size());
-        home.trimNoise();
-        shared.bounds().arm(home.watch(), share, 0);
-        for (int i = 0; i < foreign.size(); i++) {
-            foreign.get(i).arm(share);
+    private Breakdown.Currency totalsOf(int currency, int sleeve) {
+        return new Breakdown.Currency(
+                currency,
+                new BigDecimal(state.cash(currency).amount(), Decimals.PLACES),
+                new BigDecimal(totals.exact(Totals.equityCell(sleeve)), Decimals.PLACES),
+                new BigDecimal(totals.exact(Totals.requirementCell(sleeve)), Decimals.PLACES),
+                usdPerUnit(currency),
+                addOnRate(currency));
+    }
+
+    private long usdPerUnit(int currency) {
+        return currency == Terms.USD ? Decimals.ONE : instruments.mark(currency);
+    }
+
+    private long addOnRate(int currency) {
+        return currency == Terms.USD ? 0 : instruments.terms(currency).rates().longRate();
+    }
+
+    private List<Lot> lotsSetAside() {
+        List<Lot> lots = new ArrayList<>();
+        familiesSetAside.forEach(family -> members(family).forEachInt(member -> lots.addAll(state.lots.of(member))));
+        return lots;
+    }
+
+    /** An option belongs to its underlying's family, even if there are options on it. */
+    private IntArrayList members(int family) {
+        IntArrayList members = instruments.optionsOn(family);
+        if (!instruments.terms(family).kind().isOption()) {
+            members.addInt(family);
+        }
+        return members;
+    }
+
+    private void remove(int instrument) {
+        long old = entries.quantity(instrument);
+        if (old != 0) {
+            set(instrument, instruments.terms(instrument), old, 0);
         }
     }
 
-    void close() {
-        home.close();
-        foreign.forEach(ForeignSleeve::close);
+    private void set(int instrument, Terms terms, long oldQuantity, long quantity) {
+        entries.set(sleeve(terms.currency()), instrument, terms, oldQuantity, quantity);
+        int opened = Long.signum(Math.abs(quantity)) - Long.signum(Math.abs(oldQuantity));
+        if (opened == 0) {
+            return;
+        }
+        dependencies.count(instruments, instrument, opened);
+        if (terms.kind().isOption()) {
+            dependencies.count(instruments, terms.underlying(), opened);
+        }
+        if (terms.currency() != Terms.USD) {
+            foreignSleeve(terms.currency()).positions += opened;
+        }
     }
 
-    private Sleeve sleeve(int currency) {
-        if (currency == Terms.USD) {
-            return home;
-        }
+    private int sleeve(int currency) {
+        return currency == Terms.USD ? usdSleeve : foreignSleeve(currency).sleeve;
+    }
+
+    private ForeignSleeve foreignSleeve(int currency) {
         for (ForeignSleeve other : foreign) {
-            if (other.currency() == currency) {
-                return other.sleeve();
+            if (other.currency == currency) {
+                return other;
             }
         }
         foreign = new ArrayList<>(foreign);
-        foreign.add(new ForeignSleeve(shared, account, state, currency));
-        return foreign.getLast().sleeve();
+        foreign.add(new ForeignSleeve(currency, totals.open(account)));
+        return foreign.getLast();
     }
 }

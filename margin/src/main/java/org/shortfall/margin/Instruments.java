@@ -4,29 +4,30 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
-import org.shortfall.model.Kind;
-import org.shortfall.model.Method;
-import org.shortfall.model.Scenarios;
 
-/** A book's terms, marks and {@link Quotes}, with a numbered log of the latest changes for large accounts to follow. */
+/** A book's terms, vectors and latest marks. */
 final class Instruments implements Market {
-    private static final int MAX_LOG_ENTRIES = 1 << 16;
-    /** After its ten gains, an option's vector holds the largest in size, and a stock's the mark they are for. */
-    private static final int EXTRA = Scenarios.POINTS;
+    private static final int END = -1;
 
-    private final Quotes byRules = new Quotes(Method.RULES);
-    private final Quotes byPortfolio = new Quotes(Method.PORTFOLIO);
     private final BitSet overridden = new BitSet();
-    private final BitSet withScenarios = new BitSet();
-    /** Stocks and underlyings: those that an account may have a group for. */
-    private final BitSet groupHeads = new BitSet();
-
     private @Nullable Terms[] terms = new Terms[0];
-    private long[] @Nullable [] scenarios = new long[0][];
-    private long[] @Nullable [] stockGains = new long[0][];
-    private int[] log = new int[0];
-    private long logEnd;
+    private Vector[] vectors = new Vector[0];
+    private long[] marks = new long[0];
+    /** The options on each underlying, as a linked list. */
+    private int[] firstOptions = new int[0];
+
+    private int[] nextOptions = new int[0];
+
+    private record Vector(List<Long> gains) {
+        static final Vector NONE = new Vector(List.of());
+    }
+
+    /** Every id in use is below this. */
+    int capacity() {
+        return terms.length;
+    }
 
     boolean isDefined(int instrument) {
         return instrument >= 0 && instrument < terms.length && terms[instrument] != null;
@@ -47,83 +48,51 @@ final class Instruments implements Market {
     }
 
     long mark(int instrument) {
-        return byPortfolio.table()[Quotes.WIDTH * instrument];
+        return marks[instrument];
     }
 
     boolean isOverridden(int instrument) {
         return overridden.get(instrument);
     }
 
-    boolean hasScenarios(int instrument) {
-        return withScenarios.get(instrument);
+    List<Long> scenarios(int instrument) {
+        return vectors[instrument].gains();
     }
 
-    boolean headsGroups(int instrument) {
-        return groupHeads.get(instrument);
+    /** Reads the mark and both ends of the terms, to bring them into the cache. */
+    long touch(int instrument) {
+        Terms known = terms(instrument);
+        return marks[instrument] + known.multiplier() + known.rates().longRate();
     }
 
-    long[] scenarios(int option) {
-        return Objects.requireNonNull(scenarios[option]);
-    }
-
-    long largestScenario(int option) {
-        return scenarios(option)[EXTRA];
-    }
-
-    /** Worked out when first needed at each mark. */
-    long[] stockGains(int stock) {
-        long mark = mark(stock);
-        long[] gains = stockGains[stock];
-        if (gains == null) {
-            gains = stockGains[stock] = new long[EXTRA + 1];
+    IntArrayList optionsOn(int underlying) {
+        IntArrayList options = new IntArrayList();
+        for (int option = firstOptions[underlying]; option != END; option = nextOptions[option]) {
+            options.addInt(option);
         }
-        if (gains[EXTRA] != mark) {
-            gains[EXTRA] = mark;
-            for (int point = 0; point < Scenarios.POINTS; point++) {
-                gains[point] = Rules.stockGain(terms(stock).rates(), mark, point);
-            }
-        }
-        return gains;
-    }
-
-    Quotes quotes(Method method) {
-        return method == Method.RULES ? byRules : byPortfolio;
+        return options;
     }
 
     @Override
     public Listing listing(int instrument) {
-        Terms known = terms(instrument);
-        List<Long> gains = hasScenarios(instrument)
-                ? Arrays.stream(scenarios(instrument), 0, Scenarios.POINTS)
-                        .boxed()
-                        .toList()
-                : List.of();
-        return new Listing(known, mark(instrument), gains, isOverridden(instrument));
+        return new Listing(terms(instrument), mark(instrument), scenarios(instrument), isOverridden(instrument));
     }
 
-    void define(int instrument, Terms newTerms, long mark) {
-        if (instrument >= terms.length) {
-            grow(instrument + instrument / 4 + 16);
-        }
+    void define(int instrument, Terms newTerms) {
+        makeRoomFor(Math.max(instrument, newTerms.underlying()));
+        Terms old = terms[instrument];
         terms[instrument] = newTerms;
-        stockGains[instrument] = null;
-        if (newTerms.kind() == Kind.STOCK) {
-            groupHeads.set(instrument);
-        } else if (newTerms.kind().isOption()) {
-            groupHeads.set(newTerms.underlying());
+        if (old != null && old.kind().isOption()) {
+            unlink(instrument, old.underlying());
         }
-        requote(instrument, newTerms, mark);
+        if (newTerms.kind().isOption()) {
+            nextOptions[instrument] = firstOptions[newTerms.underlying()];
+            firstOptions[newTerms.underlying()] = instrument;
+        }
     }
 
     void setScenarios(int instrument, List<Long> gains) {
-        long[] vector = new long[EXTRA + 1];
-        for (int point = 0; point < gains.size(); point++) {
-            vector[point] = gains.get(point);
-            vector[EXTRA] = Math.max(vector[EXTRA], Math.abs(vector[point]));
-        }
-        scenarios[instrument] = vector;
-        withScenarios.set(instrument, !gains.isEmpty());
-        requote(instrument, terms(instrument), mark(instrument));
+        vectors[instrument] = new Vector(List.copyOf(gains));
     }
 
     void setOverridden(int instrument, boolean isOverridden) {
@@ -131,58 +100,33 @@ final class Instruments implements Market {
     }
 
     void setMark(int instrument, long mark) {
-        Terms known = terms(instrument);
-        long old = mark(instrument);
-        if (mark == old) {
+        marks[instrument] = mark;
+    }
+
+    private void unlink(int option, int underlying) {
+        int before = firstOptions[underlying];
+        if (before == option) {
+            firstOptions[underlying] = nextOptions[option];
             return;
         }
-        requote(instrument, known, mark);
-        if (known.kind().isOption() && Rules.classMinimum(false, mark) != Rules.classMinimum(false, old)) {
-            int entry = append(known.underlying());
-            byRules.updateNothing(entry);
-            byPortfolio.updateNothing(entry);
+        while (nextOptions[before] != option) {
+            before = nextOptions[before];
         }
+        nextOptions[before] = nextOptions[option];
     }
 
-    /** The number that the next change will get. */
-    long logEnd() {
-        return logEnd;
-    }
-
-    boolean logReachesBackTo(long change) {
-        return logEnd - change <= log.length;
-    }
-
-    /** Where a change lies in the log, and in {@link Quotes#changes}. */
-    int entry(long change) {
-        return (int) change & (log.length - 1);
-    }
-
-    int instrumentAt(int entry) {
-        return log[entry];
-    }
-
-    private void requote(int instrument, Terms known, long mark) {
-        int entry = append(instrument);
-        boolean hasScenarios = hasScenarios(instrument);
-        byRules.update(instrument, entry, known, hasScenarios, mark);
-        byPortfolio.update(instrument, entry, known, hasScenarios, mark);
-    }
-
-    private int append(int instrument) {
-        int entry = entry(logEnd++);
-        log[entry] = instrument;
-        return entry;
-    }
-
-    private void grow(int capacity) {
+    private void makeRoomFor(int instrument) {
+        int old = terms.length;
+        if (instrument < old) {
+            return;
+        }
+        int capacity = instrument + instrument / 4 + 16;
         terms = Arrays.copyOf(terms, capacity);
-        scenarios = Arrays.copyOf(scenarios, capacity);
-        stockGains = Arrays.copyOf(stockGains, capacity);
-        log = new int[Math.min(MAX_LOG_ENTRIES, Integer.highestOneBit(capacity))];
-        byRules.resize(capacity, log.length);
-        byPortfolio.resize(capacity, log.length);
-        // The new log is empty, so put every follower out of its reach.
-        logEnd += log.length + 1;
+        vectors = Arrays.copyOf(vectors, capacity);
+        marks = Arrays.copyOf(marks, capacity);
+        firstOptions = Arrays.copyOf(firstOptions, capacity);
+        nextOptions = Arrays.copyOf(nextOptions, capacity);
+        Arrays.fill(vectors, old, capacity, Vector.NONE);
+        Arrays.fill(firstOptions, old, capacity, END);
     }
 }

@@ -1,8 +1,10 @@
 package org.shortfall.margin;
 
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -33,9 +35,8 @@ final class Lots {
         void lot(int instrument, int book, boolean opened, long quantity);
     }
 
-    @FunctionalInterface
-    interface NetVisitor {
-        boolean position(int instrument, long quantity);
+    static long narrow(BigInteger quantity) {
+        return quantity.bitLength() < Long.SIZE ? quantity.longValue() : WIDE;
     }
 
     int size() {
@@ -74,7 +75,7 @@ final class Lots {
     /** Replaces a quantity. A lot that has been opened stays so. */
     void set(int instrument, int book, boolean opened, BigInteger quantity) {
         long key = key(instrument, book);
-        long narrow = quantity.bitLength() < Long.SIZE ? quantity.longValue() : WIDE;
+        long narrow = narrow(quantity);
         if (narrow == WIDE) {
             wideQuantities = Objects.requireNonNullElseGet(wideQuantities, HashMap::new);
             wideQuantities.put(key, quantity);
@@ -89,6 +90,16 @@ final class Lots {
     void append(int instrument, int book, boolean opened, long quantity) {
         int page = pageCount - 1;
         store(page, ~end(pages[page]), key(instrument, book) | (opened ? OPENED : 0), quantity);
+    }
+
+    /** Reads the page where an instrument's lots start, to bring it into the cache. */
+    long touch(int instrument) {
+        long[] page = pages[pageOf(key(instrument, 0))];
+        long sum = 0;
+        for (int at = 0; at < page.length; at += 16) {
+            sum += page[at];
+        }
+        return sum;
     }
 
     BigInteger quantity(int instrument, int book) {
@@ -110,36 +121,36 @@ final class Lots {
 
     /** How many instruments the lots are in. */
     int instruments() {
-        int[] count = {0};
-        forEachNet((_, _) -> ++count[0] > 0);
-        return count[0];
-    }
-
-    /** Nets the books. Returns false, perhaps early, if a net quantity is too wide or the visitor refuses one. */
-    boolean forEachNet(NetVisitor visitor) {
-        int instrument = 0;
-        long net = 0;
+        int count = 0;
+        long last = -1;
         for (int page = 0; page < pageCount; page++) {
-            long[] lots = pages[page];
-            for (int at = 1; at < end(lots); at += 2) {
-                if (lots[at] >>> 32 != instrument) {
-                    if (net != 0 && !visitor.position(instrument, net)) {
-                        return false;
-                    }
-                    instrument = (int) (lots[at] >>> 32);
-                    net = 0;
-                }
-                if (isWideSum(net, lots[at + 1])) {
-                    return false;
-                }
-                net += lots[at + 1];
+            for (int at = 1; at < end(pages[page]); at += 2) {
+                long instrument = pages[page][at] >>> 32;
+                count += instrument == last ? 0 : 1;
+                last = instrument;
             }
         }
-        return net == 0 || visitor.position(instrument, net);
+        return count;
     }
 
-    void forEachOf(int instrument, Visitor visitor) {
-        visit(key(instrument, 0), key(instrument, Integer.MAX_VALUE) | OPENED, visitor);
+    /** Those that are not zero. */
+    List<Lot> all() {
+        return between(0, Long.MAX_VALUE);
+    }
+
+    /** Those of one instrument that are not zero. */
+    List<Lot> of(int instrument) {
+        return between(key(instrument, 0), key(instrument, Integer.MAX_VALUE) | OPENED);
+    }
+
+    private List<Lot> between(long firstKey, long lastKey) {
+        List<Lot> found = new ArrayList<>();
+        visit(firstKey, lastKey, (instrument, book, _, quantity) -> {
+            if (quantity != 0) {
+                found.add(new Lot(instrument, book, exact(instrument, book, quantity)));
+            }
+        });
+        return found;
     }
 
     private void visit(long firstKey, long lastKey, Visitor visitor) {

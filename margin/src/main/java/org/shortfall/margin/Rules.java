@@ -5,7 +5,7 @@ import static org.shortfall.model.Decimals.ONE;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
-import java.util.List;
+import java.util.Collection;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Margin;
@@ -23,7 +23,7 @@ final class Rules {
 
     private static final long LOW_PRICE = 5 * ONE;
     private static final long LOW_PRICE_FLOOR = 250_000_000;
-    private static final long OPTION_FLOOR_RATE = 10_000_000;
+
     private static final int STEPS = Scenarios.POINTS / 2;
     private static final int CENT_PLACES = 2;
 
@@ -66,10 +66,35 @@ final class Rules {
     }
 
     static long shortOptionCharge(Terms option, Rates underlyingRates, long underlyingMark) {
-        boolean call = option.kind() == Kind.CALL;
-        long outOfTheMoney = Math.max(0, call ? option.strike() - underlyingMark : underlyingMark - option.strike());
-        long floor = share(OPTION_FLOOR_RATE, call ? underlyingMark : option.strike());
-        return Math.max(share(underlyingRates.optionRate(), underlyingMark) - outOfTheMoney, floor);
+        return new Underlying(underlyingMark, underlyingRates.optionRate())
+                .shortOptionCharge(option.kind() == Kind.CALL ? 1 : 0, option.strike());
+    }
+
+    /** The parts of a short option's charge that are the same for every option on an underlying. */
+    record Underlying(long mark, long byRate, long callFloor) {
+        Underlying(long mark, long optionRate) {
+            this(mark, share(optionRate, mark), tenth(mark));
+        }
+
+        /** {@code isCall} is 1 or 0: calls and puts come in no order, so a branch would be guessed wrong. */
+        long shortOptionCharge(long isCall, long strike) {
+            long outOfTheMoney = atLeastZero((2 * isCall - 1) * (strike - mark));
+            long floor = isCall * callFloor + (1 - isCall) * tenth(strike);
+            return floor + atLeastZero(byRate - outOfTheMoney - floor);
+        }
+
+        /** No short option's charge differs between the two by more than this. */
+        static long largestChange(Underlying a, Underlying b) {
+            return Math.abs(a.byRate - b.byRate) + Math.abs(a.mark - b.mark);
+        }
+
+        private static long tenth(long price) {
+            return (atLeastZero(price) + 9) / 10;
+        }
+
+        private static long atLeastZero(long value) {
+            return value & ~(value >> 63);
+        }
     }
 
     /** The add-on for each unit beyond the liquid quantity. */
@@ -96,22 +121,8 @@ final class Rules {
         return isShort ? CLASS_MINIMUM : Math.clamp(mark, 0, CLASS_MINIMUM);
     }
 
-    /**
-     * Rounding aside, the most that an excess moves per unit held, of the instrument or of a short option on it, when
-     * the instrument's mark moves by one and stays at or above {@code lowestMark}.
-     */
-    static double sensitivity(Terms terms, long lowestMark) {
-        Rates rates = terms.rates();
-        long steepest = Math.max(Math.max(rates.longRate(), rates.shortRate()), rates.optionRate());
-        steepest = Math.max(steepest, Math.max(rates.moveDown(), rates.moveUp()));
-        if (terms.kind() == Kind.STOCK && lowestMark < LOW_PRICE) {
-            steepest = Math.max(steepest, ONE);
-        }
-        return 1 + (double) (steepest + rates.addonRate()) / ONE;
-    }
-
     /** Converts each currency's exact totals, then rounds equity down and the requirement up. */
-    static Margin margin(List<Breakdown.Currency> currencies, boolean incomplete, boolean overridden) {
+    static Margin margin(Collection<Breakdown.Currency> currencies, boolean incomplete, boolean overridden) {
         BigDecimal equity = BigDecimal.ZERO;
         BigDecimal requirement = BigDecimal.ZERO;
         for (Breakdown.Currency currency : currencies) {

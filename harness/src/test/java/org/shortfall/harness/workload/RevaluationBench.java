@@ -1,0 +1,232 @@
+package org.shortfall.harness.workload;
+
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.Phaser;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.shortfall.margin.Book;
+import org.shortfall.margin.Listing;
+import org.shortfall.margin.Pass;
+import org.shortfall.margin.Terms;
+import org.shortfall.model.Account;
+
+/**
+ * Drives {@link Book}s alone with the standard workload, one thread each, and prints what an epoch costs the slowest
+ * and how long fills would wait. Idle time is skipped, not slept. Options are system properties: see the constants.
+ */
+public final class RevaluationBench {
+    private static final boolean WIDE = Boolean.getBoolean("wide");
+    private static final Day DAY = Day.valueOf(System.getProperty("day", "PEAK"));
+    private static final int PARTITIONS = Integer.getInteger("partitions", 4);
+    private static final long EPOCH_NS = Integer.getInteger("epochMs", 10) * 1_000_000L;
+    private static final int FILLS_PER_S = Integer.getInteger("fills", 400_000);
+    /** A node answers the fills that it received itself: one in three. */
+    private static final int ANSWER_EVERY = Integer.getInteger("answerEvery", 3);
+
+    private static final boolean PREFETCH = !Boolean.getBoolean("noPrefetch");
+    private static final long BATCH_NS = 500_000;
+    private static final int BATCHES_PER_EPOCH = (int) (EPOCH_NS / BATCH_NS);
+
+    private record Fill(int account, int book, int instrument, long quantity, long price) {}
+
+    private static final class Marks {
+        final int[] instruments;
+        final long[] prices;
+
+        Marks(SortedMap<Integer, Long> latest) {
+            instruments = latest.keySet().stream().mapToInt(id -> id).toArray();
+            prices = latest.values().stream().mapToLong(price -> price).toArray();
+        }
+    }
+
+    private final Workload workload = new Workload(new BookShape(1, 1, WIDE));
+    private final Schedule schedule = new Schedule(1, DAY, true, 2, 2, List.of(new Load(FILLS_PER_S, 1_500_000, 0)));
+    private final int epochs = (int) (schedule.endNs() / EPOCH_NS);
+    // The first half warms up. A crash takes the first half of the last second.
+    private final int firstMeasured = DAY == Day.CRASH ? epochs * 3 / 4 : epochs / 2;
+    private final int endMeasured = DAY == Day.CRASH ? epochs * 7 / 8 : epochs;
+    private final List<Marks> marks = marks();
+
+    /** One book, on a clock that runs while it works and jumps while it would be idle. */
+    private final class Partition {
+        final Book book = new Book();
+        final List<List<Fill>> batches = lists(epochs * BATCHES_PER_EPOCH, ArrayList::new);
+        final long[] blockingNs = new long[epochs];
+        final long[] slicedNs = new long[epochs];
+        final long[] fillsNs = new long[epochs];
+        final long[] waitsNs = new long[batches.size()];
+        final int[] traders = new int[Book.PREFETCH_FILLS];
+        final int[] traded = new int[Book.PREFETCH_FILLS];
+        long clockNs;
+        long crossings;
+        Pass sweep;
+
+        void run(int epoch) {
+            long dueNs = epoch * EPOCH_NS;
+            clockNs = epoch <= firstMeasured ? dueNs : Math.max(clockNs, dueNs);
+            Marks changed = marks.get(epoch);
+            blockingNs[epoch] = timeNs(() -> {
+                book.setMarks(changed.instruments, changed.prices, changed.prices.length);
+                sweep = book.sweep((_, _) -> crossings++);
+            });
+            for (int batch = epoch * BATCHES_PER_EPOCH; batch < (epoch + 1) * BATCHES_PER_EPOCH; batch++) {
+                while (clockNs < batch * BATCH_NS && !sweep.isDone()) {
+                    slicedNs[epoch] += timeNs(() -> sweep.advance(Pass.SLICE));
+                }
+                clockNs = Math.max(clockNs, batch * BATCH_NS);
+                List<Fill> fills = batches.get(batch);
+                fillsNs[epoch] += timeNs(() -> trade(fills));
+                waitsNs[batch] = clockNs - batch * BATCH_NS;
+            }
+            slicedNs[epoch] += timeNs(sweep::finish);
+        }
+
+        void trade(List<Fill> fills) {
+            for (int i = 0; i < fills.size(); i++) {
+                if (PREFETCH && i % Book.PREFETCH_FILLS == 0) {
+                    prefetch(fills.subList(i, Math.min(fills.size(), i + Book.PREFETCH_FILLS)));
+                }
+                Fill fill = fills.get(i);
+                book.fill(fill.account(), fill.book(), fill.instrument(), fill.quantity(), fill.price());
+                if (i % ANSWER_EVERY == 0 && book.value(fill.account()).margin().incomplete()) {
+                    throw new IllegalStateException("nothing should be in suspense");
+                }
+            }
+        }
+
+        void prefetch(List<Fill> fills) {
+            for (int i = 0; i < fills.size(); i++) {
+                traders[i] = fills.get(i).account();
+                traded[i] = fills.get(i).instrument();
+            }
+            book.prefetch(traders, traded, fills.size());
+        }
+
+        long timeNs(Runnable work) {
+            long startNs = System.nanoTime();
+            work.run();
+            long elapsedNs = System.nanoTime() - startNs;
+            clockNs += elapsedNs;
+            return elapsedNs;
+        }
+    }
+
+    public static void main(String[] args) throws InterruptedException {
+        new RevaluationBench().run();
+    }
+
+    private void run() throws InterruptedException {
+        List<Partition> partitions = lists(PARTITIONS, Partition::new);
+        dealFills(partitions);
+        long heapBefore = heapBytes();
+        load(partitions);
+        Phaser together = new Phaser(PARTITIONS);
+        List<Thread> threads = partitions.stream()
+                .map(partition -> Thread.ofPlatform()
+                        .start(() -> IntStream.range(0, epochs).forEach(epoch -> {
+                            together.arriveAndAwaitAdvance();
+                            partition.run(epoch);
+                        })))
+                .toList();
+        for (Thread thread : threads) {
+            thread.join();
+        }
+        System.out.printf(
+                Locale.ROOT,
+                "%,d MiB; %,.0f marks an epoch; %,d crossings; first epoch %,d ms%n",
+                (heapBytes() - heapBefore) >> 20,
+                marks.subList(firstMeasured, endMeasured).stream()
+                        .mapToInt(epoch -> epoch.prices.length)
+                        .average()
+                        .orElseThrow(),
+                partitions.stream().mapToLong(partition -> partition.crossings).sum(),
+                (partitions.getFirst().slicedNs[0] + partitions.getFirst().fillsNs[0]) / 1_000_000);
+        print("epoch, blocking", partitions, partition -> partition.blockingNs, 1);
+        print("epoch, in slices", partitions, partition -> partition.slicedNs, 1);
+        print("an epoch's fills", partitions, partition -> partition.fillsNs, 1);
+        print("a batch's wait", partitions, partition -> partition.waitsNs, BATCHES_PER_EPOCH);
+    }
+
+    private void load(List<Partition> partitions) {
+        Valuer valuer = new Valuer(workload, workload.instruments()::openingCents);
+        List<Account> accounts = new OpeningBook(workload).accounts();
+        IntStream.range(0, PARTITIONS).parallel().forEach(partition -> {
+            Book book = partitions.get(partition).book;
+            for (int instrument = 0; instrument < workload.instruments().count(); instrument++) {
+                Listing listing = valuer.listing(instrument);
+                book.defineInstrument(instrument, listing.terms(), listing.mark());
+                book.setScenarios(instrument, listing.scenarios());
+            }
+            for (int account = partition; account < accounts.size(); account += PARTITIONS) {
+                int id = account / PARTITIONS;
+                book.defineAccount(id, accounts.get(account).method());
+                book.addCash(id, Terms.USD, accounts.get(account).cash());
+                workload.positions()
+                        .of(account)
+                        .forEach(held -> book.open(id, held.book(), held.instrument(), held.quantity()));
+            }
+        });
+    }
+
+    private void dealFills(List<Partition> partitions) {
+        for (Source source : Source.all()) {
+            for (FillStream fill = workload.fills(schedule, source); fill.next(); ) {
+                partitions
+                        .get(fill.account() % PARTITIONS)
+                        .batches
+                        .get((int) (fill.timeNs() / BATCH_NS))
+                        .add(new Fill(
+                                fill.account() / PARTITIONS,
+                                fill.book(),
+                                fill.instrument(),
+                                fill.quantity(),
+                                fill.priceCents() * Instruments.CENT));
+            }
+        }
+    }
+
+    private List<Marks> marks() {
+        List<SortedMap<Integer, Long>> byEpoch = lists(epochs, TreeMap::new);
+        for (int feed = 0; feed < workload.instruments().feeds(); feed++) {
+            for (TickStream tick = workload.ticks(schedule, feed); tick.next(); ) {
+                byEpoch.get((int) (tick.timeNs() / EPOCH_NS))
+                        .put(tick.instrument(), tick.priceCents() * Instruments.CENT);
+            }
+        }
+        return byEpoch.stream().map(Marks::new).toList();
+    }
+
+    private void print(String what, List<Partition> partitions, Function<Partition, long[]> timesNs, int perEpoch) {
+        double[] slowestMs = IntStream.range(firstMeasured * perEpoch, endMeasured * perEpoch)
+                .mapToDouble(i -> partitions.stream()
+                                .mapToLong(partition -> timesNs.apply(partition)[i])
+                                .max()
+                                .orElseThrow()
+                        / 1e6)
+                .sorted()
+                .toArray();
+        System.out.printf(
+                Locale.ROOT,
+                "%-17s median %6.2f ms, p90 %6.2f, p99 %6.2f%n",
+                what,
+                slowestMs[slowestMs.length / 2],
+                slowestMs[slowestMs.length * 9 / 10],
+                slowestMs[slowestMs.length * 99 / 100]);
+    }
+
+    private static <T> List<T> lists(int count, Supplier<T> empty) {
+        return Stream.generate(empty).limit(count).toList();
+    }
+
+    private static long heapBytes() {
+        System.gc();
+        return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+    }
+}

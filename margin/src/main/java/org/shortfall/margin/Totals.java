@@ -1,0 +1,138 @@
+package org.shortfall.margin;
+
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.IntPredicate;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntArrayList;
+import org.shortfall.model.Decimals;
+
+/**
+ * The exact equity and requirement of each sleeve, which is one account's holdings in one currency. A total is a long,
+ * plus whatever has been spilled from it into a number of any size. Both count hundred-millionths.
+ *
+ * <p>No long wraps. It is at most 2^62 after a checked addition, which adds under 2^60, and all unchecked additions
+ * between two rounds of spilling are {@linkplain #reserve reserved} from another 2^60.
+ */
+final class Totals {
+    static final int SLEEVE_BITS = 22;
+    static final double SMALL = 0x1p60;
+
+    private static final long MOST_KEPT = 1L << 62;
+    private static final long PER_CENT = Decimals.ONE / 100;
+    private static final int UNUSED = -1;
+
+    private final Int2ObjectHashMap<BigInteger> spilled = new Int2ObjectHashMap<>();
+    private final BitSet wideSleeves = new BitSet();
+    private final IntArrayList unused = new IntArrayList();
+    private long[] cells = new long[0];
+    private int[] accounts = new int[0];
+    private int sleeves;
+    private double reserved;
+
+    static int equityCell(int sleeve) {
+        return 2 * sleeve;
+    }
+
+    static int requirementCell(int sleeve) {
+        return 2 * sleeve + 1;
+    }
+
+    int open(int account) {
+        if (unused.isEmpty() && sleeves == accounts.length) {
+            if (sleeves == 1 << SLEEVE_BITS) {
+                throw new IllegalStateException("one partition cannot hold more than " + sleeves + " balances");
+            }
+            accounts = Arrays.copyOf(accounts, Math.max(16, 2 * sleeves));
+            cells = Arrays.copyOf(cells, 2 * accounts.length);
+        }
+        int sleeve = unused.isEmpty() ? sleeves++ : unused.popInt();
+        accounts[sleeve] = account;
+        return sleeve;
+    }
+
+    void close(int sleeve) {
+        put(equityCell(sleeve), BigInteger.ZERO);
+        put(requirementCell(sleeve), BigInteger.ZERO);
+        accounts[sleeve] = UNUSED;
+        unused.pushInt(sleeve);
+    }
+
+    int account(int sleeve) {
+        return accounts[sleeve];
+    }
+
+    /** Whether the sleeve's longs are the whole of its totals. */
+    boolean isNarrow(int sleeve) {
+        return !wideSleeves.get(sleeve);
+    }
+
+    /** To read a narrow sleeve, or to add what has been reserved. */
+    long[] cells() {
+        return cells;
+    }
+
+    /** Whether up to {@code most} may now be added to, or taken from, every cell without checks. */
+    boolean reserve(double most) {
+        if (most >= SMALL) {
+            return false;
+        }
+        reserved += most;
+        if (reserved >= SMALL) {
+            for (int cell = 0; cell < 2 * sleeves; cell++) {
+                spillIfLarge(cell);
+            }
+            reserved = most;
+        }
+        return true;
+    }
+
+    void add(int cell, long count, long each) {
+        if (Math.abs((double) count * each) < SMALL) {
+            cells[cell] += count * each;
+            spillIfLarge(cell);
+        } else {
+            add(cell, BigInteger.valueOf(count).multiply(BigInteger.valueOf(each)));
+        }
+    }
+
+    void add(int cell, BigInteger amount) {
+        put(cell, exact(cell).add(amount));
+    }
+
+    BigInteger exact(int cell) {
+        BigInteger narrow = BigInteger.valueOf(cells[cell]);
+        return isNarrow(cell / 2) ? narrow : narrow.add(spilled.getOrDefault(cell, BigInteger.ZERO));
+    }
+
+    /** Adds the accounts that have a wide sleeve, or one that is near zero or not on the side it was. */
+    void addDoubtfulAccounts(IntPredicate wasInShortfall, BitSet doubtful) {
+        for (int sleeve = 0; sleeve < sleeves; sleeve++) {
+            int account = accounts[sleeve];
+            // Halved, so that it cannot wrap. Rounding to cents takes less than two from an excess.
+            long halfExcess = (cells[equityCell(sleeve)] >> 1) - (cells[requirementCell(sleeve)] >> 1);
+            if (account != UNUSED && (wasInShortfall.test(account) ? halfExcess >= 0 : halfExcess <= PER_CENT)) {
+                doubtful.set(account);
+            }
+        }
+        wideSleeves.stream().forEach(sleeve -> doubtful.set(accounts[sleeve]));
+    }
+
+    private void spillIfLarge(int cell) {
+        if (Math.abs(cells[cell]) > MOST_KEPT) {
+            put(cell, exact(cell));
+        }
+    }
+
+    private void put(int cell, BigInteger total) {
+        if (total.bitLength() < Long.SIZE - 1) {
+            cells[cell] = total.longValue();
+            spilled.remove(cell);
+        } else {
+            cells[cell] = 0;
+            spilled.put(cell, total);
+        }
+        wideSleeves.set(cell / 2, spilled.containsKey(cell) || spilled.containsKey(cell ^ 1));
+    }
+}
