@@ -57,6 +57,7 @@ class StreamTest {
         rig.apply(epoch(0, 20, 3));
         rig.apply(epoch(0, 10, 4));
 
+        assertThat(rig.swept).map(crossings -> crossings.accounts().size()).containsExactly(1, 0, 1);
         assertThat(after(2)).isNull();
         assertThat(after(3)).map(crossings -> crossings.tag().epoch()).containsExactly(4L);
     }
