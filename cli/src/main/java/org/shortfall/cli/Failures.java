@@ -43,9 +43,10 @@ final class Failures {
             return describe(cause);
         }
         if (cause != null && failure instanceof UncheckedIOException) {
-            return message == null || message.contains(cause.toString())
-                    ? describe(cause)
-                    : message + ": " + describe(cause);
+            if (message == null || message.contains(cause.toString())) {
+                return describe(cause);
+            }
+            return message.contains(": ") ? message : message + ": " + describe(cause);
         }
         return switch (failure) {
             case NoSuchFileException e -> e.getFile() + " does not exist";

@@ -26,23 +26,12 @@ final class UpCommand extends Subcommand {
     @Override
     void run() throws IOException, InterruptedException {
         ClusterFolder folder = cluster.open();
-        List<NodeConfig> configs = folder.config().nodes();
-        for (NodeConfig node : configs) {
-            if (!node.peerAddress().isLoopback()) {
-                throw new InvalidInputException("node %s belongs on %s; run 'shortfall node %s' there"
-                        .formatted(node.name(), node.host(), node.name()));
-            }
+        folder.config().nodes().forEach(UpCommand::requireLocal);
+        try (ShortfallClient client = ShortfallClient.open(ClientOption.defaultsFor(folder, null))) {
+            client.status().join().forEach(UpCommand::requireDown);
+            startAll(folder);
+            awaitReady(client);
         }
-        Runtime.getRuntime().addShutdownHook(new Thread(this::stopAll, "stop"));
-        for (NodeConfig node : configs) {
-            nodes.add(NodeProcess.start(folder, node.name(), err()));
-            out().printf(
-                            "%s  pid %d  %s%n",
-                            node.name(),
-                            nodes.getLast().process().pid(),
-                            folder.config().url(node));
-        }
-        awaitReady(folder);
         for (NodeProcess node : nodes) {
             node.relay().join();
         }
@@ -51,16 +40,38 @@ final class UpCommand extends Subcommand {
         }
     }
 
-    private void awaitReady(ClusterFolder folder) throws InterruptedException {
-        try (ShortfallClient client = ShortfallClient.open(ClientOption.defaultsFor(folder, null))) {
-            while (nodes.stream().anyMatch(node -> node.process().isAlive())) {
-                Thread.sleep(POLL);
-                boolean ready = client.status().join().stream().allMatch(UpCommand::isServing);
-                requireNoneFailed();
-                if (ready) {
-                    out().println("The cluster is ready. Stop it with Ctrl-C.");
-                    return;
-                }
+    private static void requireLocal(NodeConfig node) {
+        if (!node.peerAddress().isLoopback()) {
+            throw new InvalidInputException("node %s belongs on %s; run 'shortfall node %s' there"
+                    .formatted(node.name(), node.host(), node.name()));
+        }
+    }
+
+    private static void requireDown(NodeReport report) {
+        if (report.isUp()) {
+            throw new InvalidInputException(
+                    "node " + report.node().name() + " is running already; start others with 'shortfall node NAME'");
+        }
+    }
+
+    private void startAll(ClusterFolder folder) throws IOException {
+        Runtime.getRuntime().addShutdownHook(new Thread(this::stopAll, "stop"));
+        for (NodeConfig node : folder.config().nodes()) {
+            NodeProcess started = NodeProcess.start(folder, node.name(), err());
+            nodes.add(started);
+            out().println(node.name() + "  pid " + started.process().pid() + "  "
+                    + folder.config().url(node));
+        }
+    }
+
+    private void awaitReady(ShortfallClient client) throws InterruptedException {
+        while (nodes.stream().anyMatch(node -> node.process().isAlive())) {
+            Thread.sleep(POLL);
+            boolean ready = client.status().join().stream().allMatch(UpCommand::isServing);
+            requireNoneFailed();
+            if (ready) {
+                out().println("The cluster is ready. Stop it with Ctrl-C.");
+                return;
             }
         }
     }

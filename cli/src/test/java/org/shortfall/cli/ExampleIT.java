@@ -113,6 +113,7 @@ class ExampleIT {
                         == 3);
         assertEverySiteHasTheExpectedAnswers();
 
+        assertThat(Shell.run("up", "--cluster", cluster).err()).contains("is running already");
         Process twin = Shell.start(folder.resolve("twin.log"), "node", leader, "--cluster", cluster);
         started.add(twin.toHandle());
         assertThat(twin.waitFor()).isOne();

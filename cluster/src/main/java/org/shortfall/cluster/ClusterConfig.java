@@ -11,6 +11,7 @@ import org.shortfall.model.InvalidInputException;
  * What every node and client of a cluster agrees on. It holds no secret. Shards are counted from 1.
  *
  * @param tls whether every port speaks TLS; only a loopback cluster may go without
+ * @param historyMib how much journal and snapshots each node keeps, if not the default
  */
 public record ClusterConfig(
         UUID id,
@@ -18,6 +19,7 @@ public record ClusterConfig(
         List<Site> sites,
         List<NodeConfig> nodes,
         List<Route> routes,
+        @Nullable Integer historyMib,
         @Nullable Archive archive,
         SlotTable slots) {
 
@@ -26,6 +28,7 @@ public record ClusterConfig(
     public ClusterConfig {
         Checks.require(id != null, "the cluster has no id");
         Checks.require(slots != null, "the cluster has no slot table");
+        Checks.require(historyMib == null || historyMib >= 0, "history_mib is negative");
         sites = sites == null ? List.of() : List.copyOf(sites);
         nodes = nodes == null ? List.of() : List.copyOf(nodes);
         routes = routes == null ? List.of() : List.copyOf(routes);
@@ -90,11 +93,11 @@ public record ClusterConfig(
     }
 
     public ClusterConfig withRoutes(List<Route> newRoutes) {
-        return new ClusterConfig(id, tls, sites, nodes, newRoutes, archive, slots);
+        return new ClusterConfig(id, tls, sites, nodes, newRoutes, historyMib, archive, slots);
     }
 
     public ClusterConfig withArchive(Archive newArchive) {
-        return new ClusterConfig(id, tls, sites, nodes, routes, newArchive, slots);
+        return new ClusterConfig(id, tls, sites, nodes, routes, historyMib, newArchive, slots);
     }
 
     private Optional<Route> route(String fromSite, NodeConfig node) {

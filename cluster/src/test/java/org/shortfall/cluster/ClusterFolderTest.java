@@ -25,7 +25,8 @@ class ClusterFolderTest {
             List.of(new Site("a", true), new Site("b", true), new Site("c", false)),
             List.of(C1, A1, B1),
             List.of(new Route("c", "a1", new Address("gate.example", 9000), new Address("fd00::9", 9001))),
-            new Archive("archive", 30),
+            512,
+            new Archive("archive"),
             SlotTable.even(1));
 
     @TempDir

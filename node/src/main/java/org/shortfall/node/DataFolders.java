@@ -24,6 +24,10 @@ final class DataFolders {
     static DataFolder open(ClusterFolder cluster, NodeConfig node) {
         StorageOptions options = StorageOptions.DEFAULTS.withArchive(
                 cluster.archiveFolder(node).map(FileDisk::open).orElse(null));
+        Integer historyMib = cluster.config().historyMib();
+        if (historyMib != null) {
+            options = options.withHistoryBytes(historyMib * 1024L * 1024L);
+        }
         return DataFolder.open(FileDisk.open(cluster.dataFolder(node)), identity(cluster, node), options);
     }
 

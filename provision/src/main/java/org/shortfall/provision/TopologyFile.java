@@ -21,6 +21,7 @@ record TopologyFile(
         @Nullable List<Site> sites,
         @Nullable List<Node> nodes,
         @Nullable List<Route> routes,
+        @Nullable Integer historyMib,
         @Nullable Archive archive) {
 
     private static final int FORMAT_VERSION = 1;
@@ -81,6 +82,7 @@ record TopologyFile(
                 sites != null ? sites : impliedSites(configs),
                 configs,
                 requireNonNullElse(routes, List.of()),
+                historyMib,
                 archive,
                 SlotTable.even(shards));
     }

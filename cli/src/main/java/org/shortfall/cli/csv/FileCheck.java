@@ -11,8 +11,8 @@ import org.shortfall.model.rows.RowKind;
 
 /** All that can be found wrong with a file before any of it is sent. */
 public final class FileCheck {
-    /** Keys are compared in one pass for each so many bytes of file, which bounds memory. */
-    private static final long BYTES_PER_KEY_PASS = 512L << 20;
+    /** Keys are compared in one pass for each so many bytes of file, so that their hashes fit the heap. */
+    private static final long BYTES_PER_KEY_PASS = Runtime.getRuntime().maxMemory() / 4;
 
     private static final Pattern TOTAL = Pattern.compile("(?i)(grand )?(totals?|sum):?");
 

@@ -19,7 +19,8 @@ public final class FloorCluster {
                 config.nodes().stream().map(FloorCluster::shifted).toList();
         return new ClusterFolder(
                 cluster.path(),
-                new ClusterConfig(config.id(), config.tls(), config.sites(), nodes, List.of(), null, config.slots()));
+                new ClusterConfig(
+                        config.id(), config.tls(), config.sites(), nodes, List.of(), null, null, config.slots()));
     }
 
     private static NodeConfig shifted(NodeConfig node) {
