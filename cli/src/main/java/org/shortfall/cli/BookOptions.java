@@ -1,5 +1,6 @@
 package org.shortfall.cli;
 
+import org.shortfall.harness.local.LocalCluster;
 import org.shortfall.harness.workload.BookShape;
 import picocli.CommandLine.Option;
 
@@ -9,8 +10,8 @@ final class BookOptions {
             names = "--scale",
             paramLabel = "X",
             description =
-                    "The size, from 0.001 to 10. At 1 it is 9 million positions and 400,000 fills a second. Default: ${DEFAULT-VALUE}.")
-    private double scale = 0.1;
+                    "The size, from 0.001 to 10. At 1 it is 9 million positions and 400,000 fills a second. Default, to suit this machine: ${DEFAULT-VALUE}.")
+    private double scale = LocalCluster.comfortableScale();
 
     @Option(
             names = "--seed",

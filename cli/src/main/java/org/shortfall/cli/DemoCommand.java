@@ -28,7 +28,7 @@ final class DemoCommand extends Subcommand {
             names = "--scale",
             paramLabel = "X",
             description = "The size, as for `bench`. Default: to suit this machine.")
-    private double scale = Demo.scaleForThisMachine();
+    private double scale = LocalCluster.comfortableScale();
 
     @Override
     void run() {

@@ -19,6 +19,7 @@ import org.shortfall.harness.workload.Workload;
 
 /** Plays rounds of traffic on a local cluster. In each, the leader's site goes dark and comes back, and all is checked. */
 public final class Demo {
+    private static final int WARM_UP_S = 2;
     private static final int FIRST_ROUND_S = 30;
     private static final int LATER_ROUND_S = 180;
     private static final long LONGEST_DARK_NS = 10 * Schedule.NS_PER_S;
@@ -30,11 +31,6 @@ public final class Demo {
     public Demo(BookShape book, Screen screen) {
         this.workload = new Workload(book);
         this.screen = screen;
-    }
-
-    /** A scale that leaves this machine idle enough for three nodes and their load. */
-    public static double scaleForThisMachine() {
-        return Math.min(32, Runtime.getRuntime().availableProcessors()) / 200.0;
     }
 
     /**
@@ -83,12 +79,13 @@ public final class Demo {
                 workload.shape().seed(),
                 Day.PEAK,
                 true,
-                0,
+                WARM_UP_S,
                 seconds,
                 List.of(workload.shape().peak()));
         Running running = Running.everySite(cluster.folder(), workload, schedule, null);
-        long thirdNs = schedule.endNs() / 3;
-        watch(lookout, running, null, thirdNs);
+        long thirdNs = seconds * Schedule.NS_PER_S / 3;
+        running.clock().sleepUntil(WARM_UP_S * Schedule.NS_PER_S);
+        watch(lookout, running, null, running.clock().nowNs() + thirdNs);
 
         String site = cluster.leaderSite();
         long darkFromNs = running.clock().nowNs();

@@ -18,7 +18,7 @@ final class Desk implements Worker {
 
     private static final int FEWEST_REREADS = 64;
     private static final int MOST_REREADS = 16_384;
-    private static final long REREAD_PAUSE_NS = 2_000_000;
+    private static final long REREAD_PAUSE_NS = Math.max(Stage.PACE_NS, 2_000_000);
 
     private final Stage stage;
     private final ShortfallClient client;

@@ -13,8 +13,10 @@ import org.shortfall.harness.workload.Workload;
 
 /** What the workers of one load process share. */
 public record Stage(ClusterFolder folder, Workload workload, Run run, Part part, RunClock clock) {
+    private static final int CORES = Runtime.getRuntime().availableProcessors();
+
     /** The least time between a worker's sends. It is part of every wait, so it is short unless cores are scarce. */
-    static final long PACE_NS = Runtime.getRuntime().availableProcessors() < 8 ? 1_000_000 : 250_000;
+    static final long PACE_NS = CORES < 4 ? 5_000_000 : CORES < 8 ? 1_000_000 : 250_000;
 
     /** After the schedule, feeds stay live this long, for the waits that are still open in any load process. */
     private static final long GRACE_NS = 1_500_000_000;

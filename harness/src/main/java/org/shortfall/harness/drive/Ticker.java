@@ -17,7 +17,7 @@ import org.shortfall.harness.workload.TickStream;
  */
 final class Ticker implements Worker {
     /** A ticker that has fallen behind still says how far each feed is complete after this much of it. */
-    private static final long LONGEST_STRIDE_NS = 5_000_000;
+    private static final long LONGEST_STRIDE_NS = 20 * Stage.PACE_NS;
 
     private final Stage stage;
     private final ShortfallClient client;

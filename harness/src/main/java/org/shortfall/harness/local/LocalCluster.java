@@ -42,7 +42,6 @@ public final class LocalCluster implements AutoCloseable {
      */
     public record Options(List<String> shortfallCommand, Path parent, int shards, boolean tls, WanProfile wan) {}
 
-    private final Thread exitHook = new Thread(this::tearDown, "local-cluster-exit");
     private final Scratch scratch;
     private final WanProxy wan;
     private final List<NodeProcess> nodes;
@@ -55,7 +54,13 @@ public final class LocalCluster implements AutoCloseable {
         nodes = config.nodes().stream()
                 .map(node -> new NodeProcess(options.shortfallCommand(), folder(), node))
                 .toList();
-        Runtime.getRuntime().addShutdownHook(exitHook);
+        Runtime.getRuntime().addShutdownHook(new Thread(this::close, "local-cluster-exit"));
+    }
+
+    /** A scale of the workload at which this machine carries three nodes and their load with ease. */
+    public static double comfortableScale() {
+        int cores = Runtime.getRuntime().availableProcessors();
+        return cores < 8 ? 0.005 : cores < 16 ? 0.02 : 0.1;
     }
 
     /** Returns once every node is serving. */
@@ -167,21 +172,12 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     @Override
-    public void close() {
-        if (tearDown()) {
-            Runtime.getRuntime().removeShutdownHook(exitHook);
+    public synchronized void close() {
+        if (!closed) {
+            closed = true;
+            nodes.forEach(NodeProcess::kill);
+            wan.close();
+            scratch.close();
         }
-    }
-
-    /** Returns false if it was done before. */
-    private synchronized boolean tearDown() {
-        if (closed) {
-            return false;
-        }
-        closed = true;
-        nodes.forEach(NodeProcess::kill);
-        wan.close();
-        scratch.close();
-        return true;
     }
 }
