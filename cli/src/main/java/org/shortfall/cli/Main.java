@@ -35,6 +35,7 @@ import picocli.CommandLine.ScopeType;
             RecomputeCommand.class,
             AttestCommand.class,
             BenchCommand.class,
+            CheckCommand.class,
             CommandLine.HelpCommand.class
         })
 public final class Main {

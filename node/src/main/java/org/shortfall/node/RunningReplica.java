@@ -91,7 +91,7 @@ final class RunningReplica implements AutoCloseable {
                 node.site(),
                 members.stream().map(NodeConfig::name).toList(),
                 Settings.of(config.memberNumber(node), priorities),
-                ReplicaSettings.SNAPSHOT_EVERY_BYTES);
+                Long.getLong("shortfall.snapshotEveryBytes", ReplicaSettings.SNAPSHOT_EVERY_BYTES));
     }
 
     private void tick() {

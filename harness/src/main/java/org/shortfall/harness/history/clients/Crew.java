@@ -1,0 +1,43 @@
+package org.shortfall.harness.history.clients;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.shortfall.harness.history.judge.Findings;
+import org.shortfall.harness.history.judge.Promise;
+
+/** Threads that each repeat one step until they are stopped. */
+final class Crew {
+    private final Findings findings;
+    private final List<Thread> threads = new ArrayList<>();
+    private volatile boolean stopped;
+
+    Crew(Findings findings) {
+        this.findings = findings;
+    }
+
+    void repeat(String name, Runnable step) {
+        threads.add(Thread.ofPlatform().daemon().name("check-" + name).start(() -> {
+            try {
+                while (!stopped) {
+                    step.run();
+                }
+            } catch (RuntimeException e) {
+                findings.add(
+                        Promise.SOUND, "the " + name + " failed: " + e + " at " + Arrays.toString(e.getStackTrace()));
+            }
+        }));
+    }
+
+    /** Lets each finish its step. */
+    void stop() {
+        stopped = true;
+        try {
+            for (Thread thread : threads) {
+                thread.join();
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

@@ -1,0 +1,140 @@
+package org.shortfall.harness.history.clients;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.util.List;
+import java.util.Optional;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.shortfall.client.Ack;
+import org.shortfall.client.Seen;
+import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.cluster.NodeConfig;
+import org.shortfall.harness.history.judge.Probe;
+import org.shortfall.harness.history.judge.Promise;
+import org.shortfall.model.Answer;
+import org.shortfall.model.Fill;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Tick;
+import org.shortfall.model.Token;
+
+/** Plain HTTP to one node, which answers for every shard. */
+record HttpDoor(Scene scene, NodeConfig node, HttpClient http, String apiToken) implements Door {
+    private static final int OK = 200;
+    private static final int NOT_FOUND = 404;
+    private static final int UNAVAILABLE = 503;
+
+    /** A client that trusts the cluster's own authority, if it has one. */
+    static HttpClient newClient(ClusterFolder folder) {
+        HttpClient.Builder builder =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(Scene.CALL_TIMEOUT);
+        return (folder.config().tls() ? builder.sslContext(trusting(folder.caCertificate())) : builder).build();
+    }
+
+    @Override
+    public Optional<String> site() {
+        return Optional.of(node.site());
+    }
+
+    @Override
+    public Optional<List<Ack>> submit(List<Fill> fills, Token after) {
+        return send(post("/v1/fills?after=" + after, HttpJson.fills(fills)))
+                .flatMap(this::body)
+                .map(HttpJson::acks);
+    }
+
+    @Override
+    public Optional<Seen<Answer>> read(Probe probe, Order order, Token after) {
+        String query = switch (order) {
+            case AFTER_TOKEN -> "?after=" + after;
+            case NO_TOKEN -> "";
+            case STALE_OK -> "?stale=ok";
+        };
+        Optional<HttpResponse<String>> response = send(request("/v1/accounts/" + probe.name() + query));
+        if (response.isPresent() && response.get().statusCode() == NOT_FOUND) {
+            scene.onMissing(probe, this);
+            return Optional.empty();
+        }
+        return response.flatMap(this::body).map(body -> new Seen<>(HttpJson.answer(body), HttpJson.token(body)));
+    }
+
+    /** A caller by HTTP must add the time of its own call. */
+    @Override
+    public long freshAtNs(long startNs) {
+        return startNs;
+    }
+
+    @Override
+    public boolean publish(String feed, long sequence, boolean image, long watermarkNs, List<Tick> ticks) {
+        return send(post("/v1/prices", HttpJson.feedMessage(feed, sequence, image, watermarkNs, ticks)))
+                .filter(response -> response.statusCode() == OK)
+                .isPresent();
+    }
+
+    HttpRequest.Builder request(String path) {
+        return HttpRequest.newBuilder(URI.create(scene.folder().config().url(node) + path))
+                .timeout(Scene.CALL_TIMEOUT)
+                .header("Authorization", "Bearer " + apiToken);
+    }
+
+    /** Whether the call succeeded. It may only fail as unavailable. */
+    boolean succeeded(HttpResponse<?> response) {
+        int status = response.statusCode();
+        scene.findings()
+                .require(
+                        status == OK || status == UNAVAILABLE,
+                        Promise.SOUND,
+                        () -> response + " " + response.body() + scene.where(this));
+        return status == OK;
+    }
+
+    @Override
+    public String toString() {
+        return "HTTP at " + node.name();
+    }
+
+    private HttpRequest.Builder post(String path, String json) {
+        return request(path).header("Content-Type", "application/json").POST(HttpRequest.BodyPublishers.ofString(json));
+    }
+
+    private Optional<HttpResponse<String>> send(HttpRequest.Builder request) {
+        try {
+            return Optional.of(http.send(request.build(), HttpResponse.BodyHandlers.ofString()));
+        } catch (IOException e) {
+            scene.findings().count("calls refused or unanswered");
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        return Optional.empty();
+    }
+
+    private Optional<JsonNode> body(HttpResponse<String> response) {
+        return succeeded(response) ? Optional.of(HttpJson.parse(response.body())) : Optional.empty();
+    }
+
+    private static SSLContext trusting(Path authority) {
+        try (InputStream in = Files.newInputStream(authority)) {
+            KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+            store.load(null);
+            store.setCertificateEntry(
+                    "ca", CertificateFactory.getInstance("X.509").generateCertificate(in));
+            TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            trust.init(store);
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(null, trust.getTrustManagers(), null);
+            return context;
+        } catch (IOException | GeneralSecurityException e) {
+            throw new InvalidInputException("can't use the certificate " + authority + ": " + e);
+        }
+    }
+}

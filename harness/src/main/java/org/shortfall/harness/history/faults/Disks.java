@@ -1,0 +1,98 @@
+package org.shortfall.harness.history.faults;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.cluster.NodeConfig;
+
+/** Damages the data folders of nodes that are not running. */
+record Disks(ClusterFolder folder, Path backups, SplittableRandom random) {
+    private static final int MOST_TORN_BYTES = 16_384;
+
+    void empty(NodeConfig node) throws IOException {
+        deleteFiles(folder.dataFolder(node));
+    }
+
+    /** The node may be paused, as for a snapshot of its volume. */
+    void backUp(NodeConfig node) throws IOException {
+        replaceFiles(folder.dataFolder(node), Files.createDirectories(backups.resolve(node.name())));
+    }
+
+    void restore(NodeConfig node) throws IOException {
+        replaceFiles(backups.resolve(node.name()), folder.dataFolder(node));
+    }
+
+    /** Overwrites the end of what was written last with zeros or noise, whether or not it had been synced. */
+    void tearTail(NodeConfig node) throws IOException {
+        damageNewest(node, "journal-\\d+", (bytes, written) -> {
+            byte[] torn = new byte[random.nextInt(1, Math.min(written, MOST_TORN_BYTES) + 1)];
+            if (random.nextBoolean()) {
+                random.nextBytes(torn);
+            }
+            System.arraycopy(torn, 0, bytes, written - torn.length, torn.length);
+        });
+    }
+
+    void flipJournalBit(NodeConfig node) throws IOException {
+        damageNewest(node, "journal-\\d+", this::flipBit);
+    }
+
+    void flipSnapshotBit(NodeConfig node) throws IOException {
+        damageNewest(node, "snapshot-[^.]+", this::flipBit);
+    }
+
+    /** Padding is zeros, and a flip there would prove nothing. */
+    private void flipBit(byte[] bytes, int written) {
+        int at = random.nextInt(written);
+        while (bytes[at] == 0) {
+            at++;
+        }
+        bytes[at] = (byte) (bytes[at] ^ (1 << random.nextInt(Byte.SIZE)));
+    }
+
+    /** The damage is given a file's bytes, and how many come before its trailing zeros. */
+    private void damageNewest(NodeConfig node, String names, BiConsumer<byte[], Integer> damage) throws IOException {
+        List<Path> newestFirst = files(folder.dataFolder(node)).stream()
+                .filter(file -> file.getFileName().toString().matches(names))
+                .sorted(Comparator.comparingLong((Path file) -> file.toFile().lastModified())
+                        .reversed())
+                .toList();
+        for (Path file : newestFirst) {
+            byte[] bytes = Files.readAllBytes(file);
+            int written = bytes.length;
+            while (written > 0 && bytes[written - 1] == 0) {
+                written--;
+            }
+            if (written > 0) {
+                damage.accept(bytes, written);
+                Files.write(file, bytes);
+                return;
+            }
+        }
+    }
+
+    private static void replaceFiles(Path from, Path to) throws IOException {
+        deleteFiles(to);
+        for (Path file : files(from)) {
+            Files.copy(file, to.resolve(file.getFileName()));
+        }
+    }
+
+    private static void deleteFiles(Path folder) throws IOException {
+        for (Path file : files(folder)) {
+            Files.delete(file);
+        }
+    }
+
+    private static List<Path> files(Path folder) throws IOException {
+        try (Stream<Path> entries = Files.list(folder)) {
+            return entries.filter(Files::isRegularFile).toList();
+        }
+    }
+}

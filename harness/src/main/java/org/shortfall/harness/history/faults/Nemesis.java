@@ -1,0 +1,204 @@
+package org.shortfall.harness.history.faults;
+
+import static org.shortfall.harness.history.judge.Market.MS;
+import static org.shortfall.harness.history.judge.Market.SECOND;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import org.shortfall.client.ShortfallClient;
+import org.shortfall.cluster.NodeConfig;
+import org.shortfall.harness.history.clients.Scene;
+import org.shortfall.harness.history.judge.Partition;
+import org.shortfall.harness.local.LocalCluster;
+import org.shortfall.harness.local.NodeProcess;
+import org.shortfall.harness.wan.WanProxy;
+import org.shortfall.protocol.service.Query;
+
+/** Strikes a local cluster. Each fault is undone before {@link #strike} returns, but the cluster may not have healed. */
+public final class Nemesis {
+    @FunctionalInterface
+    private interface Step {
+        void run() throws IOException;
+    }
+
+    private final LocalCluster cluster;
+    private final WanProxy wan;
+    private final Scene scene;
+    private final SplittableRandom random;
+    private final Disks disks;
+    private final List<Partition> partitions = new ArrayList<>();
+
+    public Nemesis(LocalCluster cluster, Scene scene, SplittableRandom random) {
+        this.cluster = cluster;
+        this.scene = scene;
+        this.random = random;
+        wan = cluster.wan();
+        disks = new Disks(cluster.folder(), cluster.scratch().resolve("backups"), random);
+    }
+
+    /** The times when a site was cut off from both others. */
+    public List<Partition> partitions() {
+        return List.copyOf(partitions);
+    }
+
+    /** Needs a healed cluster, so that no two disks of a shard are ever damaged at once. Returns the site struck. */
+    public String strike(Fault fault) throws IOException {
+        List<String> sites = sitesInOrderOfPeril();
+        String site = sites.getFirst();
+        NodeProcess victim = anyNodeAt(site);
+        NodeConfig node = victim.node();
+        switch (fault) {
+            case KILL -> whileDown(victim, this::waitAWhile);
+            case PAUSE -> whilePaused(victim, this::waitAWhile);
+            case KILL_ALL -> restartAll();
+            case PARTITION -> whileDark(site, this::waitAWhile);
+            case ONE_WAY -> cutOneWay(site, sites.subList(1, sites.size()));
+            case PARTIAL -> cutBetween(site, sites.get(1));
+            case FLAPPING -> flap(site);
+            case RESTART_IN_THE_DARK -> whileDark(sites.get(1), () -> restartAndWait(victim));
+            case EMPTY_DISK -> whileDown(victim, () -> disks.empty(node));
+            case OLD_BACKUP -> restoreOldBackup(victim);
+            case OLD_BACKUP_IN_THE_DARK -> restoreOldBackupInTheDark(victim, sites.get(1), sites.get(2));
+            case TORN_TAIL -> whileDown(victim, () -> disks.tearTail(node));
+            case JOURNAL_BIT -> whileDown(victim, () -> disks.flipJournalBit(node));
+            case SNAPSHOT_BIT -> whileDown(victim, () -> disks.flipSnapshotBit(node));
+            case ROLLING_RESTART -> sites.forEach(this::restartGracefully);
+        }
+        return site;
+    }
+
+    /** The leader's site comes first at least half the time. */
+    private List<String> sitesInOrderOfPeril() {
+        List<String> sites = new ArrayList<>(scene.sites());
+        Collections.shuffle(sites, random);
+        if (random.nextBoolean()) {
+            Collections.swap(sites, 0, sites.indexOf(cluster.leaderSite()));
+        }
+        return sites;
+    }
+
+    private void whileDown(NodeProcess victim, Step step) throws IOException {
+        victim.kill();
+        step.run();
+        victim.start();
+    }
+
+    private void whilePaused(NodeProcess victim, Step step) throws IOException {
+        signal("STOP", victim);
+        step.run();
+        signal("CONT", victim);
+    }
+
+    private void whileDark(String site, Step step) throws IOException {
+        wan.darken(site);
+        long fromWallNs = scene.market().wallNs(scene.nowNs());
+        step.run();
+        partitions.add(new Partition(site, fromWallNs, scene.market().wallNs(scene.nowNs())));
+        wan.restore(site);
+    }
+
+    private void restartAll() {
+        cluster.nodes().parallelStream().forEach(NodeProcess::kill);
+        cluster.nodes().forEach(NodeProcess::start);
+    }
+
+    private void cutOneWay(String site, List<String> others) {
+        boolean deaf = random.nextBoolean();
+        others.forEach(other -> wan.cutOneWay(deaf ? other : site, deaf ? site : other));
+        waitAWhile();
+        wan.healAll();
+    }
+
+    private void cutBetween(String site, String other) {
+        wan.cut(site, other);
+        waitAWhile();
+        wan.healAll();
+    }
+
+    private void flap(String site) throws IOException {
+        for (int flaps = random.nextInt(4, 10); flaps > 0; flaps--) {
+            whileDark(site, () -> scene.sleep(random.nextLong(20 * MS, 300 * MS)));
+            scene.sleep(random.nextLong(20 * MS, 300 * MS));
+        }
+    }
+
+    private void restoreOldBackup(NodeProcess victim) throws IOException {
+        whilePaused(victim, () -> disks.backUp(victim.node()));
+        waitAWhile();
+        whileDown(victim, () -> disks.restore(victim.node()));
+    }
+
+    private void restoreOldBackupInTheDark(NodeProcess victim, String witness, String absent) throws IOException {
+        wan.darken(absent);
+        whilePaused(victim, () -> disks.backUp(victim.node()));
+        scene.sleep(2 * SECOND);
+        victim.kill();
+        disks.restore(victim.node());
+        whileDark(witness, () -> {
+            wan.heal(absent, victim.node().site());
+            restartAndWait(victim);
+        });
+        wan.healAll();
+    }
+
+    /** Waits until it answers, and then long enough for an election. */
+    private void restartAndWait(NodeProcess victim) {
+        victim.kill();
+        victim.start();
+        try (ShortfallClient client = cluster.openClient(victim.node().site())) {
+            while (!client.queryNode(victim.node().name(), new Query.Status())
+                    .handle((_, failure) -> failure == null)
+                    .join()) {
+                cluster.requireNoCrash();
+                scene.sleep(100 * MS);
+            }
+        }
+        scene.sleep(2 * SECOND);
+    }
+
+    private void restartGracefully(String site) {
+        List<NodeProcess> nodes = nodesAt(site);
+        for (NodeProcess node : nodes) {
+            ProcessHandle.of(pidOf(node)).ifPresent(process -> {
+                process.destroy();
+                process.onExit().orTimeout(1, TimeUnit.MINUTES).join();
+            });
+            node.kill();
+            node.start();
+        }
+        cluster.awaitServing();
+    }
+
+    private void waitAWhile() {
+        scene.sleep(random.nextLong(300 * MS, 3 * SECOND));
+    }
+
+    private NodeProcess anyNodeAt(String site) {
+        List<NodeProcess> nodes = nodesAt(site);
+        return nodes.get(random.nextInt(nodes.size()));
+    }
+
+    private List<NodeProcess> nodesAt(String site) {
+        return cluster.nodes().stream()
+                .filter(process -> process.node().site().equals(site))
+                .toList();
+    }
+
+    private long pidOf(NodeProcess node) {
+        cluster.requireNoCrash();
+        return node.pid().orElseThrow();
+    }
+
+    /** The shell's own {@code kill} is there even where no program of that name is. */
+    private void signal(String name, NodeProcess node) throws IOException {
+        Process kill = new ProcessBuilder("sh", "-c", "kill -s " + name + " " + pidOf(node)).start();
+        if (kill.onExit().join().exitValue() != 0) {
+            throw new IOException(
+                    "can't send " + name + " to node " + node.node().name());
+        }
+    }
+}

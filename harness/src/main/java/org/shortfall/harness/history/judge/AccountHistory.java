@@ -1,0 +1,95 @@
+package org.shortfall.harness.history.judge;
+
+import java.util.Arrays;
+import org.shortfall.ledger.identity.Identities;
+import org.shortfall.model.Outcome;
+
+/** What was sent to one probe, and what was said about it. It judges the promise that fills are saved exactly once. */
+final class AccountHistory {
+    private static final int READINGS_KEPT = 12;
+    private static final long UNACKNOWLEDGED = Long.MAX_VALUE;
+
+    private final Probe probe;
+    private final Findings findings;
+    private final long[] acknowledgedAt = new long[Probe.FILLS];
+    private final Series<Reading> readings =
+            new Series<>(READINGS_KEPT, (earlier, later) -> later.holds(earlier.fills()));
+    private int sent;
+    private int calledSaved;
+
+    /** None of its fills is at or before this position. */
+    private long untouchedAt;
+
+    AccountHistory(Probe probe, Findings findings) {
+        this.probe = probe;
+        this.findings = findings;
+        Arrays.fill(acknowledgedAt, UNACKNOWLEDGED);
+    }
+
+    int sent() {
+        return sent;
+    }
+
+    /** The fills that an answer at this position must hold. */
+    int acknowledgedBy(long position) {
+        int fills = 0;
+        for (int fill = 0; fill < Probe.FILLS; fill++) {
+            fills |= acknowledgedAt[fill] <= position ? 1 << fill : 0;
+        }
+        return fills;
+    }
+
+    int acknowledged() {
+        return acknowledgedBy(UNACKNOWLEDGED - 1);
+    }
+
+    void onSent(ProbeFill fill, long newestPosition) {
+        untouchedAt = sent == 0 ? newestPosition : untouchedAt;
+        sent |= fill.bit();
+    }
+
+    /** @param owed whether the fill had been acknowledged before this copy was sent */
+    void onAcknowledged(ProbeFill fill, Outcome outcome, long position, boolean owed, String where) {
+        boolean savedAgain = outcome == Outcome.SAVED && (owed || (calledSaved & fill.bit()) != 0);
+        findings.require(
+                !savedAgain && isPossible(fill, outcome, position),
+                Promise.SAVED,
+                () -> fill + " was answered " + outcome + (savedAgain ? " again" : "") + " at " + position + where);
+        calledSaved |= outcome == Outcome.SAVED ? fill.bit() : 0;
+        acknowledgedAt[fill.number()] = Math.min(acknowledgedAt[fill.number()], position);
+        readings.between(position, Long.MAX_VALUE).values().stream()
+                .filter(reading -> !reading.holds(fill.bit()))
+                .findFirst()
+                .ifPresent(reading -> findings.add(
+                        Promise.SAVED,
+                        fill + " was acknowledged at " + position + where + ", but is not in " + reading));
+    }
+
+    void onReading(Reading reading, String where) {
+        long position = reading.tag().position();
+        findings.require(
+                !reading.surplus() && (reading.fills() & ~sent) == 0,
+                Promise.SAVED,
+                () -> probe.name() + " counts a fill twice, or one that was never sent: " + reading + where);
+        int owed = acknowledgedBy(position);
+        findings.require(
+                reading.holds(owed),
+                Promise.SAVED,
+                () -> probe.name() + " has lost some of fills " + Integer.toBinaryString(owed) + ": " + reading
+                        + where);
+        if (readings.has(position)) {
+            findings.count("answers compared with another of the same tag");
+        }
+        readings.add(position, reading)
+                .ifPresent(other -> findings.add(
+                        Promise.EXACT, probe.name() + " was both " + other.getValue() + " and " + reading + where));
+    }
+
+    private boolean isPossible(ProbeFill fill, Outcome outcome, long position) {
+        if (!fill.altered()) {
+            return outcome == Outcome.SAVED || outcome == Outcome.DUPLICATE;
+        }
+        boolean mayHaveForgottenContent = position - untouchedAt > Identities.LEAST_CONFLICT_WINDOW;
+        return outcome == Outcome.CONFLICT || (outcome == Outcome.DUPLICATE && mayHaveForgottenContent);
+    }
+}

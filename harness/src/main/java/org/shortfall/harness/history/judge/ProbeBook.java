@@ -1,0 +1,142 @@
+package org.shortfall.harness.history.judge;
+
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.shortfall.cluster.ClusterConfig;
+import org.shortfall.model.Account;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Fill;
+import org.shortfall.model.Input;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.Kind;
+import org.shortfall.model.Method;
+import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.Rates;
+
+/** The checker's own accounts, instruments and sources, which share nothing with other traffic. */
+public final class ProbeBook {
+    private static final int SOURCES = 3;
+
+    private final Market market;
+    private final ClusterConfig cluster;
+    private final List<Probe> all = new ArrayList<>();
+    private final Map<String, Probe> byName = new HashMap<>();
+    private final List<Probe> swinging;
+    private final List<Probe> pulsing;
+    private final List<Probe> trading;
+    private int namesTried;
+
+    public ProbeBook(Market market, ClusterConfig cluster, int tradingAccounts) {
+        this.market = market;
+        this.cluster = cluster;
+        int shards = cluster.shardCount();
+        swinging = IntStream.range(0, shards * Market.SHARES)
+                .mapToObj(n -> add(1 + n / Market.SHARES, n % Market.SHARES, true))
+                .toList();
+        pulsing = IntStream.rangeClosed(1, shards)
+                .mapToObj(shard -> add(shard, Market.STEADY_FEED, false))
+                .toList();
+        trading = IntStream.range(0, tradingAccounts)
+                .mapToObj(n -> add(1 + n % shards, n / shards % Market.SHARES, false))
+                .toList();
+    }
+
+    public Market market() {
+        return market;
+    }
+
+    public int shardCount() {
+        return cluster.shardCount();
+    }
+
+    /** In the order of their numbers. */
+    public List<Probe> all() {
+        return Collections.unmodifiableList(all);
+    }
+
+    /** One for each shard and share. */
+    public List<Probe> swinging() {
+        return swinging;
+    }
+
+    /** One for each shard, on the steady feed. */
+    public List<Probe> pulsing() {
+        return pulsing;
+    }
+
+    public List<Probe> trading() {
+        return trading;
+    }
+
+    /** Empty for another's account. */
+    public Optional<Probe> named(String account) {
+        return Optional.ofNullable(byName.get(account));
+    }
+
+    public Fill toFill(ProbeFill fill) {
+        Probe probe = fill.probe();
+        return new Fill(
+                market.prefix() + "source-" + probe.number() % SOURCES,
+                (long) (probe.number() / SOURCES) * Probe.FILLS + fill.number(),
+                probe.name(),
+                "book-" + fill.number() % 2,
+                tally(),
+                Probe.quantity(fill.altered() ? Probe.FILLS : fill.number()),
+                Decimals.ONE,
+                market.wallNs(0));
+    }
+
+    /** Each list must be saved before the next is sent. */
+    public List<List<? extends Input>> opening() {
+        List<Instrument> instruments = new ArrayList<>();
+        instruments.add(stock(tally(), 1, Decimals.ONE, Market.STEADY_FEED));
+        for (int share = 0; share < Market.SHARES; share++) {
+            instruments.add(stock(market.shareName(share), market.dollars(share, 0), 0, Market.feedOf(share)));
+        }
+        return List.of(
+                instruments,
+                all.stream()
+                        .map(probe -> new Account(probe.name(), Method.RULES, BigDecimal.valueOf(probe.cash())))
+                        .toList(),
+                all.stream()
+                        .map(probe -> new OpeningPosition(probe.name(), "", market.shareName(probe.share()), 1))
+                        .toList());
+    }
+
+    private Probe add(int shard, int share, boolean swings) {
+        String name;
+        do {
+            name = market.prefix() + namesTried++;
+        } while (cluster.shardOf(name) != shard);
+        Probe probe = new Probe(all.size(), name, shard, share, swings);
+        all.add(probe);
+        byName.put(name, probe);
+        return probe;
+    }
+
+    private String tally() {
+        return market.prefix() + "tally";
+    }
+
+    private static Instrument stock(String name, long dollars, long rate, int feed) {
+        return new Instrument(
+                name,
+                Kind.STOCK,
+                dollars * Decimals.ONE,
+                1,
+                null,
+                0,
+                null,
+                0,
+                new Rates(rate, rate, 0, 0, 0, 0),
+                Instrument.ALWAYS_LIQUID,
+                Instrument.BASE_CURRENCY,
+                Market.feedName(feed));
+    }
+}

@@ -1,0 +1,99 @@
+package org.shortfall.harness.history.judge;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.shortfall.model.Answer;
+import org.shortfall.model.Tag;
+import org.shortfall.model.Token;
+
+/** Judges one subscriber's stream, across all its connections. */
+public final class StreamJudge {
+    /** What the subscriber believes of a probe, and since when. */
+    private record Belief(boolean inShortfall, Tag since) {}
+
+    private final Judge judge;
+    private final Findings findings;
+    private final Map<Probe, Belief> beliefs = new HashMap<>();
+    private final Set<Integer> listedShards = new HashSet<>();
+
+    public StreamJudge(Judge judge) {
+        this.judge = judge;
+        findings = judge.findings();
+    }
+
+    public synchronized void onList(Tag tag, List<Answer> answers, long freshAtNs, String where) {
+        findings.count("stream lists");
+        findings.require(listedShards.add(tag.shard()), Promise.STREAM, () -> "a second list came with no gap" + where);
+        Set<Probe> listed = new HashSet<>();
+        for (Answer answer : answers) {
+            judge.book().named(answer.account()).ifPresent(probe -> {
+                var _ = judge.onAnswer(probe, answer, Judge.Floor.NONE, freshAtNs, where);
+                findings.require(
+                        answer.margin().inShortfall() && listed.add(probe),
+                        Promise.STREAM,
+                        () -> answer + " should not be in the list" + where);
+            });
+        }
+        judge.book().swinging().stream()
+                .filter(probe -> probe.shard() == tag.shard())
+                .forEach(probe -> believe(probe, new Belief(listed.contains(probe), tag), where));
+    }
+
+    public synchronized void onChange(Answer answer, long freshAtNs, String where) {
+        Probe probe = judge.book().named(answer.account()).orElse(null);
+        if (probe == null) {
+            return;
+        }
+        findings.count("stream changes");
+        var _ = judge.onAnswer(probe, answer, Judge.Floor.NONE, freshAtNs, where);
+        Belief before = beliefs.get(probe);
+        Belief now = new Belief(answer.margin().inShortfall(), answer.tag());
+        if (before == null
+                || !listedShards.contains(probe.shard())
+                || before.inShortfall() == now.inShortfall()
+                || before.since().epoch() >= now.since().epoch()) {
+            findings.add(Promise.STREAM, probe.name() + " went from " + before + " to " + now + where);
+        } else {
+            judge.onUnchanged(
+                    probe,
+                    before.inShortfall(),
+                    before.since().epoch(),
+                    now.since().epoch(),
+                    where);
+        }
+        believe(probe, now, where);
+    }
+
+    public void onHeartbeat(boolean stale, long freshAtNs, String where) {
+        findings.count(stale ? "stream heartbeats marked stale" : "stream heartbeats marked fresh");
+        if (!stale) {
+            judge.onFreshHeartbeat(freshAtNs, where);
+        }
+    }
+
+    public synchronized void onGap(int shard) {
+        findings.count("stream gaps announced");
+        listedShards.remove(shard);
+    }
+
+    /** Whether it has heard of each shard's steady probe from beyond the token. */
+    public synchronized boolean hasPassed(Token token) {
+        return judge.book().swinging().stream()
+                .filter(probe -> probe.share() == Market.STEADY_FEED)
+                .allMatch(probe -> {
+                    Belief belief = beliefs.get(probe);
+                    return belief != null && belief.since().position() > token.position(probe.shard());
+                });
+    }
+
+    private void believe(Probe probe, Belief now, String where) {
+        Belief before = beliefs.put(probe, now);
+        findings.require(
+                before == null || before.since().position() <= now.since().position(),
+                Promise.ORDERED,
+                () -> "the stream took " + probe.name() + " back from " + before + " to " + now + where);
+    }
+}
