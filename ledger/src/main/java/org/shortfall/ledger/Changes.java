@@ -62,14 +62,11 @@ final class Changes {
 
     /** It stops at anything but a trade, which might define what later rows name. */
     private void prefetch(Book target, int from) {
-        int[] accounts = new int[Math.min(Book.PREFETCH_FILLS, (size - from) / WIDTH)];
-        int[] instruments = new int[accounts.length];
-        int count = 0;
-        for (int at = from; count < accounts.length && (int) (rows[at] >> Integer.SIZE) == TRADE; at += WIDTH) {
-            accounts[count] = (int) rows[at];
-            instruments[count++] = (int) rows[at + 1];
+        int end = Math.min(size, from + WIDTH * Book.PREFETCH_FILLS);
+        for (int at = from; at < end && (int) (rows[at] >> Integer.SIZE) == TRADE; at += WIDTH) {
+            target.expectFill((int) rows[at], (int) (rows[at + 1] >> Integer.SIZE), (int) rows[at + 1]);
         }
-        target.prefetch(accounts, instruments, count);
+        target.prefetch();
     }
 
     void applyTo(Book target, Verdicts verdicts) {

@@ -26,18 +26,16 @@ public final class Book {
     /** What reaching an account costs, and what building its exposure costs for each lot, in {@link Pass}'s units. */
     private static final int ACCOUNT_WORK = 100;
 
-    private static final int BUILD_WORK = 25;
+    private static final int BUILD_WORK = 100;
 
     private final Instruments instruments = new Instruments();
     private final Engine engine = new Engine(instruments);
     private final List<Pass> passes = new ArrayList<>();
     private final BitSet defined = new BitSet();
     private final BitSet inShortfall = new BitSet();
+    private final Prefetcher prefetcher = new Prefetcher();
     private final AccountCodec codec = new AccountCodec();
     private @Nullable AccountState[] accounts = new AccountState[0];
-
-    @SuppressWarnings("unused") // Written so that the compiler keeps the reads that fetch memory ahead.
-    private long touched;
 
     /** Hears of accounts during a {@link Pass}. It may read the book, but not change it. */
     @FunctionalInterface
@@ -63,7 +61,14 @@ public final class Book {
 
     /** Sets the ten gains of an option's vector, or removes the vector if there are none. */
     public void setScenarios(int instrument, List<Long> gains) {
-        if (!gains.equals(instruments.listing(instrument).scenarios())) {
+        Listing old = instruments.listing(instrument);
+        if (gains.equals(old.scenarios())) {
+            return;
+        }
+        if (old.terms().kind().isOption() && !old.scenarios().isEmpty() && !gains.isEmpty()) {
+            beforeMarketChange();
+            engine.replaceScenarios(instrument, gains);
+        } else {
             relist(instrument, () -> instruments.setScenarios(instrument, gains));
         }
     }
@@ -115,29 +120,21 @@ public final class Book {
         addCash(account, currency, amount.setScale(Decimals.PLACES).unscaledValue());
     }
 
-    /**
-     * A hint that these defined accounts are about to trade these defined instruments. A fill spends its time waiting
-     * for memory a dozen times over. Here the waits of up to {@link #PREFETCH_FILLS} overlap.
-     */
-    public void prefetch(int[] traders, int[] traded, int count) {
-        long sum = 0;
-        for (int i = 0; i < count; i++) {
-            AccountState state = account(traders[i]);
-            sum += instruments.touch(traded[i])
-                    + state.lots.size()
-                    + state.cash(Terms.USD).touch();
-        }
-        for (int i = 0; i < count; i++) {
-            sum += account(traders[i]).lots.touch(traded[i]);
-        }
-        touched = sum + engine.touch(traders, traded, count);
+    /** Names one of the next {@link #PREFETCH_FILLS} fills, of a defined account and instrument. */
+    public void expectFill(int account, int book, int instrument) {
+        prefetcher.add(account, book, instrument);
+    }
+
+    /** Reads ahead what the expected fills will change. It only makes them faster. */
+    public void prefetch() {
+        prefetcher.fetch(accounts, instruments, engine);
     }
 
     public void fill(int account, int book, int instrument, long quantity, long price) {
         Terms terms = instruments.terms(instrument);
         AccountState state = toChange(account);
         state.lots.add(instrument, book, quantity);
-        engine.positionMoved(account, instrument, quantity);
+        engine.lotChanged(account, instrument, quantity);
         if (Math.abs((double) quantity * terms.multiplier() * price) < Totals.SMALL) {
             long proceeds = -quantity * terms.multiplier() * price;
             state.cash(terms.currency()).add(proceeds);
@@ -152,7 +149,7 @@ public final class Book {
     public boolean open(int account, int book, int instrument, long quantity) {
         boolean isFirst = toChange(account).lots.open(instrument, book, quantity);
         if (isFirst) {
-            engine.positionMoved(account, instrument, quantity);
+            engine.lotChanged(account, instrument, quantity);
         }
         return isFirst;
     }
@@ -171,7 +168,7 @@ public final class Book {
         Lots lots = toChange(account).lots;
         BigInteger change = quantity.subtract(lots.quantity(instrument, book));
         lots.set(instrument, book, false, quantity);
-        engine.positionMoved(account, instrument, Lots.narrow(change));
+        engine.lotChanged(account, instrument, Lots.narrow(change));
     }
 
     /** The account's exact value now. */
@@ -239,7 +236,7 @@ public final class Book {
     public Pass visitEveryone(IntConsumer visitor) {
         return begin((BitSet) defined.clone(), false, account -> {
             visitor.accept(account);
-            return ACCOUNT_WORK + 2 * account(account).lots.size();
+            return ACCOUNT_WORK + 3 * account(account).lots.size();
         });
     }
 

@@ -5,9 +5,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntPredicate;
-import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Method;
 
 /**
  * The derived half of a {@link Book}, which hears of each change to the facts. It starts to follow an account when
@@ -23,7 +24,7 @@ final class Engine {
     private final BitSet withSetAside = new BitSet();
     private @Nullable Exposure[] exposures = new Exposure[0];
 
-    private record Withdrawn(int account, int instrument, long quantity) {}
+    private record Held(int account, boolean byPortfolio, int instrument, long quantity) {}
 
     Engine(Instruments instruments) {
         this.instruments = instruments;
@@ -63,30 +64,22 @@ final class Engine {
         }
     }
 
-    /** The quantity may be {@link Lots#WIDE}. */
-    void positionMoved(int account, int instrument, long quantity) {
+    /** The account's lots have changed by {@code quantity}, which may be {@link Lots#WIDE}. */
+    void lotChanged(int account, int instrument, long quantity) {
         Exposure exposure = exposures[account];
         if (exposure != null) {
-            exposure.add(instrument, quantity);
+            exposure.lotChanged(instrument, quantity);
             noteIfIrregular(account, exposure);
         }
     }
 
-    long touch(int[] accounts, int[] traded, int count) {
-        long sum = 0;
-        for (int step = 0; step < Exposure.TOUCH_STEPS; step++) {
-            for (int i = 0; i < count; i++) {
-                Exposure exposure = exposures[accounts[i]];
-                sum += exposure == null ? 0 : exposure.touch(step, traded[i]);
-            }
-        }
-        for (int i = 0; i < count; i++) {
-            List<Long> scenarios = instruments.scenarios(traded[i]);
-            sum += scenarios.isEmpty()
-                    ? 0
-                    : scenarios.getFirst() + scenarios.get(scenarios.size() / 2) + scenarios.getLast();
-        }
-        return sum;
+    @Nullable
+    Exposure exposure(int account) {
+        return exposures[account];
+    }
+
+    ByInstrument index() {
+        return index;
     }
 
     void markMoved(int instrument) {
@@ -99,15 +92,37 @@ final class Engine {
 
     /** Changes anything but a mark: takes out the positions that depend on the instrument, and puts them back after. */
     void relist(int instrument, Runnable change) {
-        List<Withdrawn> withdrawn = positionsDependingOn(instrument);
-        withdrawn.forEach(held -> positionMoved(held.account(), held.instrument(), -held.quantity()));
+        List<Held> dependent = new ArrayList<>(positionsIn(instrument));
+        instruments
+                .optionsOn(instrument)
+                .intStream()
+                .filter(option -> option != instrument)
+                .forEach(option -> dependent.addAll(positionsIn(option)));
+        dependent.forEach(held -> add(held, -held.quantity()));
         change.run();
         index.reset(instrument);
-        for (Withdrawn held : withdrawn) {
-            if (instruments.isResolved(instrument)) {
-                positionMoved(held.account(), held.instrument(), held.quantity());
-            } else {
+        if (instruments.isResolved(instrument)) {
+            dependent.forEach(held -> add(held, held.quantity()));
+        } else {
+            dependent.forEach(held -> forget(held.account()));
+        }
+    }
+
+    /** Replaces one vector by another. That is routine, so it touches only the classes that hold the option. */
+    void replaceScenarios(int option, List<Long> gains) {
+        Terms terms = instruments.terms(option);
+        List<Long> old = instruments.scenarios(option);
+        List<Held> inClasses =
+                positionsIn(option).stream().filter(Held::byPortfolio).toList();
+        for (Held held : inClasses) {
+            if (!followed(held.account()).entries().admitsScenarios(option, terms, gains)) {
                 forget(held.account());
+            }
+        }
+        instruments.setScenarios(option, gains);
+        for (Held held : inClasses) {
+            if (follows(held.account())) {
+                followed(held.account()).entries().replaceScenarios(option, terms, old);
             }
         }
     }
@@ -152,21 +167,23 @@ final class Engine {
         }
     }
 
-    private List<Withdrawn> positionsDependingOn(int instrument) {
-        IntArrayList affected = instruments.optionsOn(instrument);
-        if (instruments.terms(instrument).underlying() != instrument) {
-            affected.addInt(instrument);
+    private void add(Held held, long quantity) {
+        Exposure exposure = followed(held.account());
+        exposure.add(held.instrument(), quantity);
+        noteIfIrregular(held.account(), exposure);
+    }
+
+    private Exposure followed(int account) {
+        return Objects.requireNonNull(exposures[account]);
+    }
+
+    private List<Held> positionsIn(int instrument) {
+        List<Held> found = new ArrayList<>();
+        if (index.isHeld(instrument)) {
+            index.positions(instrument)
+                    .forEach((sleeve, method, quantity) -> found.add(
+                            new Held(totals.account(sleeve), method == Method.PORTFOLIO, instrument, quantity)));
         }
-        List<Withdrawn> found = new ArrayList<>();
-        affected.intStream().filter(index::isHeld).forEach(held -> {
-            Positions positions = index.positions(held);
-            for (int slot = 0; slot < positions.end; slot++) {
-                if (positions.quantity(slot) != 0) {
-                    int account = totals.account(Positions.sleeveIn(positions.data[slot]));
-                    found.add(new Withdrawn(account, held, positions.quantity(slot)));
-                }
-            }
-        });
         return found;
     }
 }

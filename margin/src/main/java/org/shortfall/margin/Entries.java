@@ -2,6 +2,7 @@ package org.shortfall.margin;
 
 import static org.shortfall.margin.Records.NO_SLOT;
 
+import java.util.List;
 import org.agrona.collections.Int2IntHashMap;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Method;
@@ -22,10 +23,10 @@ final class Entries {
     private final Method method;
     private final Int2IntHashMap slots;
 
-    Entries(ByInstrument index, Method method, int expectedPositions) {
+    Entries(ByInstrument index, Method method) {
         this.index = index;
         this.method = method;
-        slots = new Int2IntHashMap((int) (expectedPositions / LOAD_FACTOR), LOAD_FACTOR, NO_SLOT, false);
+        slots = new Int2IntHashMap(0, LOAD_FACTOR, NO_SLOT, false);
     }
 
     int size() {
@@ -33,7 +34,7 @@ final class Entries {
     }
 
     long quantity(int instrument) {
-        int slot = slots.get(key(instrument, POSITION));
+        int slot = positionSlot(instrument);
         return slot == NO_SLOT ? 0 : index.positions(instrument).quantity(slot);
     }
 
@@ -58,21 +59,20 @@ final class Entries {
         return terms.currency() == index.instruments().terms(terms.underlying()).currency()
                 && index.classes(terms.underlying())
                         .admits(
-                                slots.get(key(terms.underlying(), CLASS)),
+                                classSlot(terms.underlying()),
                                 index.instruments().scenarios(instrument),
                                 oldQuantity * terms.multiplier(),
                                 quantity * terms.multiplier());
     }
 
-    /** Reads the records other than its position that a trade would change. See {@link Book#prefetch}. */
-    long touchCharges(int instrument, Terms terms) {
-        if (method == Method.PORTFOLIO) {
-            int underlying = terms.kind().isOption() ? terms.underlying() : instrument;
-            int slot = slots.get(key(underlying, CLASS));
-            return slot == NO_SLOT ? 0 : index.classes(underlying).touch(slot);
-        }
-        int slot = terms.kind().isOption() ? slots.get(key(instrument, SHORT_OPTION)) : NO_SLOT;
-        return slot == NO_SLOT ? 0 : index.shortOptions(terms.underlying()).units(slot);
+    /** Where a position is in {@link Positions}, or {@link Records#NO_SLOT}. */
+    int positionSlot(int instrument) {
+        return slots.get(key(instrument, POSITION));
+    }
+
+    /** Where a class is in {@link Classes}, or {@link Records#NO_SLOT}. */
+    int classSlot(int underlying) {
+        return method == Method.PORTFOLIO ? slots.get(key(underlying, CLASS)) : NO_SLOT;
     }
 
     /** Changes a position, and with it the sleeve's totals. */
@@ -92,8 +92,24 @@ final class Entries {
         }
     }
 
+    /** Whether the class that holds this option could take a new vector for it. */
+    boolean admitsScenarios(int option, Terms terms, List<Long> gains) {
+        return index.classes(terms.underlying())
+                .admits(classSlot(terms.underlying()), gains, 0, quantity(option) * terms.multiplier());
+    }
+
+    /** An option in a class has a new vector. */
+    void replaceScenarios(int option, Terms terms, List<Long> old) {
+        Classes classes = index.classes(terms.underlying());
+        int slot = classSlot(terms.underlying());
+        long units = quantity(option) * terms.multiplier();
+        classes.setOption(slot, old, index.appliedMark(option), units, 0, index.totals());
+        classes.setOption(
+                slot, index.instruments().scenarios(option), index.appliedMark(option), 0, units, index.totals());
+    }
+
     private void setStockInClass(int stock, long units) {
-        int slot = slots.get(key(stock, CLASS));
+        int slot = classSlot(stock);
         if (slot != NO_SLOT) {
             index.classes(stock).setStock(slot, units, index.totals());
         }
@@ -102,7 +118,7 @@ final class Entries {
     private void setOptionInClass(int sleeve, int option, Terms terms, long oldQuantity, long quantity) {
         int underlying = terms.underlying();
         Classes classes = index.classes(underlying);
-        int slot = slots.get(key(underlying, CLASS));
+        int slot = classSlot(underlying);
         if (slot == NO_SLOT) {
             Terms head = index.instruments().terms(underlying);
             slot = classes.open(sleeve, head.kind() == Kind.STOCK ? quantity(underlying) * head.multiplier() : 0);

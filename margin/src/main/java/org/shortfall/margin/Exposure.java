@@ -19,7 +19,6 @@ import org.shortfall.model.Margin;
  * it. Those few positions are valued by the {@link Reference} each time.
  */
 final class Exposure {
-    static final int TOUCH_STEPS = 3;
 
     private static final long PER_CENT = Decimals.ONE / 100;
 
@@ -51,10 +50,10 @@ final class Exposure {
         instruments = index.instruments();
         totals = index.totals();
         usdSleeve = totals.open(account);
-        entries = new Entries(index, state.method, state.lots.instruments());
+        entries = new Entries(index, state.method);
         state.currencies()
                 .forEach(currency -> addCash(currency, state.cash(currency).amount()));
-        state.lots.forEach((instrument, _, _, quantity) -> add(instrument, quantity));
+        state.lots.forEachNet(this::add);
     }
 
     /** Whether the account's USD sleeve is all there is to it. */
@@ -74,11 +73,24 @@ final class Exposure {
         totals.add(Totals.equityCell(sleeve(currency)), amount);
     }
 
+    /** The account's lots have changed by {@code quantity}. A family that was set aside gets another try. */
+    void lotChanged(int instrument, long quantity) {
+        int family = instruments.terms(instrument).head(instrument);
+        if (hasSetAside() && familiesSetAside.removeIf(other -> other == family)) {
+            lotsOf(family).forEach(lot -> add(lot.instrument(), Lots.narrow(lot.quantity())));
+        } else {
+            add(instrument, quantity);
+        }
+    }
+
     /** Adds to a position. The quantity may be {@link Lots#WIDE}. */
     void add(int instrument, long quantity) {
+        if (quantity == 0) {
+            return;
+        }
         Terms terms = instruments.terms(instrument);
-        int family = terms.kind().isOption() ? terms.underlying() : instrument;
-        if (quantity == 0 || (hasSetAside() && familiesSetAside.contains(family))) {
+        int family = terms.head(instrument);
+        if (hasSetAside() && familiesSetAside.contains(family)) {
             return;
         }
         long old = entries.quantity(instrument);
@@ -92,13 +104,13 @@ final class Exposure {
         }
     }
 
-    /** Reads what a trade would change, a level of pointers deeper at each step. See {@link Book#prefetch}. */
-    long touch(int step, int instrument) {
-        return switch (step) {
-            case 0 -> totals.cells()[Totals.equityCell(usdSleeve)] + dependencies.feedMask() + entries.size();
-            case 1 -> entries.quantity(instrument);
-            default -> entries.touchCharges(instrument, instruments.terms(instrument));
-        };
+    Entries entries() {
+        return entries;
+    }
+
+    /** For {@link Prefetcher}. */
+    long touch() {
+        return totals.cells()[Totals.equityCell(usdSleeve)] + dependencies.feedMask();
     }
 
     void close() {
@@ -189,7 +201,13 @@ final class Exposure {
 
     private List<Lot> lotsSetAside() {
         List<Lot> lots = new ArrayList<>();
-        familiesSetAside.forEach(family -> members(family).forEachInt(member -> lots.addAll(state.lots.of(member))));
+        familiesSetAside.forEach(family -> lots.addAll(lotsOf(family)));
+        return lots;
+    }
+
+    private List<Lot> lotsOf(int family) {
+        List<Lot> lots = new ArrayList<>();
+        members(family).forEachInt(member -> lots.addAll(state.lots.of(member)));
         return lots;
     }
 

@@ -17,7 +17,7 @@ final class Lots {
     /** Stands for a quantity that does not fit a long. */
     static final long WIDE = Long.MIN_VALUE;
 
-    private static final int PAGE_LOTS = 64;
+    private static final int PAGE_LOTS = 32;
     private static final long OPENED = 1;
 
     /** Each holds its count of lots, then a key and a quantity for each. Only a sole page may be empty. */
@@ -33,6 +33,12 @@ final class Lots {
     interface Visitor {
         /** If {@code quantity} is {@link #WIDE}, {@link #exact} has the real one. */
         void lot(int instrument, int book, boolean opened, long quantity);
+    }
+
+    @FunctionalInterface
+    interface NetVisitor {
+        /** The quantity may be zero, and then means nothing. */
+        void position(int instrument, long quantity);
     }
 
     static long narrow(BigInteger quantity) {
@@ -92,14 +98,9 @@ final class Lots {
         store(page, ~end(pages[page]), key(instrument, book) | (opened ? OPENED : 0), quantity);
     }
 
-    /** Reads the page where an instrument's lots start, to bring it into the cache. */
-    long touch(int instrument) {
-        long[] page = pages[pageOf(key(instrument, 0))];
-        long sum = 0;
-        for (int at = 0; at < page.length; at += 16) {
-            sum += page[at];
-        }
-        return sum;
+    /** The page that a lot belongs in, for {@link Prefetcher} to read. */
+    long[] page(int instrument, int book) {
+        return pages[pageOf(key(instrument, book))];
     }
 
     BigInteger quantity(int instrument, int book) {
@@ -119,18 +120,22 @@ final class Lots {
         visit(0, Long.MAX_VALUE, visitor);
     }
 
-    /** How many instruments the lots are in. */
-    int instruments() {
-        int count = 0;
-        long last = -1;
+    /** Visits each instrument's sum over the books, which is {@link #WIDE} if adding them up passes a long. */
+    void forEachNet(NetVisitor visitor) {
+        int instrument = 0;
+        long net = 0;
         for (int page = 0; page < pageCount; page++) {
-            for (int at = 1; at < end(pages[page]); at += 2) {
-                long instrument = pages[page][at] >>> 32;
-                count += instrument == last ? 0 : 1;
-                last = instrument;
+            long[] lots = pages[page];
+            for (int at = 1; at < end(lots); at += 2) {
+                if (lots[at] >>> 32 != instrument) {
+                    visitor.position(instrument, net);
+                    instrument = (int) (lots[at] >>> 32);
+                    net = 0;
+                }
+                net = isWideSum(net, lots[at + 1]) ? WIDE : net + lots[at + 1];
             }
         }
-        return count;
+        visitor.position(instrument, net);
     }
 
     /** Those that are not zero. */
@@ -182,11 +187,13 @@ final class Lots {
     }
 
     private int pageOf(long key) {
-        if (pageCount == 1) {
-            return 0;
+
+        int page = 0;
+        for (int span = pageCount; span > 1; span -= span / 2) {
+            // With no branch to guess wrong, the processor can run ahead to the next fill's search.
+            page += (span / 2) & (int) ~((key - floors[page + span / 2]) >> 63);
         }
-        int found = Arrays.binarySearch(floors, 1, pageCount, key);
-        return found >= 0 ? found : ~found - 1;
+        return page;
     }
 
     /** The key's index, or the complement of where it would go. A straight scan lets the memory be read ahead. */

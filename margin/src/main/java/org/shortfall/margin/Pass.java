@@ -17,7 +17,7 @@ public final class Pass {
 
     @FunctionalInterface
     interface Visit {
-        /** Returns the work done, in positions. */
+        /** Returns the work done. */
         int account(int account);
     }
 
@@ -27,7 +27,7 @@ public final class Pass {
         this.visit = visit;
     }
 
-    /** Visits accounts until about {@code work} positions have been handled. Returns whether the pass is done. */
+    /** Visits accounts until about this much work is done. Returns whether the pass is done. */
     public boolean advance(int work) {
         long done = 0;
         while (done < work && !isDone()) {

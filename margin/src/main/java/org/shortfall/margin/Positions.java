@@ -22,7 +22,20 @@ final class Positions extends Quantities {
         this.hasScenarios = hasScenarios;
     }
 
-    static int sleeveIn(long record) {
+    @FunctionalInterface
+    interface Visitor {
+        void position(int sleeve, Method method, long quantity);
+    }
+
+    void forEach(Visitor visitor) {
+        for (int slot = 0; slot < end; slot++) {
+            if (quantity(slot) != 0) {
+                visitor.position(sleeveIn(data[slot]), method(column(data[slot])), quantity(slot));
+            }
+        }
+    }
+
+    private static int sleeveIn(long record) {
         return ownerIn(record) >>> 1;
     }
 
@@ -110,12 +123,16 @@ final class Positions extends Quantities {
         return (int) Long.rotateLeft(record, 1) & 3;
     }
 
+    private static Method method(int column) {
+        return column >= 2 ? Method.PORTFOLIO : Method.RULES;
+    }
+
     private static boolean isShort(int column) {
         return (column & 1) != 0;
     }
 
     private long chargeEach(int column, long mark) {
-        Method method = column >= 2 ? Method.PORTFOLIO : Method.RULES;
+        Method method = method(column);
         if (terms.kind().isOption() && (isShort(column) || Rules.joinsClass(method, hasScenarios))) {
             return 0;
         }

@@ -18,7 +18,7 @@ final class ShortOptions extends Records {
         optionRate = underlying.rates().optionRate();
     }
 
-    long units(int slot) {
+    private long units(int slot) {
         return Quantities.quantityIn(data[WIDTH * slot + UNITS_AND_CELL]);
     }
 

@@ -36,6 +36,11 @@ public record Terms(
         rates = rates.equals(Rates.DEFAULT) ? Rates.DEFAULT : rates;
     }
 
+    /** The instrument that heads this one's family: an option's underlying, or else itself. */
+    int head(int instrument) {
+        return kind.isOption() ? underlying : instrument;
+    }
+
     public static Terms of(Instrument instrument, int underlying, int currency, int feed) {
         return new Terms(
                 instrument.kind(),

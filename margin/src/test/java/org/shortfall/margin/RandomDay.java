@@ -143,6 +143,8 @@ final class RandomDay {
     private void fill(int account, int desk, int instrument, long quantity) {
         Listing listing = plain.listing(instrument);
         long price = inputs.nextMark(listing);
+        book.expectFill(account, desk, instrument);
+        book.prefetch();
         book.fill(account, desk, instrument, quantity, price);
         plain.account(account).fill(desk, instrument, listing.terms(), quantity, price);
     }

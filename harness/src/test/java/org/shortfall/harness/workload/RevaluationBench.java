@@ -62,8 +62,7 @@ public final class RevaluationBench {
         final long[] slicedNs = new long[epochs];
         final long[] fillsNs = new long[epochs];
         final long[] waitsNs = new long[batches.size()];
-        final int[] traders = new int[Book.PREFETCH_FILLS];
-        final int[] traded = new int[Book.PREFETCH_FILLS];
+
         long clockNs;
         long crossings;
         Pass sweep;
@@ -102,11 +101,8 @@ public final class RevaluationBench {
         }
 
         void prefetch(List<Fill> fills) {
-            for (int i = 0; i < fills.size(); i++) {
-                traders[i] = fills.get(i).account();
-                traded[i] = fills.get(i).instrument();
-            }
-            book.prefetch(traders, traded, fills.size());
+            fills.forEach(fill -> book.expectFill(fill.account(), fill.book(), fill.instrument()));
+            book.prefetch();
         }
 
         long timeNs(Runnable work) {

@@ -1,0 +1,89 @@
+package org.shortfall.margin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.margin.Fixtures.price;
+
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.junit.jupiter.api.Test;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.Kind;
+import org.shortfall.model.Margin;
+import org.shortfall.model.Method;
+import org.shortfall.model.Rates;
+
+class ExampleTest {
+    private final Book book = new Book();
+    private final List<String> names = new ArrayList<>();
+
+    @Test
+    void theExampleFilesGiveTheExpectedAnswers() throws IOException {
+        for (List<String> row : rows("instruments")) {
+            book.defineInstrument(id(row.get(0)), terms(row), price(row.get(2)));
+        }
+        for (List<String> row : rows("scenarios")) {
+            book.setScenarios(
+                    id(row.get(0)), row.stream().skip(1).map(Fixtures::price).toList());
+        }
+        for (List<String> row : rows("accounts")) {
+            book.defineAccount(id(row.get(0)), Method.valueOf(row.get(1).toUpperCase(Locale.ROOT)));
+            book.addCash(id(row.get(0)), Terms.USD, new BigDecimal(row.get(2)));
+        }
+        book.sweep((_, _) -> {}).finish();
+        for (List<String> row : rows("positions")) {
+            book.open(id(row.get(0)), id(row.get(1)), id(row.get(2)), Long.parseLong(row.get(3)));
+        }
+        for (List<String> row : rows("fills")) {
+            book.fill(id(row.get(2)), id(row.get(3)), id(row.get(4)), Long.parseLong(row.get(5)), price(row.get(6)));
+        }
+        for (List<String> row : rows("prices")) {
+            book.setMark(id(row.get(0)), price(row.get(1)));
+        }
+
+        assertThat(rows("expected")).hasSize(6).allSatisfy(expected -> {
+            int account = id(expected.getFirst());
+            assertThat(columns(book.value(account))).isEqualTo(expected.subList(1, 5));
+            assertThat(columns(Reference.value(book.holdings(account), book.market())))
+                    .isEqualTo(expected.subList(1, 5));
+        });
+    }
+
+    private Terms terms(List<String> row) {
+        return new Terms(
+                Kind.valueOf(row.get(1).toUpperCase(Locale.ROOT)),
+                row.get(3).isEmpty() ? 1 : Long.parseLong(row.get(3)),
+                id(row.get(4)),
+                price("0" + row.get(5)),
+                price("0" + row.get(6)),
+                Rates.DEFAULT,
+                Instrument.ALWAYS_LIQUID,
+                Terms.USD,
+                0);
+    }
+
+    private static List<String> columns(Valuation valuation) {
+        Margin margin = valuation.margin();
+        return List.of(margin.equity(), margin.requirement(), margin.excess(), margin.shortfall()).stream()
+                .map(BigDecimal::toPlainString)
+                .toList();
+    }
+
+    private int id(String name) {
+        if (!names.contains(name)) {
+            names.add(name);
+        }
+        return names.indexOf(name);
+    }
+
+    private static List<List<String>> rows(String kind) throws IOException {
+        return Files.readAllLines(Path.of("..", "example", kind + ".csv")).stream()
+                .skip(1)
+                .map(line -> List.of(line.split(",", -1)))
+                .toList();
+    }
+}

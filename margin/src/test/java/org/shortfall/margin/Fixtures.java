@@ -1,0 +1,27 @@
+package org.shortfall.margin;
+
+import java.math.BigDecimal;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.Kind;
+import org.shortfall.model.Rates;
+
+/** Terms with the default rates, in USD on feed 0. */
+final class Fixtures {
+    static final Terms STOCK = terms(Kind.STOCK, 1, Terms.NO_UNDERLYING, 0);
+
+    private Fixtures() {}
+
+    static long price(String text) {
+        return Decimals.of("price", new BigDecimal(text));
+    }
+
+    static Terms option(Kind kind, int underlying, String strike) {
+        return terms(kind, 100, underlying, price(strike));
+    }
+
+    static Terms terms(Kind kind, long multiplier, int underlying, long strike) {
+        return new Terms(
+                kind, multiplier, underlying, strike, 0, Rates.DEFAULT, Instrument.ALWAYS_LIQUID, Terms.USD, 0);
+    }
+}
