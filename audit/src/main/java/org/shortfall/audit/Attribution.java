@@ -3,13 +3,18 @@ package org.shortfall.audit;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 import org.shortfall.margin.Holdings;
+import org.shortfall.margin.Listing;
 import org.shortfall.margin.Market;
 import org.shortfall.margin.Reference;
+import org.shortfall.margin.Terms;
 import org.shortfall.model.Margin;
 import org.shortfall.model.Method;
 import org.shortfall.model.Movement;
 import org.shortfall.model.Movement.Change;
+import org.shortfall.model.Rates;
 import org.shortfall.model.Tag;
 
 /** Splits a change of margin by cause. It values the account after each cause in turn, so the differences add up. */
@@ -20,7 +25,9 @@ final class Attribution {
     private final Reconstruction reconstruction;
     private final Tag from;
     private final Holdings opening;
+    private final Supplier<Holdings> untraded;
     private final Market openingMarket;
+    private final IntUnaryOperator openingSplits;
     private final List<Reconstruction.Payment> payments;
 
     /** Starts at the reconstruction's present position, where the account may not be known yet. */
@@ -29,6 +36,8 @@ final class Attribution {
         this.reconstruction = reconstruction;
         from = reconstruction.state().tag();
         opening = Objects.requireNonNullElse(reconstruction.holdings(account), NOTHING);
+        untraded = reconstruction.holdings(account) == null ? () -> NOTHING : reconstruction.followUntraded(account);
+        openingSplits = reconstruction.state().splitCounts();
         openingMarket = reconstruction.state().frozenMarket();
         payments = reconstruction.recordPayments();
     }
@@ -36,15 +45,19 @@ final class Attribution {
     /** Ends at the reconstruction's present position, where the account holds {@code closing}. */
     Movement finish(Holdings closing) {
         Market market = reconstruction.state().presentMarket();
-        Market laterMarks =
-                id -> openingMarket.listing(id).withMark(market.listing(id).mark());
-        Holdings onLaterMethod = new Holdings(closing.method(), opening.incomplete(), opening.cash(), opening.lots());
+        IntUnaryOperator splits = reconstruction.state().splitCounts();
+        Market laterMarks = id -> splits.applyAsInt(id) == openingSplits.applyAsInt(id)
+                ? openingMarket.listing(id).withMark(market.listing(id).mark())
+                : withRates(
+                        market.listing(id), openingMarket.listing(id).terms().rates());
+        Holdings held = untraded.get();
+        Holdings onLaterMethod = new Holdings(closing.method(), held.incomplete(), held.cash(), held.lots());
         Holdings paid = onLaterMethod;
         for (Reconstruction.Payment payment : payments) {
             paid = paid.withCash(payment.currency(), payment.amount());
         }
         Margin before = margin(opening, openingMarket);
-        Margin afterPrices = margin(opening, laterMarks);
+        Margin afterPrices = margin(held, laterMarks);
         Margin afterTerms = margin(onLaterMethod, market);
         Margin afterCash = margin(paid, market);
         Margin after = margin(closing, market);
@@ -58,6 +71,22 @@ final class Attribution {
                 Change.between(afterPrices, afterTerms),
                 Change.between(afterTerms, afterCash),
                 Change.between(afterCash, after));
+    }
+
+    /** An instrument that has split can only be valued in its new shares. */
+    private static Listing withRates(Listing later, Rates rates) {
+        Terms terms = later.terms();
+        Terms onEarlierRates = new Terms(
+                terms.kind(),
+                terms.multiplier(),
+                terms.underlying(),
+                terms.strike(),
+                terms.contractMargin(),
+                rates,
+                terms.liquidQuantity(),
+                terms.currency(),
+                terms.feed());
+        return new Listing(onEarlierRates, later.mark(), later.scenarios(), later.overridden());
     }
 
     private static Margin margin(Holdings holdings, Market market) {

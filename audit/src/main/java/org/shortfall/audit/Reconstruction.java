@@ -6,8 +6,11 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.AccountCopy;
 import org.shortfall.ledger.BookEffects;
@@ -18,6 +21,8 @@ import org.shortfall.ledger.Listing;
 import org.shortfall.ledger.Names;
 import org.shortfall.ledger.ShardState;
 import org.shortfall.ledger.Valuation;
+import org.shortfall.ledger.actions.Settlement;
+import org.shortfall.ledger.actions.Settlements;
 import org.shortfall.margin.Book;
 import org.shortfall.margin.Holdings;
 import org.shortfall.margin.Reference;
@@ -38,6 +43,8 @@ final class Reconstruction implements Effects {
     private final Predicate<String> chosen;
     private final Book store = new Book();
     private final BitSet kept = new BitSet();
+    private Settlements expiries = new Settlements();
+    private @Nullable Book untraded;
     private int namesSeen;
     private LongConsumer atEachPosition = _ -> {};
     private @Nullable List<Payment> payments;
@@ -62,9 +69,30 @@ final class Reconstruction implements Effects {
         return payments;
     }
 
+    /** Returns the account as it is now but for later splits and expiries, whenever asked. It must be known. */
+    Supplier<Holdings> followUntraded(String account) {
+        closeExpired();
+        int id = state.names().accounts().id(account);
+        Book copy = new Book();
+        copy.read(id, ByteBuffer.wrap(store.write(id)));
+        untraded = copy;
+        return () -> {
+            closeExpired();
+            return copy.holdings(id);
+        };
+    }
+
+    private void closeExpired() {
+        if (!expiries.isEmpty()) {
+            toHolders(expiries::closeAll);
+            expiries = new Settlements();
+        }
+    }
+
     /** Null if the shard does not know the account. */
     @Nullable
     Holdings holdings(String account) {
+        closeExpired();
         int id = state.names().accounts().id(account);
         return id >= 0 && store.hasAccount(id) ? store.holdings(id) : null;
     }
@@ -83,6 +111,7 @@ final class Reconstruction implements Effects {
     }
 
     private @Nullable AccountCopy copy(String account, FrozenMarket market) {
+        closeExpired();
         int id = state.names().accounts().id(account);
         return id >= 0 && store.hasAccount(id)
                 ? new AccountCopy(state.tag(), store.write(id), market, state.names())
@@ -171,6 +200,29 @@ final class Reconstruction implements Effects {
     public void listed(Listing listing, Terms terms) {
         store.defineInstrument(listing.id(), terms, listing.mark());
     }
+
+    @Override
+    public void toHolders(Consumer<Book> change) {
+        change.accept(store);
+        if (untraded != null) {
+            change.accept(untraded);
+        }
+    }
+
+    @Override
+    public void toAccount(int account, ObjIntConsumer<Book> change) {
+        if (keeps(account)) {
+            change.accept(store, account);
+        }
+    }
+
+    @Override
+    public void expired(Settlement settlement) {
+        expiries.add(settlement);
+    }
+
+    @Override
+    public void repriced(int instrument, long mark, boolean overridden) {}
 
     @Override
     public void scenarios(int instrument, List<Long> gains) {}

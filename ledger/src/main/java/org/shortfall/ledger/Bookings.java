@@ -20,6 +20,7 @@ final class Bookings {
     private final Instruments instruments;
     private final Identities identities;
     private final Suspense suspense;
+    private final Trades trades;
     private final Effects effects;
 
     Bookings(Sections state, Effects effects) {
@@ -29,6 +30,7 @@ final class Bookings {
         instruments = state.instruments;
         identities = state.identities;
         suspense = state.suspense;
+        trades = new Trades(state, effects);
         this.effects = effects;
     }
 
@@ -42,9 +44,9 @@ final class Bookings {
         if (instruments.refusesPrice(instrument, price)) {
             return instruments.negativePrice(instrument);
         }
-        Need need = need(account, instrument, price);
+        Need need = needOfTrade(account, instrument, price, timeNs);
         if (need == null) {
-            effects.trade(account, book, instrument, quantity, price);
+            trades.trade(account, book, instrument, quantity, price, timeNs);
         } else if (suspense.isFull()) {
             return Suspense.FULL;
         } else {
@@ -79,7 +81,7 @@ final class Bookings {
     Verdict opening(int account, int book, int instrument, long quantity) {
         Need need = need(account, instrument, 0);
         if (need == null) {
-            effects.opening(account, book, instrument, quantity);
+            trades.opening(progress.position(), account, book, instrument, quantity);
             return Verdict.SAVED;
         }
         OpeningPosition opening = new OpeningPosition(
@@ -129,9 +131,10 @@ final class Bookings {
     void place(long position, Fill fill) {
         int account = names.accounts().id(fill.account());
         int instrument = names.instruments().id(fill.instrument());
-        Need need = need(account, instrument, fill.price());
+        Need need = needOfTrade(account, instrument, fill.price(), fill.timeNs());
         if (need == null) {
-            effects.trade(account, names.books().id(fill.book()), instrument, fill.quantity(), fill.price());
+            trades.trade(
+                    account, names.books().id(fill.book()), instrument, fill.quantity(), fill.price(), fill.timeNs());
         } else {
             suspense.add(position, fill, need);
         }
@@ -142,7 +145,7 @@ final class Bookings {
         int instrument = names.instruments().id(opening.instrument());
         Need need = need(account, instrument, 0);
         if (need == null) {
-            effects.opening(account, names.books().id(opening.book()), instrument, opening.quantity());
+            trades.opening(position, account, names.books().id(opening.book()), instrument, opening.quantity());
         } else {
             suspense.add(position, opening, need);
         }
@@ -157,6 +160,11 @@ final class Bookings {
         } else {
             suspense.add(position, cash, need);
         }
+    }
+
+    private @Nullable Need needOfTrade(int account, int instrument, long price, long timeNs) {
+        Need need = need(account, instrument, price);
+        return need != null || trades.admits(instrument, timeNs) ? need : Need.instrument(instrument);
     }
 
     /** A negative price that was saved before its instrument turned out to be no future can only go on waiting. */

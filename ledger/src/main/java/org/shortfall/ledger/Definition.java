@@ -4,6 +4,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.margin.Terms;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
@@ -15,7 +16,11 @@ import org.shortfall.protocol.ByteWriter;
  * All of an instrument but its mark: as the user gave it, with its names resolved, and its scenario vector if it has
  * one. It is stored by hand, as a wide book has a million of them in every snapshot.
  */
-record Definition(Instrument given, Terms terms, List<Long> scenarios) {
+record Definition(
+        Instrument given,
+        Terms terms,
+        List<Long> scenarios,
+        @Nullable StandIn standIn) {
     /** The stored code of a kind is its place here. */
     private static final Kind[] KINDS = {Kind.STOCK, Kind.BOND, Kind.FUTURE, Kind.CALL, Kind.PUT, Kind.FX};
 
@@ -29,7 +34,12 @@ record Definition(Instrument given, Terms terms, List<Long> scenarios) {
                 underlying == null ? Terms.NO_UNDERLYING : instruments.id(underlying),
                 given.currency().equals(Instrument.BASE_CURRENCY) ? Terms.USD : instruments.id(given.currency()),
                 feeds.id(given.feed()));
-        return new Definition(given, terms, scenarios);
+        return new Definition(given, terms, scenarios, null);
+    }
+
+    /** A stand-in follows from {@link Adjustments}, so it is not stored here. */
+    Definition withStandIn(@Nullable StandIn mark) {
+        return new Definition(given, terms, scenarios, mark);
     }
 
     Listing listing(int id, long mark, long markTimeNs) {

@@ -32,8 +32,10 @@ final class Definitions {
         return verdict;
     }
 
-    Verdict instrument(Instrument given) {
-        Definition old = instruments.find(names.intern(given.instrument()));
+    Verdict instrument(Instrument sent) {
+        int id = names.intern(sent.instrument());
+        Instrument given = state.adjustments.inPresentShares(id, sent);
+        Definition old = instruments.find(id);
         Verdict refusal = refusal(given, old);
         if (refusal != null) {
             return refusal;
@@ -54,15 +56,17 @@ final class Definitions {
         Need need = need(given);
         if (need == null) {
             int id = names.id(given.instrument());
-            instruments.define(id, given);
+            instruments.define(id, state.adjustments.inPresentShares(id, given));
             met.accept(Need.instrument(id));
         } else {
             suspense.add(position, given, need);
         }
     }
 
-    Verdict scenarios(Scenarios scenarios) {
-        Definition old = instruments.find(names.intern(scenarios.instrument()));
+    Verdict scenarios(Scenarios sent) {
+        int id = names.intern(sent.instrument());
+        Scenarios scenarios = new Scenarios(sent.instrument(), state.adjustments.inPresentShares(id, sent.gains()));
+        Definition old = instruments.find(id);
         if (old == null && suspense.isFull()) {
             return Suspense.FULL;
         }

@@ -5,9 +5,12 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.actions.Settlement;
+import org.shortfall.ledger.actions.Settlements;
 import org.shortfall.margin.Book;
 import org.shortfall.margin.Terms;
 import org.shortfall.model.Method;
@@ -22,6 +25,7 @@ final class Dispatcher implements Effects {
     private final int[] latestRowCounts;
     private final IntArrayList markedInstruments = new IntArrayList();
     private final LongArrayList marks = new LongArrayList();
+    private Settlements expiries = new Settlements();
     private int input = -1;
     private boolean hasOpenings;
 
@@ -34,6 +38,10 @@ final class Dispatcher implements Effects {
 
     /** Ends the body. Returns whether its outcomes are final only once the partitions have taken their steps. */
     boolean send(Tag before, Tag after, Verdicts verdicts) {
+        if (!expiries.isEmpty()) {
+            toEveryMarket(expiries::closeAll);
+            expiries = new Settlements();
+        }
         for (int index = 0; index < changes.length; index++) {
             Changes share = changes[index];
             if (share != null) {
@@ -118,6 +126,34 @@ final class Dispatcher implements Effects {
         markedInstruments.clear();
         marks.clear();
         toEveryMarket(book -> book.setMarks(instruments, prices, instruments.length));
+    }
+
+    @Override
+    public void repriced(int instrument, long mark, boolean overridden) {
+        toEveryMarket(book -> {
+            book.setOverridden(instrument, overridden);
+            book.setMark(instrument, mark);
+        });
+    }
+
+    @Override
+    public void toHolders(Consumer<Book> change) {
+        toEveryMarket(change);
+    }
+
+    @Override
+    public void toAccount(int account, ObjIntConsumer<Book> change) {
+        changesOf(account).toAccount(book -> change.accept(book, partitions.localId(account)));
+    }
+
+    @Override
+    public void expired(Settlement settlement) {
+        expiries.add(settlement);
+    }
+
+    @Override
+    public void epochNeededAt(long timeNs) {
+        listener.epochNeededAt(timeNs);
     }
 
     private void toEveryMarket(Consumer<Book> change) {

@@ -3,6 +3,10 @@ package org.shortfall.ledger;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
+import org.shortfall.ledger.actions.Settlement;
+import org.shortfall.margin.Book;
 import org.shortfall.margin.Terms;
 import org.shortfall.model.Method;
 import org.shortfall.model.Tag;
@@ -44,6 +48,21 @@ public interface Effects {
     void mark(int instrument, long price);
 
     void epoch(Tag tag, Epoch epoch);
+
+    /** Sets a mark that is not simply the latest tick, or that is so again. */
+    void repriced(int instrument, long mark, boolean overridden);
+
+    /** A split's change to whichever accounts it concerns. It is run on each book of accounts. */
+    void toHolders(Consumer<Book> change);
+
+    /** A change that depends on what the account holds. It is given the account's book, and its id there. */
+    void toAccount(int account, ObjIntConsumer<Book> change);
+
+    /** Closes every lot of an instrument. */
+    void expired(Settlement settlement);
+
+    /** The next split takes effect with the first epoch of this time or later. */
+    default void epochNeededAt(long timeNs) {}
 
     /** An account from a snapshot, as {@link org.shortfall.margin.Book#write} gave it. */
     void restored(int account, ByteBuffer holdings);

@@ -24,7 +24,12 @@ public final class FrozenMarket implements Market {
     @Override
     public org.shortfall.margin.Listing listing(int instrument) {
         Definition definition = definition(instrument);
-        return new org.shortfall.margin.Listing(definition.terms(), marks[instrument], definition.scenarios(), false);
+        StandIn standIn = definition.standIn();
+        return new org.shortfall.margin.Listing(
+                definition.terms(),
+                standIn == null ? marks[instrument] : standIn.mark(),
+                definition.scenarios(),
+                standIn != null && standIn.overridden());
     }
 
     /** The defined instruments, by id. */

@@ -2,18 +2,17 @@ package org.shortfall.ledger;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.actions.Quote;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.margin.Market;
 import org.shortfall.margin.Terms;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
-import org.shortfall.model.Limits;
 import org.shortfall.model.Tick;
 import org.shortfall.protocol.ByteReader;
-import org.shortfall.protocol.Epoch;
-import org.shortfall.protocol.Marks;
 
 /** Each instrument's definition and its latest mark. */
 final class Instruments implements Section {
@@ -53,6 +52,11 @@ final class Instruments implements Section {
         return id >= 0 && id < definitions.length ? definitions[id] : null;
     }
 
+    /** For an instrument that is listed. */
+    Definition get(int id) {
+        return Objects.requireNonNull(find(id));
+    }
+
     boolean isListed(int id) {
         return find(id) != null;
     }
@@ -84,16 +88,17 @@ final class Instruments implements Section {
     void define(int id, Instrument given) {
         Definition old = find(id);
         Definition definition = Definition.of(given, old == null ? List.of() : old.scenarios(), names, feeds);
-        put(id, definition);
+        put(id, old == null ? definition : definition.withStandIn(old.standIn()));
         if (old == null || timesNs[id] == Listing.NEVER_TICKED || refusesPrice(id, marks[id])) {
             marks[id] = given.price();
             timesNs[id] = Listing.NEVER_TICKED;
         }
         effects.listed(definition.listing(id, marks[id], timesNs[id]), definition.terms());
+        restoreStandIn(id);
     }
 
     void setScenarios(int id, Definition old, List<Long> gains) {
-        put(id, new Definition(old.given(), old.terms(), gains));
+        put(id, new Definition(old.given(), old.terms(), gains, old.standIn()));
         effects.scenarios(id, gains);
     }
 
@@ -109,45 +114,40 @@ final class Instruments implements Section {
         published = definitions;
     }
 
-    Verdict tick(Tick tick) {
-        int id = names.id(tick.instrument());
-        Definition definition = find(id);
-        if (definition == null) {
-            return Verdict.refused("instrument " + tick.instrument() + " is not defined");
-        }
-        if (refusesPrice(id, tick.price())) {
-            return negativePrice(id);
-        }
-        if (tick.timeNs() < 0) {
-            return Verdict.refused("the tick is dated before 1970");
-        }
-        if (!takeIfLatest(id, tick.price(), tick.timeNs())) {
-            return Verdict.DUPLICATE;
-        }
-        effects.ticked(definition.listing(id, tick.price(), tick.timeNs()));
-        return Verdict.SAVED;
+    /** With none, the latest tick is the mark again. */
+    void setStandIn(int id, @Nullable StandIn standIn) {
+        put(id, get(id).withStandIn(standIn));
+        effects.repriced(id, standIn == null ? marks[id] : standIn.mark(), standIn != null && standIn.overridden());
     }
 
-    /** A mark that the shard can't use is passed over, as an epoch has nobody to refuse it to. */
-    void apply(Epoch epoch) {
-        if (epoch.undateAfterNs() != Epoch.KEEP_DATES) {
-            long afterNs = Math.max(0, epoch.undateAfterNs());
-            Arrays.setAll(timesNs, id -> timesNs[id] > afterNs ? 0 : timesNs[id]);
-        }
-        Marks changed = epoch.marks();
-        for (int row = 0; row < changed.size(); row++) {
-            int id = changed.instrument(row);
-            long price = changed.price(row);
-            if (isListed(id) && !refusesPrice(id, price) && price >= -Limits.MAX_PRICE && price <= Limits.MAX_PRICE) {
-                long before = marks[id];
-                if (takeIfLatest(id, price, changed.timeNs(row)) && price != before) {
-                    effects.mark(id, price);
-                }
-            }
+    /** After a tick record was taken. */
+    void announceTick(int id) {
+        effects.ticked(get(id).listing(id, marks[id], timesNs[id]));
+        restoreStandIn(id);
+    }
+
+    /** A listing carries the latest tick, for the price desk, and has just made it the mark. */
+    private void restoreStandIn(int id) {
+        StandIn standIn = get(id).standIn();
+        if (standIn != null) {
+            setStandIn(id, standIn);
         }
     }
 
-    private boolean takeIfLatest(int id, long price, long timeNs) {
+    /** The opening price, until there is one. */
+    Quote latestTick(int id) {
+        return Quote.seen(marks[id], timesNs[id]);
+    }
+
+    long latestPrice(int id) {
+        return marks[id];
+    }
+
+    void undateAfter(long limitNs) {
+        Arrays.setAll(timesNs, id -> timesNs[id] > limitNs ? 0 : timesNs[id]);
+    }
+
+    boolean takeIfLatest(int id, long price, long timeNs) {
         if (!Tick.supersedes(timeNs, price, timesNs[id], marks[id])) {
             return false;
         }

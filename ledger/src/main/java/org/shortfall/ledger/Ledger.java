@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.margin.Book;
+import org.shortfall.model.ActionList;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Margin;
 import org.shortfall.model.Tag;
@@ -195,6 +196,10 @@ public final class Ledger {
     /** The oldest inputs in suspense. */
     public void suspense(int limit, Consumer<List<Suspended>> done) {
         front.execute(() -> done.accept(state.sections.suspense.oldest(limit, state.sections.instruments::isListed)));
+    }
+
+    public void actions(Consumer<ActionList> done) {
+        front.execute(() -> done.accept(state.actions.list()));
     }
 
     public void catalogue(Consumer<List<Listing>> done) {

@@ -11,6 +11,9 @@ public interface LedgerListener {
     /** An epoch was applied, also while catching up. No answer can carry its tag before this returns. */
     default void epoch(Tag tag, Epoch epoch) {}
 
+    /** A split waits for an epoch of this time or later, however quiet the shard. None does if it is the largest long. */
+    default void epochNeededAt(long timeNs) {}
+
     /** An epoch's sweep has ended. Called for every epoch that was valued, also when nothing crossed. */
     default void swept(Crossings crossings) {}
 

@@ -1,19 +1,22 @@
 package org.shortfall.ledger;
 
-import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Queue;
 import org.shortfall.model.Account;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.CloseSource;
+import org.shortfall.model.Expiry;
 import org.shortfall.model.Fill;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Outcome;
+import org.shortfall.model.PriceOverride;
+import org.shortfall.model.PriceRelease;
 import org.shortfall.model.Scenarios;
 import org.shortfall.model.SettledRange;
+import org.shortfall.model.Split;
 import org.shortfall.model.Tick;
 import org.shortfall.protocol.Records;
 
@@ -21,12 +24,17 @@ import org.shortfall.protocol.Records;
 final class RecordsApplier {
     private final Sections state;
     private final Bookings bookings;
-    private final Queue<Need> met = new ArrayDeque<>();
+    private final Queue<Need> met;
+    private final Ticks ticks;
+    private final Actions actions;
     private final Definitions definitions;
 
-    RecordsApplier(Sections state, Bookings bookings) {
+    RecordsApplier(Sections state, Ticks ticks, Actions actions, Bookings bookings) {
         this.state = state;
         this.bookings = bookings;
+        met = state.met;
+        this.ticks = ticks;
+        this.actions = actions;
         definitions = new Definitions(state, met::add);
     }
 
@@ -48,7 +56,11 @@ final class RecordsApplier {
 
     /** Such an input has no identity but its request's. All others can tell a repeat by themselves. */
     private static boolean setsTerms(Input input) {
-        return input instanceof Account || input instanceof Instrument || input instanceof Scenarios;
+        return input instanceof Account
+                || input instanceof Instrument
+                || input instanceof Scenarios
+                || input instanceof PriceOverride
+                || input instanceof PriceRelease;
     }
 
     private Verdict applyOrRefuse(Input input) {
@@ -57,7 +69,11 @@ final class RecordsApplier {
                 case Account account -> definitions.account(account);
                 case Instrument instrument -> definitions.instrument(instrument);
                 case Scenarios scenarios -> definitions.scenarios(scenarios);
-                case Tick tick -> state.instruments.tick(tick);
+                case Tick tick -> ticks.tick(tick);
+                case Split split -> state.splits.take(split);
+                case Expiry expiry -> actions.expire(expiry);
+                case PriceOverride override -> actions.override(override);
+                case PriceRelease release -> actions.release(release);
                 case Fill fill -> bookings.fill(fill);
                 case OpeningPosition opening -> bookings.opening(opening);
                 case CashMovement cash -> bookings.cash(cash);
@@ -71,7 +87,7 @@ final class RecordsApplier {
         }
     }
 
-    private void retryReleased() {
+    void retryReleased() {
         for (Need need = met.poll(); need != null; need = met.poll()) {
             for (Suspense.Waiting waiting : state.suspense.release(need)) {
                 switch (waiting.input()) {

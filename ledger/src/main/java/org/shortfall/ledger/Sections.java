@@ -1,7 +1,10 @@
 package org.shortfall.ledger;
 
+import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Queue;
+import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.identity.Identities;
 import org.shortfall.ledger.identity.RecentRequests;
 import org.shortfall.ledger.snapshot.Part;
@@ -17,12 +20,22 @@ final class Sections {
     final Accounts accounts;
     final Instruments instruments;
     final Suspense suspense;
+    final Adjustments adjustments;
+    final SplitCalendar calendar;
+    final RecentFills recentFills = new RecentFills();
+    final Splits splits;
+
+    /** What inputs in suspense may have been waiting for. It is empty between bodies. */
+    final Queue<Need> met = new ArrayDeque<>();
 
     Sections(int shard, Effects effects) {
         progress = new Progress(shard, effects);
         accounts = new Accounts(effects);
         instruments = new Instruments(names.instruments(), feeds, effects);
         suspense = new Suspense(names, effects);
+        adjustments = new Adjustments(instruments, effects);
+        calendar = new SplitCalendar(names.instruments(), effects);
+        splits = new Splits(this, effects);
     }
 
     Map<Part, Section> byPart() {
@@ -34,6 +47,9 @@ final class Sections {
         sections.put(Part.SOURCE_NAMES, names.sources().section());
         sections.put(Part.FEED_NAMES, feeds.section());
         sections.put(Part.INSTRUMENTS, instruments);
+        sections.put(Part.ADJUSTMENTS, adjustments);
+        sections.put(Part.SPLITS, calendar);
+        sections.put(Part.RECENT_FILLS, recentFills);
         sections.put(Part.ACCOUNTS, accounts);
         sections.put(Part.SEQUENCES, identities.sequences());
         sections.put(Part.CONTENTS, identities.contents());

@@ -1,7 +1,10 @@
 package org.shortfall.ledger;
 
 import java.nio.ByteBuffer;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
+import org.shortfall.ledger.actions.Adjustment;
 import org.shortfall.ledger.snapshot.Chunk;
 import org.shortfall.ledger.snapshot.FrozenSections;
 import org.shortfall.ledger.snapshot.SnapshotReader;
@@ -18,7 +21,9 @@ import org.shortfall.protocol.Records;
  */
 public final class ShardState {
     final Sections sections;
+    final Actions actions;
     private final Effects effects;
+    private final Ticks ticks;
     private final PostingsApplier postingsApplier;
     private final RecordsApplier recordsApplier;
     private final SnapshotReader snapshotReader;
@@ -26,9 +31,11 @@ public final class ShardState {
     public ShardState(int shard, Effects effects) {
         this.effects = effects;
         sections = new Sections(shard, effects);
+        ticks = new Ticks(sections, effects);
+        actions = new Actions(sections, effects);
         Bookings bookings = new Bookings(sections, effects);
         postingsApplier = new PostingsApplier(sections, bookings);
-        recordsApplier = new RecordsApplier(sections, bookings);
+        recordsApplier = new RecordsApplier(sections, ticks, actions, bookings);
         snapshotReader = new SnapshotReader(sections.byPart(), (bytes, account) -> effects.restored(account, bytes));
     }
 
@@ -49,6 +56,12 @@ public final class ShardState {
         return sections.instruments.frozenMarket();
     }
 
+    /** How many splits each instrument has had so far, by id. */
+    public IntUnaryOperator splitCounts() {
+        Map<Integer, Adjustment> frozen = sections.adjustments.all();
+        return id -> frozen.getOrDefault(id, Adjustment.NONE).payouts().size();
+    }
+
     public void apply(ByteBuffer body) {
         judge(body);
     }
@@ -67,11 +80,13 @@ public final class ShardState {
             case Records records -> recordsApplier.apply(records, verdicts);
             case Epoch epoch -> {
                 sections.progress.nextEpoch();
-                sections.instruments.apply(epoch);
+                ticks.apply(epoch);
                 effects.epoch(tag(), epoch);
                 verdicts.set(0, Verdict.SAVED, Names.UNKNOWN);
             }
         }
+        // An epoch or a fill may have made a split take effect.
+        recordsApplier.retryReleased();
         return verdicts;
     }
 

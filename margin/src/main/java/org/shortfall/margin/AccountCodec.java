@@ -3,6 +3,7 @@ package org.shortfall.margin;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import org.shortfall.model.Method;
 
@@ -10,9 +11,10 @@ import org.shortfall.model.Method;
  * An account as bytes. Equal accounts give equal bytes, whatever their histories.
  *
  * <pre>
- * account  = version, flags (1 portfolio, 2 incomplete), count, balance..., count, lot...
+ * account  = version, flags (1 portfolio, 2 incomplete, 4 past), count, balance..., count, lot..., [count, past...]
  * balance  = currency + 1, big
  * lot      = instrument less the one before, book x 2 + opened, zigzag quantity, [big, if the quantity is -2^63]
+ * past     = instrument, book, split, big
  * big      = length, two's complement bytes
  * </pre>
  *
@@ -22,6 +24,7 @@ final class AccountCodec {
     private static final int VERSION = 1;
     private static final int PORTFOLIO = 1;
     private static final int INCOMPLETE = 2;
+    private static final int PAST = 4;
     private static final int MAX_VARINT_BYTES = 10;
 
     private byte[] bytes = new byte[1024];
@@ -32,7 +35,9 @@ final class AccountCodec {
         length = 0;
         lastInstrument = 0;
         put(VERSION);
-        put((account.method == Method.PORTFOLIO ? PORTFOLIO : 0) | (account.incomplete ? INCOMPLETE : 0));
+        put((account.method == Method.PORTFOLIO ? PORTFOLIO : 0)
+                | (account.incomplete ? INCOMPLETE : 0)
+                | (account.pastLots.all().isEmpty() ? 0 : PAST));
         List<Integer> currencies = account.currencies();
         put(currencies.size());
         for (int currency : currencies) {
@@ -49,7 +54,20 @@ final class AccountCodec {
                 putBig(account.lots.exact(instrument, book, quantity));
             }
         });
+        writePastLots(account.pastLots.all());
         return Arrays.copyOf(bytes, length);
+    }
+
+    private void writePastLots(Collection<PastLot> lots) {
+        if (!lots.isEmpty()) {
+            put(lots.size());
+        }
+        for (PastLot lot : lots) {
+            put(lot.instrument());
+            put(lot.book());
+            put(lot.split());
+            putBig(lot.quantity());
+        }
     }
 
     static AccountState read(ByteBuffer in) {
@@ -64,6 +82,9 @@ final class AccountCodec {
             account.cash(Math.toIntExact(get(in) - 1)).add(getBig(in));
         }
         readLots(in, account.lots);
+        for (long left = (flags & PAST) == 0 ? 0 : get(in); left > 0; left--) {
+            account.pastLots.put(new PastLot((int) get(in), (int) get(in), (int) get(in), getBig(in)));
+        }
         return account;
     }
 

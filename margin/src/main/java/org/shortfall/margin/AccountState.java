@@ -12,6 +12,7 @@ import org.shortfall.model.Method;
 /** The replicated facts of one account. Nothing here depends on terms or marks. */
 final class AccountState {
     final Lots lots = new Lots();
+    final PastLots pastLots = new PastLots();
     Method method;
     boolean incomplete;
 

@@ -6,8 +6,13 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Method;
@@ -31,6 +36,7 @@ public final class Book {
     private final Instruments instruments = new Instruments();
     private final Engine engine = new Engine(instruments);
     private final List<Pass> passes = new ArrayList<>();
+    private final Map<Integer, Set<Integer>> pastHolders = new HashMap<>();
     private final BitSet defined = new BitSet();
     private final BitSet inShortfall = new BitSet();
     private final Prefetcher prefetcher = new Prefetcher();
@@ -163,12 +169,48 @@ public final class Book {
         return holders;
     }
 
+    /** The same for several instruments, in one search. */
+    public List<Holder> holders(BitSet among) {
+        List<Holder> holders = new ArrayList<>();
+        int first = among.nextSetBit(0);
+        defined.stream()
+                .forEach(account -> account(account)
+                        .lots
+                        .among(among, first)
+                        .forEach(lot -> holders.add(new Holder(account, lot))));
+        return holders;
+    }
+
     /** Replaces a lot's quantity and leaves cash alone, as for a split or an expiry. */
     public void setQuantity(int account, int book, int instrument, BigInteger quantity) {
         Lots lots = toChange(account).lots;
         BigInteger change = quantity.subtract(lots.quantity(instrument, book));
         lots.set(instrument, book, false, quantity);
         engine.lotChanged(account, instrument, Lots.narrow(change));
+    }
+
+    public BigInteger quantity(int account, int book, int instrument) {
+        return account(account).lots.quantity(instrument, book);
+    }
+
+    public BigInteger pastQuantity(int account, int book, int instrument, int split) {
+        return account(account).pastLots.quantity(instrument, book, split);
+    }
+
+    public void setPastLot(int account, PastLot lot) {
+        toChange(account).pastLots.put(lot);
+        notePastHolder(account, lot);
+    }
+
+    /** The visitor may change the account. */
+    public void forEachPastLot(int instrument, ObjIntConsumer<PastLot> visitor) {
+        for (int account : pastHolders.getOrDefault(instrument, Set.of())) {
+            account(account).pastLots.of(instrument).forEach(lot -> visitor.accept(lot, account));
+        }
+    }
+
+    private void notePastHolder(int account, PastLot lot) {
+        pastHolders.computeIfAbsent(lot.instrument(), _ -> new HashSet<>()).add(account);
     }
 
     /** The account's exact value now. */
@@ -192,6 +234,7 @@ public final class Book {
             throw new IllegalStateException("account " + account + " is already defined");
         }
         put(account, AccountCodec.read(bytes));
+        account(account).pastLots.all().forEach(lot -> notePastHolder(account, lot));
     }
 
     /** The plain form of what {@link #write} gave. It needs no book, so any thread may call it. */

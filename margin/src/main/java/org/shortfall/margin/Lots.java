@@ -3,6 +3,7 @@ package org.shortfall.margin;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -146,6 +147,17 @@ final class Lots {
     /** Those of one instrument that are not zero. */
     List<Lot> of(int instrument) {
         return between(key(instrument, 0), key(instrument, Integer.MAX_VALUE) | OPENED);
+    }
+
+    /** Those of some instruments that are not zero. {@code first} is the lowest of them. */
+    List<Lot> among(BitSet instruments, int first) {
+        List<Lot> found = new ArrayList<>(0);
+        visit(key(first, 0), key(instruments.length(), 0) - 1, (instrument, book, _, quantity) -> {
+            if (quantity != 0 && instruments.get(instrument)) {
+                found.add(new Lot(instrument, book, exact(instrument, book, quantity)));
+            }
+        });
+        return found;
     }
 
     private List<Lot> between(long firstKey, long lastKey) {

@@ -46,6 +46,7 @@ final class DeskState {
     private long term = -1;
     private int leader = PriceDesk.NO_LEADER;
     private long sealedAtNs;
+    private long epochNeededAtNs = Long.MAX_VALUE;
     private long relayedMarks;
 
     DeskState(
@@ -136,6 +137,10 @@ final class DeskState {
         freshness.record(number, table.latestTimeNs(), limitedByOwnTicks(journaled.all(), nowNs));
     }
 
+    void cutAt(long timeNs) {
+        epochNeededAtNs = timeNs;
+    }
+
     PriceStatus status() {
         TreeSet<String> names = new TreeSet<>(catalogue.feeds().keySet());
         names.addAll(intake.feeds().keySet());
@@ -171,7 +176,8 @@ final class DeskState {
         if (cutter != null && pacer.mayCut(nowNs)) {
             List<Watermark> vouched = intake.watermarks();
             vouched.addAll(fromPeers.all());
-            cutter.cut(vouched, hasFutureMark(nowNs), inputsAwaitEpoch.getAndSet(false), nowNs);
+            boolean wanted = inputsAwaitEpoch.getAndSet(false) || time.bounds().earlyNs(nowNs) >= epochNeededAtNs;
+            cutter.cut(vouched, hasFutureMark(nowNs), wanted, nowNs);
         }
     }
 

@@ -115,6 +115,11 @@ public final class PriceDesk {
         inputsAwaitEpoch.set(true);
     }
 
+    /** The leader cuts an epoch once it is this time, even if nothing has changed. Replaces the last such time. */
+    public void cutAt(long timeNs) {
+        executor.execute(() -> state.cutAt(timeNs));
+    }
+
     public void status(Consumer<PriceStatus> done) {
         executor.execute(() -> done.accept(state.status()));
     }

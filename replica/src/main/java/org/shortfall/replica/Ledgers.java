@@ -67,6 +67,13 @@ final class Ledgers {
         }
 
         @Override
+        public void epochNeededAt(long timeNs) {
+            if (equals(newest)) {
+                desk.cutAt(timeNs);
+            }
+        }
+
+        @Override
         public void swept(Crossings crossings) {
             if (equals(newest)) {
                 stream.onSwept(crossings);

@@ -55,6 +55,7 @@ final class Queries {
             case Query.Detail detail ->
                 ledger.copy(detail.account(), call.then(copy -> AccountDetails.of(detail, copy, call::answer)));
             case Query.WhatIf whatIf -> whatIf(whatIf, call);
+            case Query.Actions _ -> ledger.actions(call.then(list -> list));
             case Query.Instruments _ -> ledger.catalogue(call.then(Queries::catalogue));
             case Query.Suspense(int limit) -> ledger.suspense(Math.max(0, limit), call.then(Queries::suspense));
             case Query.AsOf asOf -> call.finish(() -> past.asOf(asOf, ledger.applied()));

@@ -2,6 +2,7 @@ package org.shortfall.protocol.service;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.model.ActionList;
 import org.shortfall.model.Movement;
 
 /** A rare call to one node, answered with an {@code R}. Adding one needs no work on the wire. */
@@ -72,6 +73,14 @@ public sealed interface Query<R> {
         @Override
         public Class<SuspenseList> resultType() {
             return SuspenseList.class;
+        }
+    }
+
+    /** The shard's splits, expiries and standing overrides. */
+    record Actions() implements Query<ActionList> {
+        @Override
+        public Class<ActionList> resultType() {
+            return ActionList.class;
         }
     }
 

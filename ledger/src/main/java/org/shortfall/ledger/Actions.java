@@ -1,0 +1,108 @@
+package org.shortfall.ledger;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.shortfall.ledger.actions.Adjustment;
+import org.shortfall.ledger.actions.Settlement;
+import org.shortfall.margin.Terms;
+import org.shortfall.model.ActionList;
+import org.shortfall.model.Expiry;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Kind;
+import org.shortfall.model.PriceOverride;
+import org.shortfall.model.PriceRelease;
+
+/** Takes expiries, overrides and releases. */
+final class Actions {
+    private final Sections state;
+    private final Names names;
+    private final Instruments instruments;
+    private final Adjustments adjustments;
+    private final Effects effects;
+
+    Actions(Sections state, Effects effects) {
+        this.state = state;
+        names = state.names.instruments();
+        instruments = state.instruments;
+        adjustments = state.adjustments;
+        this.effects = effects;
+    }
+
+    Verdict expire(Expiry expiry) {
+        int id = listed(expiry.instrument());
+        Adjustment adjustment = adjustments.of(id);
+        Terms terms = instruments.get(id).terms();
+        if (adjustment.settlement() != null) {
+            return adjustment.settlement().price() == expiry.price() ? Verdict.DUPLICATE : Verdict.CONFLICT;
+        } else if (!terms.kind().isOption() && terms.kind() != Kind.FUTURE) {
+            return Verdict.refused(expiry.instrument() + " is neither an option nor a future, so it can't expire");
+        } else if (instruments.refusesPrice(id, expiry.price())) {
+            return instruments.negativePrice(id);
+        }
+        Settlement settlement = new Settlement(id, terms.currency(), terms.multiplier(), expiry.price());
+        adjustments.set(id, adjustment.settledAt(settlement));
+        effects.expired(settlement);
+        // Fills that waited for a split of the underlying have nothing to wait for now.
+        state.met.add(Need.instrument(id));
+        return Verdict.SAVED;
+    }
+
+    Verdict override(PriceOverride override) {
+        int id = listed(override.instrument());
+        if (adjustments.of(id).settlement() != null) {
+            return Verdict.refused(override.instrument() + " has expired");
+        } else if (instruments.refusesPrice(id, override.price())) {
+            return instruments.negativePrice(id);
+        } else if (!state.splits.reachIfCredible(id, override.timeNs())) {
+            return Verdict.refused("it is dated after a split of " + override.instrument() + " that is still to come");
+        }
+        Adjustment old = adjustments.of(id);
+        Adjustment next = old.withOverride(override);
+        PriceOverride standing = old.override();
+        if (standing != null
+                && old.mark(0) == next.mark(0)
+                && standing.operator().equals(override.operator())
+                && standing.reason().equals(override.reason())) {
+            return Verdict.DUPLICATE;
+        }
+        adjustments.set(id, next);
+        return Verdict.SAVED;
+    }
+
+    Verdict release(PriceRelease release) {
+        int id = listed(release.instrument());
+        if (adjustments.of(id).override() == null) {
+            return Verdict.DUPLICATE;
+        }
+        adjustments.set(id, adjustments.of(id).withOverride(null));
+        return Verdict.SAVED;
+    }
+
+    ActionList list() {
+        List<Expiry> expiries = new ArrayList<>();
+        List<ActionList.Standing> overrides = new ArrayList<>();
+        adjustments.all().forEach((id, adjustment) -> {
+            long latest = instruments.latestTick(id).price();
+            if (adjustment.settlement() != null) {
+                expiries.add(new Expiry(names.name(id), adjustment.settlement().price()));
+            } else if (adjustment.override() != null) {
+                long marketPrice = adjustment.withOverride(null).mark(latest);
+                overrides.add(new ActionList.Standing(adjustment.override(), adjustment.mark(latest), marketPrice));
+            }
+        });
+        return new ActionList(
+                state.progress.tag().shard(),
+                List.copyOf(state.calendar.toCome()),
+                List.copyOf(state.calendar.inEffect()),
+                expiries,
+                overrides);
+    }
+
+    private int listed(String name) {
+        int id = names.id(name);
+        if (!instruments.isListed(id)) {
+            throw new InvalidInputException("instrument " + name + " is not defined");
+        }
+        return id;
+    }
+}

@@ -1,0 +1,100 @@
+package org.shortfall.ledger;
+
+import org.shortfall.ledger.actions.Adjustment;
+import org.shortfall.ledger.actions.Quote;
+import org.shortfall.ledger.actions.SplitHistory;
+import org.shortfall.model.Limits;
+import org.shortfall.model.Tick;
+import org.shortfall.protocol.Epoch;
+import org.shortfall.protocol.Marks;
+
+/** Applies ticks, whether they come as records or in epochs. */
+final class Ticks {
+    private final Names names;
+    private final Instruments instruments;
+    private final Adjustments adjustments;
+    private final Splits splits;
+    private final Effects effects;
+
+    Ticks(Sections state, Effects effects) {
+        names = state.names.instruments();
+        instruments = state.instruments;
+        adjustments = state.adjustments;
+        splits = state.splits;
+        this.effects = effects;
+    }
+
+    Verdict tick(Tick tick) {
+        int id = names.id(tick.instrument());
+        if (!instruments.isListed(id)) {
+            return Verdict.refused("instrument " + tick.instrument() + " is not defined");
+        }
+        if (instruments.refusesPrice(id, tick.price())) {
+            return instruments.negativePrice(id);
+        }
+        if (tick.timeNs() < 0) {
+            return Verdict.refused("the tick is dated before 1970");
+        }
+        splits.reach(id, tick.timeNs());
+        boolean isLatest = instruments.takeIfLatest(id, tick.price(), tick.timeNs());
+        if (isLatest) {
+            instruments.announceTick(id);
+        }
+        boolean isLatestOfItsEra = adjustments.has(id) && takeInItsEra(id, tick.price(), tick.timeNs());
+        return isLatest || isLatestOfItsEra ? Verdict.SAVED : Verdict.DUPLICATE;
+    }
+
+    /** A mark that the shard can't use is passed over, as an epoch has nobody to refuse it to. */
+    void apply(Epoch epoch) {
+        if (epoch.undateAfterNs() != Epoch.KEEP_DATES) {
+            long afterNs = Math.max(0, epoch.undateAfterNs());
+            instruments.undateAfter(afterNs);
+            adjustments.undateAfter(afterNs);
+        }
+        Marks changed = epoch.marks();
+        // Splits go first: the marks below are buffered, and one of them must not land on top of a converted mark.
+        splits.epochAt(epoch.timeNs());
+        for (int row = 0; row < changed.size() && splits.anyToCome(); row++) {
+            if (isUsable(changed, row)) {
+                splits.reach(changed.instrument(row), changed.timeNs(row));
+            }
+        }
+        for (int row = 0; row < changed.size(); row++) {
+            if (isUsable(changed, row)) {
+                mark(changed.instrument(row), changed.price(row), changed.timeNs(row));
+            }
+        }
+    }
+
+    private boolean isUsable(Marks marks, int row) {
+        int id = marks.instrument(row);
+        long price = marks.price(row);
+        return instruments.isListed(id)
+                && !instruments.refusesPrice(id, price)
+                && price >= -Limits.MAX_PRICE
+                && price <= Limits.MAX_PRICE;
+    }
+
+    private void mark(int id, long price, long timeNs) {
+        long before = instruments.latestPrice(id);
+        boolean isLatest = instruments.takeIfLatest(id, price, timeNs);
+        if (adjustments.has(id)) {
+            takeInItsEra(id, price, timeNs);
+        } else if (isLatest && price != before) {
+            effects.mark(id, price);
+        }
+    }
+
+    /** An expiry is final, so later ticks do not even change what the instrument's splits have paid. */
+    private boolean takeInItsEra(int id, long price, long timeNs) {
+        Adjustment adjustment = adjustments.of(id);
+        SplitHistory history = adjustment.splits();
+        if (history == null
+                || adjustment.settlement() != null
+                || !history.isLatestOfItsEra(Quote.seen(price, timeNs))) {
+            return false;
+        }
+        adjustments.set(id, adjustment.withSplits(history.withTick(Quote.seen(price, timeNs))));
+        return true;
+    }
+}

@@ -1,0 +1,19 @@
+package org.shortfall.ledger.actions;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+
+/**
+ * The cash that a split owes for a quantity held before it. Accounts always hold exactly this, so when a late fill or
+ * tick changes the quantity or the price, they get the difference, and the order of arrival does not matter.
+ *
+ * @param price the last price of the old shares
+ * @param coversRounding the mark is still that price, converted and cut to 8 decimals. Cash makes up for the cut until
+ *     a tick in the new shares replaces the mark
+ */
+public record Payout(Conversion conversion, long price, boolean coversRounding) {
+
+    BigDecimal on(BigInteger held) {
+        return coversRounding ? conversion.valueLost(held, price) : conversion.cashInLieu(held, price);
+    }
+}

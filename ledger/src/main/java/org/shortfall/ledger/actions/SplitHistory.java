@@ -1,0 +1,144 @@
+package org.shortfall.ledger.actions;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.shortfall.model.Instrument;
+
+/**
+ * An instrument's splits, oldest first. They cut time into eras: era 0 ends with the first split, and the last era is
+ * the present one. Each era has a quote.
+ */
+public record SplitHistory(List<Conversion> conversions, List<Quote> quotes) {
+
+    public static SplitHistory starting(Quote mark) {
+        return new SplitHistory(List.of(), List.of(mark));
+    }
+
+    public int presentEra() {
+        return conversions.size();
+    }
+
+    public int eraAt(long timeNs) {
+        return firstEra(conversion -> timeNs < conversion.effectiveNs());
+    }
+
+    public int eraAtPosition(long position) {
+        return firstEra(conversion -> position < conversion.position());
+    }
+
+    private int firstEra(Predicate<Conversion> endsIt) {
+        int era = 0;
+        while (era < presentEra() && !endsIt.test(conversions.get(era))) {
+            era++;
+        }
+        return era;
+    }
+
+    public SplitHistory with(Conversion next) {
+        List<Quote> after = new ArrayList<>(quotes);
+        Quote latest = quotes.getLast();
+        if (latest.timeNs() < next.effectiveNs()) {
+            after.add(Quote.CARRIED);
+        } else {
+            after.add(latest);
+            long price = next.ratio().priceBefore(latest.price());
+            after.set(presentEra(), Quote.estimated(price));
+            for (int era = presentEra() - 1; era >= 0 && quotes.get(era).origin() == Quote.Origin.ESTIMATED; era--) {
+                price = conversions.get(era).ratio().priceBefore(price);
+                after.set(era, Quote.estimated(price));
+            }
+        }
+        List<Conversion> all = new ArrayList<>(conversions);
+        all.add(next);
+        return new SplitHistory(all, after);
+    }
+
+    public boolean isLatestOfItsEra(Quote tick) {
+        return tick.supersedes(quotes.get(eraAt(tick.timeNs())));
+    }
+
+    public SplitHistory withTick(Quote tick) {
+        List<Quote> after = new ArrayList<>(quotes);
+        after.set(eraAt(tick.timeNs()), tick);
+        return new SplitHistory(conversions, after);
+    }
+
+    /** As for {@code Epoch.undateAfterNs}. */
+    public SplitHistory undatedAfter(long limitNs) {
+        return new SplitHistory(
+                conversions,
+                quotes.stream()
+                        .map(quote -> quote.timeNs() > limitNs ? Quote.seen(quote.price(), 0) : quote)
+                        .toList());
+    }
+
+    /** The last price of an era, in its own shares. */
+    public long price(int era) {
+        Quote quote = quotes.get(era);
+        return quote.origin() == Quote.Origin.CARRIED
+                ? conversions.get(era - 1).ratio().price(price(era - 1))
+                : quote.price();
+    }
+
+    public long inPresentShares(long price, long timeNs) {
+        long converted = price;
+        for (Conversion conversion : since(eraAt(timeNs))) {
+            converted = conversion.ratio().price(converted);
+        }
+        return converted;
+    }
+
+    /** What each split owes, given the mark in force. */
+    public List<Payout> payouts(long mark) {
+        Payout[] payouts = new Payout[presentEra()];
+        boolean carried = true;
+        long next = mark;
+        for (int era = presentEra() - 1; era >= 0; era--) {
+            Conversion conversion = conversions.get(era);
+            long price = Objects.requireNonNullElse(conversion.override(), price(era));
+            carried &= conversion.ratio().price(price) == next;
+            payouts[era] =
+                    new Payout(conversion, price, carried && !conversion.ratio().convertsExactly(price));
+            next = price;
+        }
+        return Arrays.asList(payouts);
+    }
+
+    /**
+     * Terms carry no date, so a file from before a split is known by its figures: a strike or a liquid quantity that a
+     * split has replaced. The opening price of an instrument that has split counts no more.
+     */
+    public Instrument inPresentShares(Instrument given, Instrument present) {
+        Instrument sized = given.strike() == present.strike() && given.multiplier() == present.multiplier()
+                ? given
+                : restated(given, conversion -> conversion.before().strike() == given.strike());
+        Instrument liquid = given.liquidQuantity() == present.liquidQuantity()
+                ? given
+                : restated(given, conversion -> conversion.before().liquidQuantity() == given.liquidQuantity());
+        return Conversion.resized(given, present.price(), sized.multiplier(), sized.strike(), liquid.liquidQuantity());
+    }
+
+    private Instrument restated(Instrument given, Predicate<Conversion> replacedIt) {
+        Instrument terms = given;
+        for (Conversion conversion : since(firstEra(replacedIt))) {
+            terms = conversion.terms(terms);
+        }
+        return terms;
+    }
+
+    /** The same for a vector that a split has replaced. */
+    public List<Long> inPresentShares(List<Long> given) {
+        List<Long> gains = given;
+        for (Conversion conversion : since(firstEra(each -> each.scenarios().equals(given)))) {
+            gains = conversion.ratio().scenarios(gains);
+        }
+        return gains;
+    }
+
+    private List<Conversion> since(int era) {
+        return conversions.subList(era, presentEra());
+    }
+}

@@ -1,0 +1,5 @@
+/** The arithmetic of splits and expiries, and what they do to a partition's accounts. */
+@NullMarked
+package org.shortfall.ledger.actions;
+
+import org.jspecify.annotations.NullMarked;

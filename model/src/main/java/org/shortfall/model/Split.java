@@ -1,0 +1,43 @@
+package org.shortfall.model;
+
+/**
+ * A stock split of {@code newShares} for every {@code oldShares}, which also adjusts the options on the stock. It
+ * shares its source's numbering with fills.
+ *
+ * @param effectiveNs ticks and fills dated at this time or later are in the new shares
+ * @param sentNs the sender's time. A split that is effective by then takes effect as it is journaled
+ */
+public record Split(
+        String source, long sequence, String instrument, long newShares, long oldShares, long effectiveNs, long sentNs)
+        implements Input.ForEveryShard {
+    public static final long MAX_SHARES = 1_000_000_000L;
+
+    public Split {
+        Limits.name("source", source);
+        Limits.sequence(sequence);
+        Limits.name("instrument", instrument);
+        Limits.whole("new_shares", newShares, 1, MAX_SHARES);
+        Limits.whole("old_shares", oldShares, 1, MAX_SHARES);
+        Limits.whole("effective", effectiveNs, 1, Long.MAX_VALUE - 1);
+        if (newShares == oldShares) {
+            throw new InvalidInputException("new_shares and old_shares are both " + newShares + ", which is no split");
+        }
+    }
+
+    /** A split that is effective as it is sent. */
+    public static Split now(
+            String source, long sequence, String instrument, long newShares, long oldShares, long nowNs) {
+        return new Split(source, sequence, instrument, newShares, oldShares, nowNs, nowNs);
+    }
+
+    public boolean isImmediate() {
+        return effectiveNs == sentNs;
+    }
+
+    /** Whether this says the same as an earlier split. An immediate one says nothing about the time. */
+    public boolean repeats(Split earlier) {
+        return instrument.equals(earlier.instrument)
+                && newShares * earlier.oldShares == earlier.newShares * oldShares
+                && (effectiveNs == earlier.effectiveNs || isImmediate());
+    }
+}
