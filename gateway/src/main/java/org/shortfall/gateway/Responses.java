@@ -17,6 +17,10 @@ final class Responses {
     private static final AsciiString CONTENT_TYPE_OPTIONS = AsciiString.cached("x-content-type-options");
     private static final AsciiString NO_SNIFF = AsciiString.cached("nosniff");
 
+    /** Only this node's files and calls; and the browser refuses to turn any string into markup or script. */
+    private static final String PAGE_POLICY = "default-src 'self'; base-uri 'none'; form-action 'none';"
+            + " frame-ancestors 'none'; object-src 'none'; require-trusted-types-for 'script'; trusted-types 'none'";
+
     private Responses() {}
 
     static HttpResponse of(Reply reply) {
@@ -39,7 +43,7 @@ final class Responses {
             headers.add(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
         }
         if (!HttpHeaderValues.APPLICATION_JSON.contentEquals(reply.contentType())) {
-            headers.add(HttpHeaderNames.CONTENT_SECURITY_POLICY, "default-src 'self'; frame-ancestors 'none'");
+            headers.add(HttpHeaderNames.CONTENT_SECURITY_POLICY, PAGE_POLICY);
         }
         return response;
     }

@@ -1,0 +1,82 @@
+// One account's live answer, above its breakdown and the questions that can be asked about it.
+
+import { drawBreakdown, pollBreakdown } from "./breakdown.js";
+import { grouped, money, toCents } from "./decimal.js";
+import { byId, setText } from "./dom.js";
+import { asShown, showFlags } from "./flags.js";
+import { every, Poll } from "./poll.js";
+import { Question } from "./question.js";
+import { duration } from "./time.js";
+import { askWhatIf } from "./what-if.js";
+import { askWhy } from "./why.js";
+
+const REREAD_MS = 1000;
+/** An arrow key held down passes many accounts, and a breakdown can be costly. */
+const SETTLE_MS = 120;
+
+export class AccountPanel {
+  #api;
+  #account = null;
+  #answer = null;
+  #breakdown = null;
+  #settling;
+  #questions;
+
+  constructor(api, selection) {
+    this.#api = api;
+    this.#questions = [
+      new Question(byId("what-if"), (fields) => askWhatIf(api, this.#account, fields)),
+      new Question(byId("why"), (fields) => askWhy(api, this.#account, fields)),
+    ];
+    selection.addEventListener("change", () => this.#open(selection.account));
+    if (selection.account !== null) this.#open(selection.account);
+  }
+
+  draw(connected) {
+    const answer = this.#answer?.value && asShown(this.#answer.value, connected);
+    const problem = this.#account === null ? "Choose an account, or type its name." : this.#answer.error?.message;
+    setText(byId("account-name"), this.#account ?? "Account");
+    setText(byId("account-problem"), answer ? "" : (problem ?? ""));
+    setText(byId("account-tag"), answer ? describeTag(answer) : "");
+    showFlags(byId("account-flags"), answer ?? {});
+    byId("account-body").hidden = !answer && Boolean(problem);
+    drawFigures(answer);
+    drawBreakdown(this.#breakdown, Boolean(answer?.stale));
+  }
+
+  #open(account) {
+    this.#answer?.stop();
+    this.#breakdown?.stop();
+    clearTimeout(this.#settling);
+    for (const question of this.#questions) question.clear();
+    byId("why").reset();
+    this.#account = account;
+    this.#breakdown = null;
+    this.#answer = new Poll(every(REREAD_MS), () => this.#read(account));
+    this.#settling = setTimeout(() => {
+      this.#breakdown = pollBreakdown(this.#api, account);
+    }, SETTLE_MS);
+  }
+
+  /** "Why it moved" starts from where the account was when it was opened. */
+  async #read(account) {
+    const answer = await this.#api.answer(account);
+    if (account === this.#account && !this.#answer.value) byId("why").elements.from.value = grouped(answer.position);
+    return answer;
+  }
+}
+
+function describeTag({ shard, position, epoch, price_age_ms: ageMs }) {
+  return `Shard ${shard} · position ${grouped(position)} · epoch ${grouped(epoch)} · price age ${duration(ageMs)}`;
+}
+
+function drawFigures(answer) {
+  const short = !answer || toCents(answer.shortfall) > 0n;
+  const figure = (field) => (answer ? money(answer[field]) : "…");
+  byId("account-figures").classList.toggle("is-stale", Boolean(answer?.stale));
+  byId("account-outcome").className = short ? "bad" : "good";
+  setText(byId("account-outcome-label"), short ? "Shortfall, USD" : "Excess, USD");
+  setText(byId("account-outcome"), figure(short ? "shortfall" : "excess"));
+  setText(byId("account-equity"), figure("equity"));
+  setText(byId("account-requirement"), figure("requirement"));
+}

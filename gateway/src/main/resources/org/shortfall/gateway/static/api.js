@@ -1,0 +1,61 @@
+// Calls to the node that served this page.
+
+import { timed } from "./flags.js";
+import { now } from "./time.js";
+
+const CALL_TIMEOUT_MS = 10_000;
+
+export class Api {
+  #headers;
+  #onRefused;
+  /** Read tokens that no later reply is known to cover. Sending them all keeps reads local and in order. */
+  #seen = new Set();
+
+  constructor(apiToken, onRefused) {
+    // No real token needs escaping, but fetch throws on some characters before the node can refuse them.
+    this.#headers = { Authorization: `Bearer ${apiToken.replace(/[^!-~]/g, "?")}` };
+    this.#onRefused = onRefused;
+  }
+
+  /** An account's answer, or with a suffix such as "/detail" a reply that holds its fields. */
+  async answer(account, suffix = "", parameters = {}) {
+    const askedAt = now();
+    return timed(await this.read(accountPath(account) + suffix, parameters), askedAt);
+  }
+
+  /** A site that is cut off still answers, marked stale. */
+  async read(path, parameters = {}, body = undefined) {
+    const covered = [...this.#seen];
+    const query = new URLSearchParams([...Object.entries(parameters), ...covered.map((token) => ["after", token])]);
+    query.set("stale", "ok");
+    const reply = await this.call(`${path}?${query}`, body);
+    for (const token of covered) this.#seen.delete(token);
+    this.#seen.add(reply.token);
+    return reply;
+  }
+
+  async call(url, body = undefined) {
+    const sent = body ? { method: "POST", body: JSON.stringify(body) } : {};
+    const response = await this.open(url, { ...sent, signal: AbortSignal.timeout(CALL_TIMEOUT_MS) });
+    return JSON.parse(await response.text(), keepLongIntegers);
+  }
+
+  /** Throws an Error in the node's own words, with the HTTP status if there was one. */
+  async open(url, options) {
+    const response = await fetch(url, { ...options, headers: { ...this.#headers, ...options.headers } }).catch(() => {
+      throw new Error("the node does not answer");
+    });
+    if (response.ok) return response;
+    const { error } = await response.json();
+    if (response.status === 401 || response.status === 403) this.#onRefused(error);
+    throw Object.assign(new Error(error), { status: response.status });
+  }
+}
+
+export function accountPath(account) {
+  return `v1/accounts/${encodeURIComponent(account)}`;
+}
+
+function keepLongIntegers(_name, value, context) {
+  return Number.isInteger(value) && !Number.isSafeInteger(value) ? context.source : value;
+}

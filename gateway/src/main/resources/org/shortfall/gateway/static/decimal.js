@@ -1,0 +1,50 @@
+// Decimals stay strings or BigInts: a float would lose cents on a large account.
+
+const DECIMAL = /^([+-]?)(\d*)(?:\.(\d*))?$/;
+const TYPED = /^[+-]?(\d+|[1-9]\d{0,2}(,\d{3})+)(\.\d+)?$/;
+
+/** Rounded half away from zero. */
+export function toCents(decimal) {
+  const [, sign, whole, fraction = ""] = DECIMAL.exec(decimal);
+  const cents = (BigInt(whole + fraction.padEnd(3, "0").slice(0, 3)) + 5n) / 10n;
+  return sign === "-" ? -cents : cents;
+}
+
+export function money(decimal) {
+  const cents = toCents(decimal);
+  const digits = String(cents < 0n ? -cents : cents).padStart(3, "0");
+  return grouped(`${cents < 0n ? "-" : ""}${digits.slice(0, -2)}.${digits.slice(-2)}`);
+}
+
+export function signedMoney(decimal) {
+  return (toCents(decimal) > 0n ? "+" : "") + money(decimal);
+}
+
+/** Every digit that matters, and at least two decimals. */
+export function price(decimal) {
+  const [whole, fraction = ""] = decimal.split(".");
+  return grouped(`${whole}.${fraction.replace(/0+$/, "").padEnd(2, "0")}`);
+}
+
+export function grouped(decimal) {
+  return String(decimal)
+    .replace(/\d+/, (whole) => whole.replace(/\B(?=(\d{3})+$)/g, ","))
+    .replace("-", "−");
+}
+
+/** Takes a number as this page shows one. A decimal comma, as in 1,5, is refused rather than guessed at. */
+export function fromTyped(what, typed) {
+  const text = typed.trim().replace("−", "-");
+  if (!TYPED.test(text)) throw new Error(`${what} '${typed}' is not a number such as -1,234.5`);
+  return text.replace(/[+,]/g, "");
+}
+
+export function negated(decimal) {
+  return decimal.startsWith("-") ? decimal.slice(1) : `-${decimal}`;
+}
+
+export function percentAsShare(decimal) {
+  const [, sign, whole, fraction = ""] = DECIMAL.exec(decimal);
+  const digits = whole.padStart(3, "0");
+  return `${sign}${digits.slice(0, -2)}.${digits.slice(-2)}${fraction}`;
+}

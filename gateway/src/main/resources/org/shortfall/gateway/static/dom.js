@@ -1,0 +1,42 @@
+// Everything reaches the page as text. Nodes are changed in place, so focus and selections survive an update.
+
+export function byId(id) {
+  return document.getElementById(id);
+}
+
+export function element(tag, properties = {}, ...children) {
+  const node = Object.assign(document.createElement(tag), properties);
+  node.append(...children);
+  return node;
+}
+
+export function setText(node, text) {
+  if (node.textContent !== text) node.textContent = text;
+}
+
+/** Gives a parent exactly one child for each item. */
+export function fill(parent, items, create, update) {
+  while (parent.children.length > items.length) parent.lastElementChild.remove();
+  while (parent.children.length < items.length) parent.append(create());
+  items.forEach((item, index) => {
+    update(parent.children[index], item, index);
+  });
+}
+
+/** A cell is a string, or {text, look, title}. It also takes the classes of its column's heading. */
+export function fillTable(table, rows) {
+  const headings = table.tHead.rows[0].cells;
+  const fillCell = (node, cell, column) => {
+    const { text, look = "", title = text } = typeof cell === "string" ? { text: cell } : cell;
+    setText(node, text);
+    node.className = `${headings[column].className} ${look}`;
+    node.title = title;
+  };
+  const fillRow = (node, cells) => fill(node, cells, () => element("td"), fillCell);
+  fill(table.tBodies[0] ?? table.createTBody(), rows, () => element("tr"), fillRow);
+}
+
+/** A table cell that calls for attention, by its shape as well as its colour. */
+export function trouble(text) {
+  return { text: `▲ ${text}`, look: "strong bad" };
+}

@@ -1,0 +1,38 @@
+// When an answer is stale, incomplete or overridden, and the badges that say so.
+
+import { element, fill, setText } from "./dom.js";
+import { msSince } from "./time.js";
+
+export const FRESH_MS = 250;
+
+/** Figures are read once a second, so one this old has missed two turns. */
+const LONGEST_SHOWN_MS = 3000;
+
+const MEANINGS = {
+  stale: "This may be out of date. Don't act on it.",
+  incomplete: "An input waits in suspense, and is not in the figures.",
+  overridden: "An operator's price stands in for a mark.",
+};
+
+/** Notes when an answer was asked for, and counts the call's time toward the age of its prices. */
+export function timed(answer, askedAt) {
+  const ageMs = answer.price_age_ms + msSince(askedAt);
+  return { ...answer, askedAt, price_age_ms: ageMs, stale: answer.stale || ageMs > FRESH_MS };
+}
+
+/** For a figure that stays on screen, and so goes stale unless it is read again. */
+export function asShown(answer, connected) {
+  const outdated = !connected || msSince(answer.askedAt) > LONGEST_SHOWN_MS;
+  return outdated ? { ...answer, stale: true } : answer;
+}
+
+/** Shows a badge for each flag that is set. A flag that is a string gives its badge's words. */
+export function showFlags(parent, flags) {
+  const kinds = Object.keys(MEANINGS).filter((kind) => flags[kind]);
+  const update = (badge, kind) => {
+    badge.className = `flag ${kind}`;
+    badge.title = MEANINGS[kind];
+    setText(badge, flags[kind] === true ? kind : flags[kind]);
+  };
+  fill(parent, kinds, () => element("span"), update);
+}

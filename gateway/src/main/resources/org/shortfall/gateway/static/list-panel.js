@@ -1,0 +1,128 @@
+// The accounts in shortfall, worst first: their order, the filter, and choosing one.
+
+import { grouped } from "./decimal.js";
+import { byId, setText } from "./dom.js";
+import { ListReader } from "./list-reader.js";
+import { ListRows } from "./list-rows.js";
+import { msSince, now, secondsSince } from "./time.js";
+
+const SORT_INTERVAL_MS = 500;
+/** Rows just out of view are read too, so that they are fresh when they move into it. */
+const SPARE_ROWS = 10;
+/** Far down a long list, neighbours differ by cents: each fresh figure would send its row out of view. */
+const HELD_BELOW_ROW = 50;
+
+export class ListPanel {
+  #api;
+  #watchlist;
+  #selection;
+  #reader;
+  #rows = new ListRows();
+  #search = byId("search").elements.account;
+  #entries = [];
+  #inView = [];
+  #sortedAt = null;
+  #rankProblem = "";
+
+  constructor(api, watchlist, selection, redraw) {
+    this.#api = api;
+    this.#watchlist = watchlist;
+    this.#selection = selection;
+    this.#reader = new ListReader(api, watchlist, () => this.#inView);
+    byId("list").addEventListener("scroll", redraw);
+    byId("list").addEventListener("keydown", (event) => this.#move(event));
+    // Not on click: the rows can change places between the press and the release.
+    byId("list-rows").addEventListener("mousedown", ({ target }) => {
+      const row = target.closest(".row");
+      if (row) selection.open(row.dataset.account);
+    });
+    byId("rank").addEventListener("click", () => this.#rankNow());
+    byId("search").addEventListener("submit", (event) => this.#openTyped(event));
+    this.#search.addEventListener("input", () => this.#backToTop());
+    document.addEventListener("keydown", (event) => this.#shortcut(event));
+  }
+
+  draw(connected) {
+    const held = this.#rows.first > HELD_BELOW_ROW;
+    if (!held && msSince(this.#sortedAt) > SORT_INTERVAL_MS) this.#sort();
+    if (this.#selection.account === null && this.#entries.length > 0) {
+      this.#selection.open(this.#entries[0].answer.account);
+    }
+    const first = this.#rows.first;
+    this.#inView = this.#entries.slice(Math.max(0, first - SPARE_ROWS), first + this.#rows.pageSize + SPARE_ROWS);
+    this.#rows.draw(this.#entries, this.#selection.account, connected);
+    setText(byId("shortfall-count"), this.#watchlist.rankedAt ? grouped(this.#watchlist.size) : "Accounts");
+    setText(byId("list-empty"), this.#entries.length > 0 ? "" : this.#whyEmpty(connected));
+    setText(byId("list-order"), this.#rankProblem || this.#describeOrder(held));
+  }
+
+  #sort() {
+    this.#entries = this.#watchlist.ranked(this.#search.value);
+    this.#sortedAt = now();
+  }
+
+  #backToTop() {
+    this.#rows.scrollTo(0);
+    this.#sort();
+  }
+
+  #whyEmpty(connected) {
+    if (!connected || !this.#watchlist.rankedAt) return "Waiting for the node.";
+    return this.#search.value
+      ? "No account in shortfall matches. Press Enter to open the account with exactly this name."
+      : "No account is in shortfall.";
+  }
+
+  #describeOrder(held) {
+    if (held) return "The rows hold still this far down. Go back to the top to see new accounts.";
+    if (this.#reader.readsEveryAccount()) return "Worst first. Every row is read once a second.";
+    return `Rows in view are read once a second. The rest were ranked ${secondsSince(this.#watchlist.rankedAt)} ago.`;
+  }
+
+  async #rankNow() {
+    byId("rank").disabled = true;
+    await this.#reader.rank().catch((error) => {
+      this.#rankProblem = `Could not rank: ${error.message}.`;
+      setTimeout(() => {
+        this.#rankProblem = "";
+      }, 5000);
+    });
+    byId("rank").disabled = false;
+    this.#backToTop();
+  }
+
+  /** Opens the account with exactly that name or, if there is none, the worst that matches. */
+  async #openTyped(event) {
+    event.preventDefault();
+    const typed = this.#search.value;
+    const worstMatch = this.#entries[0]?.answer.account;
+    const unknown = !typed || (await this.#api.answer(typed).catch((error) => error)).status === 404;
+    const account = unknown ? (worstMatch ?? typed) : typed;
+    if (account) this.#selection.open(account);
+  }
+
+  #move(event) {
+    const at = this.#entries.findIndex(({ answer }) => answer.account === this.#selection.account);
+    const last = this.#entries.length - 1;
+    const page = this.#rows.pageSize;
+    const target = { ArrowDown: at + 1, ArrowUp: at - 1, PageDown: at + page, PageUp: at - page, Home: 0, End: last };
+    if (!(event.key in target) || last < 0) return;
+    event.preventDefault();
+    const index = Math.max(0, Math.min(last, target[event.key]));
+    this.#rows.scrollTo(index);
+    this.#selection.open(this.#entries[index].answer.account);
+  }
+
+  #shortcut(event) {
+    const typing = event.target.matches("input, textarea");
+    if (event.key === "/" && !typing) {
+      event.preventDefault();
+      this.#search.focus();
+      this.#search.select();
+    } else if (event.key === "Escape" || (event.key === "ArrowDown" && event.target === this.#search)) {
+      if (event.key === "Escape") byId("search").reset();
+      this.#backToTop();
+      byId("list").focus();
+    }
+  }
+}

@@ -1,0 +1,41 @@
+// Signs in, wires the panels together, and redraws them on a timer, so that figures age even when nothing arrives.
+
+import { AccountPanel } from "./account-panel.js";
+import { Api } from "./api.js";
+import { ClusterPanel } from "./cluster-panel.js";
+import { byId } from "./dom.js";
+import { ListPanel } from "./list-panel.js";
+import { Selection } from "./selection.js";
+import { signIn, signOut } from "./session.js";
+import { Stream } from "./stream.js";
+import { SuspensePanel } from "./suspense-panel.js";
+import { offerThemes } from "./theme.js";
+import { drawTopBar } from "./top-bar.js";
+import { Watchlist } from "./watchlist.js";
+
+const DRAW_INTERVAL_MS = 200;
+
+offerThemes();
+const api = new Api(await signIn(), (reason) => signOut(`The node refused: ${reason}.`));
+byId("desk").hidden = false;
+
+const watchlist = new Watchlist();
+const selection = new Selection();
+const stream = new Stream(api, watchlist);
+const list = new ListPanel(api, watchlist, selection, draw);
+const account = new AccountPanel(api, selection);
+const cluster = new ClusterPanel(api);
+const suspense = new SuspensePanel(api);
+
+function draw() {
+  const health = stream.health();
+  drawTopBar(health, cluster, watchlist, suspense.count);
+  for (const panel of [list, account, cluster, suspense]) panel.draw(health.state !== "lost");
+}
+
+draw();
+setInterval(draw, DRAW_INTERVAL_MS);
+selection.addEventListener("change", draw);
+document.addEventListener("visibilitychange", draw);
+byId("sign-out").addEventListener("click", () => signOut(""));
+byId("list").focus();

@@ -1,0 +1,39 @@
+// Says whether the page as a whole can be trusted, and offers the other nodes when it can't.
+
+import { grouped } from "./decimal.js";
+import { byId, element, fill, setText } from "./dom.js";
+import { showFlags } from "./flags.js";
+import { openSignedIn } from "./session.js";
+
+export function drawTopBar(health, { nodes, ownNode: own }, watchlist, suspenseCount) {
+  const live = health.state === "live";
+  byId("desk").dataset.health = health.state;
+  setText(byId("health"), health.word);
+  setText(byId("health-reason"), health.reason);
+  setText(byId("own-node"), own ? `Node ${own.name}, site ${own.site}` : location.host);
+  setText(document.querySelector("title"), `${live ? grouped(watchlist.size) : health.word.toUpperCase()} · Shortfall`);
+  drawOtherNodes(live ? [] : nodes.filter((node) => node !== own));
+  const overridden = watchlist.count("overridden");
+  showFlags(byId("page-flags"), {
+    incomplete: suspenseCount && `Incomplete: ${suspenseCount} in suspense`,
+    overridden: overridden && `Overridden: ${grouped(overridden)} listed`,
+  });
+}
+
+function drawOtherNodes(nodes) {
+  byId("other-nodes").hidden = nodes.length === 0;
+  fill(byId("other-nodes"), nodes, newLink, (link, { name, site, url }) => {
+    setText(link, name);
+    link.href = url;
+    link.title = `Site ${site}: ${url}`;
+  });
+}
+
+function newLink() {
+  const link = element("a");
+  link.addEventListener("click", (event) => {
+    event.preventDefault();
+    openSignedIn(link.href);
+  });
+  return link;
+}

@@ -1,0 +1,44 @@
+// An account's margin after a price shock, a withdrawal or proposed fills.
+
+import { accountPath } from "./api.js";
+import { fromTyped, grouped, money, negated, percentAsShare, toCents } from "./decimal.js";
+import { timed } from "./flags.js";
+import { now } from "./time.js";
+
+/** The instrument's name may hold spaces and digits, so the line is read from its end. */
+const FILL = /^(.+?)\s+([+−-]?[\d,]+)(?:\s*@\s*(\S+))?$/;
+
+export async function askWhatIf(api, account, fields) {
+  const askedAt = now();
+  const { actual, supposed } = await api.read(`${accountPath(account)}/what-if`, {}, supposition(fields));
+  const row = (label, field) => [label, money(actual[field]), money(supposed[field])];
+  const shortfall = (margin) => ({
+    text: money(margin.shortfall),
+    look: toCents(margin.shortfall) > 0n ? "strong bad" : "strong good",
+  });
+  return {
+    rows: [
+      row("Equity", "equity"),
+      row("Requirement", "requirement"),
+      row("Excess", "excess"),
+      ["Shortfall", shortfall(actual), shortfall(supposed)],
+    ],
+    flags: timed(actual, askedAt),
+    note: `As of ${new Date().toLocaleTimeString()}, position ${grouped(actual.position)}.`,
+  };
+}
+
+function supposition({ move, withdrawal, fills }) {
+  const lines = fills.split("\n").map((line) => line.trim());
+  return {
+    stock_move: percentAsShare(fromTyped("The move", move || "0")),
+    cash: withdrawal ? [{ amount: negated(fromTyped("The withdrawal", withdrawal)) }] : [],
+    fills: lines.filter(Boolean).map(parseFill),
+  };
+}
+
+function parseFill(line) {
+  const [, instrument, quantity, price] = FILL.exec(line) ?? [];
+  if (!instrument) throw new Error(`'${line}' is not a fill such as ALPHA -500, or ALPHA 500 @ 45.10`);
+  return { instrument, quantity: fromTyped("The quantity", quantity), price: price && fromTyped("The price", price) };
+}
