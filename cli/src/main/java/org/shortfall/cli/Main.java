@@ -33,6 +33,7 @@ import picocli.CommandLine.ScopeType;
             SuspenseCommand.class,
             ExportCommand.class,
             RecomputeCommand.class,
+            TokenCommand.class,
             AttestCommand.class,
             BenchCommand.class,
             CheckCommand.class,

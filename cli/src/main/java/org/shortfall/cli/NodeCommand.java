@@ -1,7 +1,6 @@
 package org.shortfall.cli;
 
 import org.jspecify.annotations.Nullable;
-import org.shortfall.cluster.Access;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.gateway.Gateway;
 import org.shortfall.node.Node;
@@ -28,7 +27,7 @@ final class NodeCommand extends Subcommand {
     void run() throws InterruptedException {
         ClusterFolder folder = cluster.open();
         try (Node node = Node.start(folder, name);
-                Gateway _ = Gateway.start(folder, folder.config().node(name), Access.only(folder.adminToken()))) {
+                Gateway _ = Gateway.start(folder, folder.config().node(name), node.access())) {
             runUntilStopped(node);
         }
     }

@@ -14,6 +14,7 @@ import org.shortfall.cluster.NodeConfig;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
 import org.shortfall.protocol.NameSpace;
+import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.wire.Request;
 import org.shortfall.protocol.wire.RequestCodec;
 import org.shortfall.protocol.wire.Response;
@@ -206,7 +207,8 @@ final class Link {
                 case Response.Part part -> onPart(part);
                 case Response.Failed(long id, var failure)
                 when id == Wire.CONNECTION -> {
-                    refusal = health == null ? ShortfallException.of(failure) : null;
+                    boolean turnedAway = health == null && failure.cause() != Failure.Cause.UNAVAILABLE;
+                    refusal = turnedAway ? ShortfallException.of(failure) : null;
                     lose(node.name() + " refused: " + failure.message());
                 }
                 case Response response -> lane.onResponse(Link.this, response);

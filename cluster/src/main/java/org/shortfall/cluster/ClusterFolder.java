@@ -39,7 +39,9 @@ public record ClusterFolder(Path path, ClusterConfig config) {
     public String adminToken() {
         Checks.require(Files.exists(adminTokenFile()), adminTokenFile() + " does not exist");
         try {
-            return Files.readString(adminTokenFile()).strip();
+            String token = Files.readString(adminTokenFile()).strip();
+            Checks.require(!token.isEmpty(), adminTokenFile() + " is empty");
+            return token;
         } catch (IOException e) {
             throw new UncheckedIOException("can't read " + adminTokenFile(), e);
         }

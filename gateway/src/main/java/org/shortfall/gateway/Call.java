@@ -10,12 +10,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.client.Consistency;
-import org.shortfall.cluster.Role;
+import org.shortfall.model.Grant;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Limits;
+import org.shortfall.model.Role;
 import org.shortfall.model.Token;
 
 /** One admitted request. */
@@ -25,7 +27,7 @@ final class Call {
     private final HttpHeaders headers;
     private final List<String> path;
     private final Map<String, List<String>> parameters;
-    private final Supplier<Set<Role>> roles;
+    private final Supplier<Grant> grant;
     private final Token emptyToken;
     private final List<InputStream> body = new ArrayList<>(0);
 
@@ -34,29 +36,34 @@ final class Call {
             HttpHeaders headers,
             List<String> path,
             Map<String, List<String>> parameters,
-            Supplier<Set<Role>> roles,
+            Supplier<Grant> grant,
             Token emptyToken) {
         this.route = route;
         this.headers = headers;
         this.path = path;
         this.parameters = parameters;
-        this.roles = roles;
+        this.grant = grant;
         this.emptyToken = emptyToken;
     }
 
     /** A token can be revoked at any moment, so a stream asks again and again. */
     void requireAccess() {
         Role needed = route.role();
-        if (needed == null) {
-            return;
+        Grant.Refusal refusal = needed == null ? null : grant.get().refusalOf(needed);
+        if (refusal != null) {
+            HttpResponseStatus status = switch (refusal.cause()) {
+                case UNKNOWN_TOKEN -> HttpResponseStatus.UNAUTHORIZED;
+                case LACKS_ROLE -> HttpResponseStatus.FORBIDDEN;
+                case UNDECIDED -> HttpResponseStatus.SERVICE_UNAVAILABLE;
+            };
+            throw new HttpFailure(status, refusal.message());
         }
-        Set<Role> held = roles.get();
-        if (held.isEmpty()) {
-            throw new HttpFailure(HttpResponseStatus.UNAUTHORIZED, "the API token is unknown or revoked");
-        }
-        if (!held.contains(needed) && !held.contains(Role.ADMIN)) {
-            throw new HttpFailure(HttpResponseStatus.FORBIDDEN, "the API token lacks the role " + needed.label());
-        }
+    }
+
+    /** Checks the token again, since the body may have taken a long time to come. */
+    CompletableFuture<Reply> answer() {
+        requireAccess();
+        return route.endpoint().answer(this);
     }
 
     void append(byte[] piece) {

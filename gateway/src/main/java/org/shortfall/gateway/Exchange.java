@@ -67,7 +67,7 @@ final class Exchange {
         }
         Executor executor = admitted.route.quick() ? connectionThread : Gateway.WORKERS;
         var _ = CompletableFuture.completedFuture(admitted)
-                .thenComposeAsync(admitted.route.endpoint()::answer, admitted.route.quick() ? Runnable::run : executor)
+                .thenComposeAsync(Call::answer, admitted.route.quick() ? Runnable::run : executor)
                 .thenApplyAsync(Reply::encodedNow, executor)
                 .whenComplete((reply, failure) -> done.accept(
                         failure == null ? reply : HttpFailure.of(failure).reply()));

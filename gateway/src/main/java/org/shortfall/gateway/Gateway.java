@@ -12,6 +12,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.client.ApiTokens;
 import org.shortfall.client.ClientOptions;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.Access;
@@ -90,6 +91,7 @@ public final class Gateway implements AutoCloseable {
     private List<Route> routes(NodeConfig node) {
         List<Route> routes = new ArrayList<>(new ReadEndpoints(ownSite, node.shard()).routes());
         routes.addAll(new InputEndpoints(anySite, ownSite).routes());
+        routes.addAll(new TokenEndpoints(new ApiTokens(anySite)).routes());
         routes.add(new StreamEndpoint(ownSite, metrics).route());
         routes.addAll(new OperationsEndpoints(ownSite, node.name(), metrics).routes());
         routes.addAll(StaticFiles.routes());

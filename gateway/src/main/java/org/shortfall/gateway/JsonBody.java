@@ -64,6 +64,16 @@ final class JsonBody {
         return rows;
     }
 
+    List<String> strings() throws IOException {
+        expect(JsonToken.START_ARRAY, "an array of strings");
+        List<String> strings = new ArrayList<>();
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+            expect(JsonToken.VALUE_STRING, "an array of strings");
+            strings.add(parser.getText());
+        }
+        return strings;
+    }
+
     /** An object of plain values, but for those fields that have a reading of their own. Null counts as absent. */
     JsonRow object(List<String> fields, Map<String, Reading<?>> nested) throws IOException {
         expect(JsonToken.START_OBJECT, "an object");

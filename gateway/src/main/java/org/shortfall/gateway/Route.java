@@ -6,7 +6,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.shortfall.cluster.Role;
+import org.shortfall.model.Role;
 
 /**
  * One method and path.

@@ -7,10 +7,9 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.shortfall.cluster.Access;
-import org.shortfall.cluster.Role;
+import org.shortfall.model.Grant;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Token;
 
@@ -23,8 +22,8 @@ record Router(List<Route> routes, Access access, Token emptyToken) {
         QueryStringDecoder uri = new QueryStringDecoder(head.uri(), StandardCharsets.UTF_8, true, Integer.MAX_VALUE);
         List<String> path = Route.split(uri.rawPath());
         Route route = find(head, path);
-        Supplier<Set<Role>> roles = route.role() == null ? Set::of : access.rolesOf(bearerToken(head));
-        Call call = new Call(route, head.headers(), decode(path), parametersOf(uri), roles, emptyToken);
+        Supplier<Grant> grant = route.role() == null ? () -> Grant.UNDECIDED : access.grantOf(bearerToken(head));
+        Call call = new Call(route, head.headers(), decode(path), parametersOf(uri), grant, emptyToken);
         call.requireAccess();
         for (String name : call.parameterNames()) {
             if (route.role() != null && !route.parameters().contains(name)) {

@@ -21,9 +21,11 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
+import org.shortfall.cluster.Access;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
-import org.shortfall.cluster.Role;
+import org.shortfall.model.Grant;
+import org.shortfall.model.Role;
 import org.shortfall.node.Node;
 import org.shortfall.provision.Provisioner;
 import org.shortfall.provision.Topologies;
@@ -59,8 +61,7 @@ final class HttpCluster implements AutoCloseable {
         }
         for (NodeConfig node : folder.config().nodes()) {
             Node.initialise(folder, node);
-            nodes.put(node.name(), Node.start(folder, node.name()));
-            gateways.put(node.name(), Gateway.start(folder, node, token -> () -> tokens.getOrDefault(token, Set.of())));
+            startNode(node.name());
         }
         http = HttpClient.newBuilder()
                 .version(HttpClient.Version.HTTP_1_1)
@@ -99,6 +100,19 @@ final class HttpCluster implements AutoCloseable {
     Result send(HttpRequest.Builder request) throws Exception {
         HttpResponse<String> response = http.send(request.build(), HttpResponse.BodyHandlers.ofString());
         return new Result(response.statusCode(), response.body());
+    }
+
+    void startNode(String name) {
+        Gateway earlier = gateways.remove(name);
+        if (earlier != null) {
+            earlier.close();
+        }
+        nodes.put(name, Node.start(folder, name));
+        Access issued = nodes.get(name).access();
+        Access access = token -> tokens.containsKey(token)
+                ? () -> Grant.of(tokens.getOrDefault(token, Set.of()))
+                : issued.grantOf(token);
+        gateways.put(name, Gateway.start(folder, folder.config().node(name), access));
     }
 
     void stopNode(String name) {

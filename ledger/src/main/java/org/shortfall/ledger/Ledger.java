@@ -3,14 +3,17 @@ package org.shortfall.ledger;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.margin.Book;
 import org.shortfall.model.ActionList;
+import org.shortfall.model.ApiToken;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Margin;
+import org.shortfall.model.Role;
 import org.shortfall.model.Tag;
 
 /**
@@ -97,6 +100,15 @@ public final class Ledger {
     /** While catching up, epochs set marks and sweep nothing. Reads stay exact. The next epoch after it values all. */
     public void catchingUp(boolean catchingUp) {
         front.execute(() -> this.catchingUp = catchingUp);
+    }
+
+    /** The roles of the API token with this hash, as far as the front has applied: none if it is unknown or revoked. */
+    public Set<Role> rolesOf(String tokenHash) {
+        return state.sections.tokens.rolesOf(tokenHash);
+    }
+
+    public void apiTokens(Consumer<List<ApiToken>> done) {
+        front.execute(() -> done.accept(state.sections.tokens.list()));
     }
 
     public NameTables names() {

@@ -10,10 +10,12 @@ import org.shortfall.model.Fill;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.IssueToken;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.PriceOverride;
 import org.shortfall.model.PriceRelease;
+import org.shortfall.model.RevokeToken;
 import org.shortfall.model.Scenarios;
 import org.shortfall.model.SettledRange;
 import org.shortfall.model.Split;
@@ -66,6 +68,8 @@ final class RecordsApplier {
     private Verdict applyOrRefuse(Input input) {
         try {
             return switch (input) {
+                case IssueToken issue -> state.tokens.issue(issue);
+                case RevokeToken revoke -> state.tokens.revoke(revoke);
                 case Account account -> definitions.account(account);
                 case Instrument instrument -> definitions.instrument(instrument);
                 case Scenarios scenarios -> definitions.scenarios(scenarios);

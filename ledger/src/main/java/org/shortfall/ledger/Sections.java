@@ -16,6 +16,7 @@ final class Sections {
     final Names feeds = new Names();
     final Identities identities = new Identities();
     final RecentRequests requests = new RecentRequests();
+    final ApiTokens tokens = new ApiTokens();
     final Progress progress;
     final Accounts accounts;
     final Instruments instruments;
@@ -41,6 +42,7 @@ final class Sections {
     Map<Part, Section> byPart() {
         Map<Part, Section> sections = new EnumMap<>(Part.class);
         sections.put(Part.PROGRESS, progress);
+        sections.put(Part.API_TOKENS, tokens);
         sections.put(Part.ACCOUNT_NAMES, names.accounts().section());
         sections.put(Part.INSTRUMENT_NAMES, names.instruments().section());
         sections.put(Part.BOOK_NAMES, names.books().section());

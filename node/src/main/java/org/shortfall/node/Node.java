@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.shortfall.cluster.Access;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
 import org.slf4j.Logger;
@@ -17,7 +18,7 @@ public final class Node implements AutoCloseable {
     private final NodeConfig config;
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
     private final AtomicBoolean rebuilding = new AtomicBoolean();
-    private RunningReplica running;
+    private volatile RunningReplica running;
 
     private Node(ClusterFolder cluster, NodeConfig config) {
         this.cluster = cluster;
@@ -33,6 +34,11 @@ public final class Node implements AutoCloseable {
     /** Returns once the node listens. With a missing or empty data folder it rebuilds from its peers. */
     public static Node start(ClusterFolder cluster, String name) {
         return new Node(cluster, cluster.config().node(name));
+    }
+
+    /** Admits the cluster's admin token, and those in this node's journal. */
+    public Access access() {
+        return Access.of(cluster.adminToken(), hash -> running.grantOf(hash));
     }
 
     /**

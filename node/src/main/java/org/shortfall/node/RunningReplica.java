@@ -12,11 +12,13 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.shortfall.audit.Audit;
+import org.shortfall.cluster.Access;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.consensus.Settings;
 import org.shortfall.model.Clock;
+import org.shortfall.model.Grant;
 import org.shortfall.node.session.Sessions;
 import org.shortfall.replica.Replica;
 import org.shortfall.replica.ReplicaSettings;
@@ -71,7 +73,9 @@ final class RunningReplica implements AutoCloseable {
             List<NetworkLoop> clientLoops = IntStream.range(0, sizing.clientLoops())
                     .mapToObj(i -> keep(new NetworkLoop(node.name() + "-clients-" + i)))
                     .toList();
-            keep(ClientPort.listen(cluster, node, clientLoops, new Sessions(cluster, node, replica.service())));
+            Access access = Access.of(cluster.adminToken(), replica::grantOf);
+            keep(ClientPort.listen(
+                    cluster, node, clientLoops, new Sessions(cluster.config(), node, replica.service(), access)));
         } catch (RuntimeException e) {
             close();
             throw e instanceof java.util.concurrent.CompletionException
@@ -97,6 +101,10 @@ final class RunningReplica implements AutoCloseable {
     private void tick() {
         long waitNs = replica.tick() - System.nanoTime();
         var _ = loop.schedule(() -> threads.run(this::tick), Math.max(waitNs, BUSY_TICK_NS));
+    }
+
+    Grant grantOf(String tokenHash) {
+        return replica.grantOf(tokenHash);
     }
 
     /** Hands leadership over and lets clients move away, so that a planned stop costs no answer. */

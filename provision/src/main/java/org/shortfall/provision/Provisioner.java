@@ -6,18 +6,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
-import java.security.SecureRandom;
-import java.util.HexFormat;
 import java.util.stream.Stream;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.IssueToken;
 
 /** Writes a new cluster's folder. */
 public final class Provisioner {
-    private static final int TOKEN_BYTES = 32;
-
     private Provisioner() {}
 
     /** The folder must be absent or empty. The configuration is written last, so a half-made folder is no cluster. */
@@ -26,7 +23,7 @@ public final class Provisioner {
         try {
             requireEmpty(path);
             Files.createDirectories(path);
-            writeSecret(folder.adminTokenFile(), newToken() + "\n");
+            writeSecret(folder.adminTokenFile(), IssueToken.newSecret() + "\n");
             if (config.tls()) {
                 writeCertificates(folder);
             }
@@ -50,12 +47,6 @@ public final class Provisioner {
                 throw new InvalidInputException(path + " is not empty; a new cluster needs a new or empty folder");
             }
         }
-    }
-
-    private static String newToken() {
-        byte[] token = new byte[TOKEN_BYTES];
-        new SecureRandom().nextBytes(token);
-        return HexFormat.of().formatHex(token);
     }
 
     private static void writeCertificates(ClusterFolder folder) throws IOException, GeneralSecurityException {

@@ -4,11 +4,13 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.Ledger;
 import org.shortfall.model.Answer;
+import org.shortfall.model.Grant;
 import org.shortfall.model.Limits;
 
 /** How far this replica has come, as any thread may see it. Written on the sequencer's thread. */
 final class Progress {
     private static final long NEVER = Long.MIN_VALUE;
+    private static final long CUT_OFF_MS = 1000;
 
     private volatile @Nullable Ledger latest;
     private volatile @Nullable Ledger readable;
@@ -35,6 +37,20 @@ final class Progress {
 
     boolean isInTouch(long nowNs) {
         return outOfTouchMs(nowNs) <= Limits.FRESH_MS;
+    }
+
+    boolean isCutOff(long nowNs) {
+        return outOfTouchMs(nowNs) > CUT_OFF_MS;
+    }
+
+    /** Until this replica has been current once, its files may be older than any revocation. */
+    Grant grantOf(String tokenHash, long nowNs) {
+        Ledger ledger = readable;
+        if (ledger == null || currentAtNs == NEVER) {
+            return Grant.UNDECIDED;
+        }
+        Grant.Knowledge knowledge = isCutOff(nowNs) ? Grant.Knowledge.BEHIND : Grant.Knowledge.CURRENT;
+        return new Grant(ledger.rolesOf(tokenHash), knowledge);
     }
 
     boolean isServing(long nowNs) {

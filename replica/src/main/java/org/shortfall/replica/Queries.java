@@ -17,6 +17,7 @@ import org.shortfall.protocol.service.Gate;
 import org.shortfall.protocol.service.Query;
 import org.shortfall.protocol.service.Reply;
 import org.shortfall.protocol.service.SuspenseList;
+import org.shortfall.protocol.service.TokenList;
 
 /** Answers the rare calls. Whatever takes long runs on the queries' executor, a bounded number at a time. */
 final class Queries {
@@ -50,6 +51,7 @@ final class Queries {
     private void read(Query<?> query, Call call) {
         Ledger ledger = call.ledger;
         switch (query) {
+            case Query.Tokens _ -> ledger.apiTokens(call.then(TokenList::new));
             case Query.Export _ -> ledger.census(all -> call.list(all, Integer.MAX_VALUE));
             case Query.Shortfalls(int limit) -> ledger.shortfalls(worst -> call.list(worst, Math.max(0, limit)));
             case Query.Detail detail ->

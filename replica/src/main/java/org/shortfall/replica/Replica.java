@@ -11,6 +11,7 @@ import org.shortfall.consensus.Settings;
 import org.shortfall.consensus.Snapshot;
 import org.shortfall.ledger.Ledger;
 import org.shortfall.model.Clock;
+import org.shortfall.model.Grant;
 import org.shortfall.prices.PriceDesk;
 import org.shortfall.protocol.Epoch;
 import org.shortfall.protocol.Parcel;
@@ -114,6 +115,11 @@ public final class Replica {
 
     public ShardService service() {
         return service;
+    }
+
+    /** What this replica knows of the API token with this hash. Safe on any thread. */
+    public Grant grantOf(String tokenHash) {
+        return progress.grantOf(tokenHash, clock.monotonicNs());
     }
 
     /** Returns when to call again. Once a millisecond is always often enough. */

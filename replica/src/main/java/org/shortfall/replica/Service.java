@@ -39,7 +39,6 @@ record Service(
         ShortfallStream stream,
         Queries queries)
         implements ShardService {
-    private static final long CUT_OFF_MS = 1000;
 
     @Override
     public NameIds names() {
@@ -56,7 +55,7 @@ record Service(
 
     @Override
     public void submit(Body body, boolean withAnswers, Reply<Receipt> reply) {
-        if (progress.readable() == null || progress.outOfTouchMs(clock.monotonicNs()) > CUT_OFF_MS) {
+        if (progress.readable() == null || progress.isCutOff(clock.monotonicNs())) {
             reply.fail(Failure.unavailable(
                     "this node is catching up, or is cut off from a majority, and takes no inputs"));
             return;

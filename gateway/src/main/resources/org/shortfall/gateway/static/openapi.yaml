@@ -43,6 +43,65 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
         "422": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/tokens:
+    get:
+      operationId: listTokens
+      summary: "The API tokens, revoked ones too (role admin)"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  tokens:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        name: {type: string}
+                        roles: {$ref: "#/components/schemas/Roles"}
+                        state: {type: string, enum: [active, revoked, partial]}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: issueToken
+      summary: "Issue an API token under a name that none has had (role admin)"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [name, roles]
+              properties:
+                name: {$ref: "#/components/schemas/Name"}
+                roles: {$ref: "#/components/schemas/Roles"}
+      responses:
+        "200":
+          description: The secret, which can't be shown again
+          content:
+            application/json:
+              schema: {type: object, properties: {name: {type: string}, secret: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tokens/{name}:
+    delete:
+      operationId: revokeToken
+      summary: "Revoke an API token for good (role admin)"
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: Every node but those listed refuses the token already
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  status: {type: string, enum: [revoked]}
+                  unconfirmed_nodes: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/sources/{source}/close:
     post:
       operationId: closeSource
@@ -345,6 +404,7 @@ components:
       content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
   schemas:
     Name: {type: string, minLength: 1, maxLength: 128}
+    Roles: {type: array, items: {type: string, enum: [read, fills, prices, admin]}}
     Decimal: {type: string, description: At most 8 decimals, examples: ["-37.63"]}
     Fill:
       type: object

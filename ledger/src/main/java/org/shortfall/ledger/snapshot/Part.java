@@ -10,6 +10,7 @@ import org.shortfall.protocol.ByteWriter;
  */
 public enum Part {
     PROGRESS(1),
+    API_TOKENS(40),
     ACCOUNT_NAMES(2),
     INSTRUMENT_NAMES(3),
     BOOK_NAMES(4),

@@ -4,7 +4,8 @@ import java.util.EnumSet;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.shortfall.cluster.Role;
+import org.shortfall.model.Grant;
+import org.shortfall.model.Role;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Records;
@@ -12,26 +13,31 @@ import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.Query;
 import org.shortfall.protocol.wire.Request;
 
-/** Checks one connection's calls against its token's roles. The admin role allows everything. */
-record Permissions(Supplier<Set<Role>> roles) {
-    static final Failure UNKNOWN_TOKEN = new Failure(Failure.Cause.FORBIDDEN, "the API token is unknown or revoked");
+/** Checks one connection's calls against its token's grant. */
+record Permissions(Supplier<Grant> grant) {
+    /** Null if the connection may open. */
+    @Nullable
+    Failure refusalToConnect() {
+        Grant.Refusal refusal = grant.get().refusal();
+        return refusal == null ? null : failure(refusal);
+    }
 
     /** Null if the call is allowed. */
     @Nullable
     Failure refusalOf(Request request) {
-        Set<Role> held = roles.get();
-        if (held.contains(Role.ADMIN)) {
-            return null;
-        }
-        if (held.isEmpty()) {
-            return UNKNOWN_TOKEN;
-        }
+        Grant held = grant.get();
         for (Role role : neededFor(request)) {
-            if (!held.contains(role)) {
-                return new Failure(Failure.Cause.FORBIDDEN, "the API token lacks the role " + role.label());
+            Grant.Refusal refusal = held.refusalOf(role);
+            if (refusal != null) {
+                return failure(refusal);
             }
         }
         return null;
+    }
+
+    private static Failure failure(Grant.Refusal refusal) {
+        boolean undecided = refusal.cause() == Grant.Cause.UNDECIDED;
+        return new Failure(undecided ? Failure.Cause.UNAVAILABLE : Failure.Cause.FORBIDDEN, refusal.message());
     }
 
     private static Set<Role> neededFor(Request request) {
@@ -50,6 +56,6 @@ record Permissions(Supplier<Set<Role>> roles) {
         } else {
             needed.add(body instanceof Postings fills && fills.type() == Postings.Type.FILLS ? Role.FILLS : Role.ADMIN);
         }
-        return needed;
+        return needed.isEmpty() ? Set.of(Role.READ) : needed;
     }
 }

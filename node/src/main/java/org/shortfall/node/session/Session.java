@@ -79,9 +79,10 @@ final class Session implements Connection.Listener {
                 || !(RequestCodec.read(RequestCodec.readId(in), in) instanceof Request.Hello hello)) {
             throw new InvalidInputException("the first frame must be a hello of at most " + MAX_HELLO_BYTES + " bytes");
         }
-        Permissions permissions = new Permissions(access.rolesOf(hello.apiToken()));
-        if (permissions.roles().get().isEmpty()) {
-            refuse(Wire.CONNECTION, Permissions.UNKNOWN_TOKEN);
+        Permissions permissions = new Permissions(access.grantOf(hello.apiToken()));
+        Failure refusal = permissions.refusalToConnect();
+        if (refusal != null) {
+            refuse(Wire.CONNECTION, refusal);
             return;
         }
         calls = new Calls(connection, outbox, service, permissions, translator, streamEncoder);

@@ -7,7 +7,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.shortfall.cluster.Access;
 import org.shortfall.cluster.ClusterConfig;
-import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.protocol.Smile;
 import org.shortfall.protocol.service.ShardService;
@@ -21,11 +20,6 @@ public final class Sessions implements Function<Connection, Connection.Listener>
     private final ShardService service;
     private final Access access;
     private final Executor streamEncoder;
-
-    /** Admits only the cluster's admin token. */
-    public Sessions(ClusterFolder folder, NodeConfig node, ShardService service) {
-        this(folder.config(), node, service, Access.only(folder.adminToken()));
-    }
 
     public Sessions(ClusterConfig cluster, NodeConfig node, ShardService service, Access access) {
         this.cluster = cluster;

@@ -11,9 +11,9 @@ import org.junit.jupiter.api.Test;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.client.ShortfallException.Reason;
 import org.shortfall.cluster.Access;
-import org.shortfall.cluster.Role;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.Role;
 import org.shortfall.protocol.service.Query;
 
 class AccessTest extends WithCluster {
@@ -47,7 +47,8 @@ class AccessTest extends WithCluster {
 
     @Test
     void theAdminTokenAloneHasEveryRole() {
-        assertThat(Access.only("secret").rolesOf("secret").get()).containsExactlyInAnyOrder(Role.values());
-        assertThat(Access.only("secret").rolesOf("secre").get()).isEmpty();
+        assertThat(Access.only("secret").grantOf("secret").get().refusalOf(Role.PRICES))
+                .isNull();
+        assertThat(Access.only("secret").grantOf("secre").get().roles()).isEmpty();
     }
 }

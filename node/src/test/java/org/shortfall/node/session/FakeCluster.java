@@ -21,8 +21,9 @@ import org.shortfall.client.ShortfallException;
 import org.shortfall.cluster.Access;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
-import org.shortfall.cluster.Role;
 import org.shortfall.model.Fill;
+import org.shortfall.model.Grant;
+import org.shortfall.model.Role;
 import org.shortfall.provision.Provisioner;
 import org.shortfall.provision.Topologies;
 
@@ -41,7 +42,7 @@ final class FakeCluster implements AutoCloseable {
         for (int shard = 1; shard <= shards; shard++) {
             FakeShard state = new FakeShard(shard);
             for (NodeConfig node : folder.config().members(shard)) {
-                Access access = token -> () -> roles.getOrDefault(token, Set.of());
+                Access access = token -> () -> Grant.of(roles.getOrDefault(token, Set.of()));
                 nodes.put(node.name(), new FakeNode(folder, node, state, access));
             }
         }

@@ -92,6 +92,14 @@ public sealed interface Query<R> {
         }
     }
 
+    /** The API tokens that were ever issued. */
+    record Tokens() implements Command<TokenList> {
+        @Override
+        public Class<TokenList> resultType() {
+            return TokenList.class;
+        }
+    }
+
     /** The operator vouches that this node's disk is current, so that it may vote before its peers have checked it. */
     record Attest(String operator, String reason) implements Command<NodeStatus> {
         @Override

@@ -1,11 +1,7 @@
-package org.shortfall.cluster;
+package org.shortfall.model;
 
+import java.util.Arrays;
 import java.util.Locale;
-import org.shortfall.model.Account;
-import org.shortfall.model.CloseSource;
-import org.shortfall.model.Input;
-import org.shortfall.model.SettledRange;
-import org.shortfall.model.Tick;
 
 /** What an API token may be allowed to do. */
 public enum Role {
@@ -22,6 +18,14 @@ public enum Role {
             case Tick _ -> Role.PRICES;
             default -> Role.ADMIN;
         };
+    }
+
+    public static Role named(String label) {
+        return Arrays.stream(values())
+                .filter(role -> role.label().equals(label))
+                .findFirst()
+                .orElseThrow(() -> new InvalidInputException(
+                        "there is no role '" + label + "'; the roles are read, fills, prices and admin"));
     }
 
     public String label() {

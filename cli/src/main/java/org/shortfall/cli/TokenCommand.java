@@ -1,0 +1,94 @@
+package org.shortfall.cli;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.shortfall.client.ApiTokens;
+import org.shortfall.client.ShortfallClient;
+import org.shortfall.model.ApiToken;
+import org.shortfall.model.Role;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "token",
+        description =
+                "Issue, list and revoke API tokens. Commands use the one in $$SHORTFALL_TOKEN, or else admin.token.",
+        subcommands = {TokenCommand.Issue.class, TokenCommand.Show.class, TokenCommand.Revoke.class})
+@SuppressWarnings("NullAway.Init")
+final class TokenCommand {
+    abstract static class WithTokens extends Subcommand {
+        @Mixin
+        private ClientOption client = new ClientOption();
+
+        abstract void run(ApiTokens tokens);
+
+        @Override
+        final void run() {
+            try (ShortfallClient cluster = client.connect()) {
+                run(new ApiTokens(cluster));
+            }
+        }
+    }
+
+    @Command(name = "issue", description = "Print a new token's secret. It can't be shown again.")
+    static final class Issue extends WithTokens {
+        @Parameters(paramLabel = "NAME", description = "A name that no token has had.")
+        private String name;
+
+        @Option(
+                names = "--roles",
+                required = true,
+                split = ",",
+                paramLabel = "ROLE",
+                description = "Any of read, fills, prices and admin.")
+        private List<String> roles;
+
+        @Override
+        void run(ApiTokens tokens) {
+            Set<Role> granted = roles.stream().map(Role::named).collect(Collectors.toSet());
+            out().println(tokens.issue(name, granted).join().secret());
+        }
+    }
+
+    @Command(name = "list", description = "List the tokens, revoked ones too.")
+    static final class Show extends WithTokens {
+        @Option(names = "--json", description = "Print JSON.")
+        private boolean json;
+
+        @Override
+        void run(ApiTokens tokens) {
+            List<ApiToken> all = tokens.list().join();
+            if (json) {
+                printJson(Map.of("tokens", all));
+                return;
+            }
+            TextTable table = new TextTable().add("NAME", "ROLES", "STATE");
+            for (ApiToken token : all) {
+                String roles = token.roles().stream().map(Role::label).collect(Collectors.joining(","));
+                table.add(token.name(), roles, token.state().name().toLowerCase(Locale.ROOT));
+            }
+            table.print(out());
+        }
+    }
+
+    @Command(name = "revoke", description = "End a token for good, with its open connections' calls and streams.")
+    static final class Revoke extends WithTokens {
+        @Parameters(paramLabel = "NAME", description = "The token's name.")
+        private String name;
+
+        @Override
+        void run(ApiTokens tokens) {
+            List<String> silent = tokens.revoke(name).join();
+            out().println("Revoked " + TextTable.printable(name) + ".");
+            if (!silent.isEmpty()) {
+                out().println("Not confirmed by " + String.join(", ", silent)
+                        + ". A node that is cut off lets the token read its stale answers until it rejoins.");
+            }
+        }
+    }
+}

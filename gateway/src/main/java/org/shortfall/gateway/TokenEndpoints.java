@@ -1,0 +1,45 @@
+package org.shortfall.gateway;
+
+import io.netty.handler.codec.http.HttpMethod;
+import java.io.IOException;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.shortfall.client.ApiTokens;
+import org.shortfall.model.Role;
+
+/** The calls that issue, list and revoke API tokens. */
+record TokenEndpoints(ApiTokens tokens) {
+    List<Route> routes() {
+        return List.of(
+                admin(
+                        HttpMethod.GET,
+                        "/v1/tokens",
+                        _ -> tokens.list().thenApply(all -> Reply.ok(Json.object("tokens", all)))),
+                admin(HttpMethod.POST, "/v1/tokens", this::issue),
+                admin(HttpMethod.DELETE, "/v1/tokens/{name}", this::revoke));
+    }
+
+    private static Route admin(HttpMethod method, String path, Route.Endpoint endpoint) {
+        return new Route(method, Route.split(path), Role.ADMIN, Set.of(), false, endpoint);
+    }
+
+    private CompletableFuture<Reply> issue(Call call) {
+        Set<Role> roles = EnumSet.noneOf(Role.class);
+        JsonBody.Reading<?> readRoles = body -> roles.addAll(rolesIn(body));
+        JsonRow request =
+                JsonBody.read(call, body -> body.object(List.of("name", "roles"), Map.of("roles", readRoles)));
+        return tokens.issue(request.name("name"), roles).thenApply(Reply::ok);
+    }
+
+    private static List<Role> rolesIn(JsonBody body) throws IOException {
+        return body.strings().stream().map(Role::named).toList();
+    }
+
+    private CompletableFuture<Reply> revoke(Call call) {
+        return tokens.revoke(call.named("name"))
+                .thenApply(silent -> Reply.ok(Json.object("status", "revoked", "unconfirmed_nodes", silent)));
+    }
+}

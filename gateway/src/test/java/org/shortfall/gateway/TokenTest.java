@@ -1,0 +1,145 @@
+package org.shortfall.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.shortfall.client.ClientOptions;
+import org.shortfall.client.ShortfallClient;
+import org.shortfall.client.ShortfallException;
+import org.shortfall.client.StreamEvent;
+import org.shortfall.model.CloseSource;
+import org.shortfall.model.IssueToken;
+
+@Timeout(120)
+class TokenTest {
+    private static final String READ = "/v1/shortfalls";
+
+    @TempDir
+    static Path folder;
+
+    private static HttpCluster cluster;
+
+    @BeforeAll
+    static void start() throws Exception {
+        cluster = new HttpCluster(folder.resolve("two shards"), 2, false);
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void aTokenHasItsRolesAtEveryNodeFromItsIssueToItsRevocation() throws Exception {
+        String secret = issue(cluster, "desk", "read");
+        for (String node : cluster.nodes.keySet()) {
+            cluster.send(cluster.request(node, READ, secret)).ok();
+            cluster.send(cluster.request(node, "/v1/tokens", secret)).isError(403, "role admin");
+        }
+        assertThat(revoke(cluster, "desk").ok().get("unconfirmed_nodes")).isEmpty();
+        for (String node : cluster.nodes.keySet()) {
+            cluster.send(cluster.request(node, READ, secret)).isError(401, "revoked");
+        }
+        assertThat(cluster.get("c2", "/v1/tokens").text())
+                .contains("{\"name\":\"desk\",\"roles\":[\"read\"],\"state\":\"revoked\"}");
+        cluster.post("b1", "/v1/tokens", "{'name':'desk','roles':['read']}").isError(400, "used for a token before");
+        String journal = Files.readString(
+                cluster.folder.path().resolve("data/a1/journal-000000000001"), StandardCharsets.ISO_8859_1);
+        assertThat(journal.contains(IssueToken.hashOf(secret))).isTrue();
+        assertThat(journal.contains(secret)).isFalse();
+    }
+
+    @Test
+    void revocationEndsOpenConnectionsAndStreams() throws Exception {
+        String secret = issue(cluster, "screen", "read");
+        try (ShortfallClient client = ShortfallClient.open(ClientOptions.of(cluster.folder, "c", secret));
+                Stream<String> events = cluster.http
+                        .send(
+                                cluster.request("b1", READ + "/stream", secret).build(),
+                                HttpResponse.BodyHandlers.ofLines())
+                        .body()) {
+            CompletableFuture<StreamEvent> listed = new CompletableFuture<>();
+            CompletableFuture<ShortfallException> ended = new CompletableFuture<>();
+            client.subscribe(event -> {
+                switch (event) {
+                    case StreamEvent.Listed list -> listed.complete(list);
+                    case StreamEvent.Ended end -> ended.complete(end.cause());
+                    default -> {}
+                }
+            });
+            listed.get();
+            assertThatThrownBy(client.submit(new CloseSource("x"))::join).hasMessageContaining("role fills");
+
+            revoke(cluster, "screen").ok();
+            assertThatThrownBy(client.read("A")::join).hasMessageContaining("revoked");
+            assertThat(ended.get().reason()).isEqualTo(ShortfallException.Reason.FORBIDDEN);
+            assertThat(events.toList()).anyMatch(line -> line.contains("revoked"));
+        }
+    }
+
+    @Test
+    void mistakesAreNamed() throws Exception {
+        cluster.post("a1", "/v1/tokens", "{'name':'x','roles':['write']}").isError(400, "no role 'write'");
+        cluster.post("a1", "/v1/tokens", "{'name':'x','roles':'read'}").isError(400, "array of strings");
+        cluster.post("a1", "/v1/tokens", "{'name':'x'}").isError(400, "at least one role");
+        revoke(cluster, "x").isError(404, "no token named x");
+    }
+
+    @Test
+    void aNodeThatMayHaveMissedARevocationDoesNotGuess() throws Exception {
+        try (HttpCluster own = new HttpCluster(folder.resolve("one shard"), 1, false)) {
+            String revoked = issue(own, "old", "read");
+            String kept = issue(own, "new", "admin");
+            own.stopNode("c1");
+            assertThat(revoke(own, "old").ok().get("unconfirmed_nodes")).hasToString("[\"c1\"]");
+            own.stopNode("b1");
+
+            HttpRequest.Builder write =
+                    own.request("a1", "/v1/fills", kept).POST(HttpRequest.BodyPublishers.ofString("[]"));
+            HttpCluster.await(() -> own.send(write).status() == 503);
+            own.send(write).isError(503, "can't tell");
+            own.send(own.request("a1", READ + "?stale=ok", kept)).ok();
+
+            own.stopNode("a1");
+            own.startNode("c1");
+            own.send(own.request("c1", "/metrics", revoked)).isError(503, "can't tell");
+            try (ShortfallClient patient =
+                    ShortfallClient.open(ClientOptions.of(own.folder, "c", kept).withTimeout(Duration.ofMinutes(1)))) {
+                CompletableFuture<?> read = patient.read("A");
+                List.of("a1", "b1").forEach(own::startNode);
+                HttpCluster.await(() -> {
+                    int status =
+                            own.send(own.request("c1", "/metrics", revoked)).status();
+                    assertThat(status).isIn(401, 503);
+                    return status == 401;
+                });
+                read.get();
+            }
+        }
+    }
+
+    private static String issue(HttpCluster at, String name, String role) throws Exception {
+        return at.post("a1", "/v1/tokens", "{'name':'" + name + "','roles':['" + role + "']}")
+                .ok()
+                .get("secret")
+                .asText();
+    }
+
+    private static HttpCluster.Result revoke(HttpCluster at, String name) throws Exception {
+        return at.send(at.request("a1", "/v1/tokens/" + name, "admin").DELETE());
+    }
+}
