@@ -31,6 +31,7 @@ class DarkSiteTest {
                     s.run(1000);
                     assertThat(s.judge.longestGapNs).isBetween(70 * MS, 200 * MS);
                     assertThat(s.judge.staleAnswers).isZero();
+                    assertThat(s.judge.staleLiveEvents).isZero();
                     assertThat(s.judge.freshAnswers).isPositive();
                 }));
     }
@@ -40,8 +41,12 @@ class DarkSiteTest {
         play(s -> {
             s.clientsUse(s.a);
             s.run(700);
+            s.expectAcknowledgements();
             s.network.isolate(s.a.site);
             s.expectNoAcknowledgements();
+            s.countAnswers();
+            assertThat(s.judge.freshAnswers).isZero();
+            assertThat(s.judge.staleAnswers).isPositive();
             List<Answer> answers = new ArrayList<>();
             s.a.call(service -> service.read(
                     new String[] {Firm.account(0)}, Gate.STALE_OK, Reply.of(read -> answers.add(read[0]), _ -> {})));
@@ -53,11 +58,12 @@ class DarkSiteTest {
     @Test
     void otherSitesCoverADeadOrPartialFeedAtTheLeaders() {
         play(s -> {
-            s.judge.feedsClaimTooMuch = true;
+            s.judge.omittedShare = 1;
             s.simulation.feeds.get(0).lines.get(s.a.site).dead = true;
             s.simulation.feeds.get(1).lines.get(s.a.site).lostShare = 1;
             s.countAnswers();
             assertThat(s.judge.staleAnswers).isZero();
+            assertThat(s.judge.staleLiveEvents).isZero();
             assertThat(s.judge.freshAnswers).isPositive();
         });
     }

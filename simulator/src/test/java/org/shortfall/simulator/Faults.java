@@ -30,6 +30,7 @@ final class Faults {
                 _ -> simulation.machines.forEach(machine -> stop(machine, Machine::losePower)),
                 machine -> machine.pauseFor(aWhile()),
                 machine -> machine.disk.crashAfter(timeline.between(0, 60)),
+                _ -> simulation.machines.forEach(machine -> machine.disk.crashAfter(timeline.between(0, 4))),
                 this::retire,
                 this::isolate,
                 this::cutOneLink,

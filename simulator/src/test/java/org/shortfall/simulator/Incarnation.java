@@ -45,6 +45,10 @@ final class Incarnation implements Clock {
         return new Stages(computing(), onDisk(), onDisk(), computing(), partitions, computing(), computing());
     }
 
+    boolean isAlive() {
+        return alive;
+    }
+
     void die() {
         alive = false;
     }
@@ -90,7 +94,9 @@ final class Incarnation implements Clock {
                 timeline.at(resumeAtNs, runNext);
                 return;
             }
-            machine.survive(tasks.element());
+            if (!machine.survive(tasks.element())) {
+                return;
+            }
             tasks.remove();
             if (!tasks.isEmpty()) {
                 timeline.after(delayNs.getAsLong(), runNext);

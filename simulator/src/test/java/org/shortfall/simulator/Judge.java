@@ -19,6 +19,9 @@ import org.shortfall.model.Outcome;
 final class Judge {
     private static final long UNACKNOWLEDGED = Long.MAX_VALUE;
 
+    /** The documented time within which the other metro site supplies a tick. */
+    private static final int COVER_MS = 60;
+
     private final Timeline timeline;
     private final boolean[][] sent = new boolean[Firm.ACCOUNTS][Firm.FILLS_PER_TRADER + 1];
     private final boolean[][] calledSaved = new boolean[Firm.ACCOUNTS][Firm.FILLS_PER_TRADER];
@@ -28,12 +31,13 @@ final class Judge {
     private final Map<Long, List<String>> crossingsByEpoch = new HashMap<>();
     private long newestPosition;
     private long lastAcknowledgedNs;
-    /** A site can't know the age of a tick that its feed left out, but the promise must hold all the same. */
-    boolean feedsClaimTooMuch;
+    /** A share that a feed leaves out without a word, or -1. Its age is understated until another site supplies it. */
+    int omittedShare = -1;
 
     long longestGapNs;
     int staleAnswers;
     int freshAnswers;
+    int staleLiveEvents;
     int acknowledgements;
 
     Judge(Timeline timeline) {
@@ -69,6 +73,7 @@ final class Judge {
         longestGapNs = 0;
         staleAnswers = 0;
         freshAnswers = 0;
+        staleLiveEvents = 0;
         acknowledgements = 0;
     }
 
@@ -105,11 +110,15 @@ final class Judge {
         int account = Firm.accountNumber(answer.account());
         checkFills(account, answer);
         checkAgainstOtherAnswers(answersByPosition.get(account), answer);
-        checkAge(tickTimesNs.get(Firm.shareOf(account)), answer);
+        checkAge(Firm.shareOf(account), answer);
         newestPosition = Math.max(newestPosition, answer.tag().position());
     }
 
-    /** Only direct answers are counted: a subscriber that comes back late is rightly told that what it missed is old. */
+    /** Not for replayed events: a subscriber that comes back late is rightly told that what it missed is old. */
+    void countEvent(boolean stale) {
+        staleLiveEvents += stale ? 1 : 0;
+    }
+
     void count(Answer answer) {
         if (answer.stale()) {
             staleAnswers++;
@@ -163,13 +172,14 @@ final class Judge {
         require(fits, "Exact", () -> later + " can't follow " + earlier);
     }
 
-    private void checkAge(List<Long> timesNs, Answer answer) {
+    private void checkAge(int share, Answer answer) {
         if (answer.stale()) {
             return;
         }
+        List<Long> timesNs = tickTimesNs.get(share);
         int missed = Firm.tickIn(answer.margin()) + 1;
         long missedAgeNs = missed < timesNs.size() ? timeline.nowNs() - timesNs.get(missed) : 0;
-        int boundMs = feedsClaimTooMuch ? Limits.FRESH_MS : answer.priceAgeMs();
+        int boundMs = Math.min(Limits.FRESH_MS, answer.priceAgeMs() + (share == omittedShare ? COVER_MS : 0));
         require(
                 answer.priceAgeMs() <= Limits.FRESH_MS && missedAgeNs <= boundMs * MS,
                 "Fresh",

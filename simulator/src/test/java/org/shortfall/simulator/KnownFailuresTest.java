@@ -97,7 +97,11 @@ class KnownFailuresTest {
             s.awaitSnapshots(s.a, 2);
             s.network.throttleTo(s.c.site, 2);
             s.restart(s.c, s.c.disk::wipe);
-            s.awaitSnapshots(s.a, 3);
+            long takenBefore = s.counter(s.a, "snapshots");
+            s.simulation.await("the slow transfer", () -> s.counter(s.c, "snapshots_received") > 0);
+            assertThat(s.counter(s.a, "snapshots") - takenBefore)
+                    .as("newer snapshots that it could have chased")
+                    .isPositive();
             s.network.throttleTo(s.c.site, 200);
             s.simulation.awaitServing();
         });
@@ -172,6 +176,10 @@ class KnownFailuresTest {
                 s.expectAcknowledgements();
                 s.cutAllPower();
             }
+            for (int cut = 0; cut < 20; cut++) {
+                s.expectAcknowledgements();
+                s.cutAllPowerWhileWriting();
+            }
         });
     }
 
@@ -234,6 +242,7 @@ class KnownFailuresTest {
             s.countAnswers();
             assertThat(s.judge.longestGapNs).isLessThan(50 * MS);
             assertThat(s.judge.staleAnswers).isZero();
+            assertThat(s.judge.staleLiveEvents).isZero();
         });
     }
 

@@ -104,13 +104,13 @@ final class Machine implements Surroundings {
                         () -> tick(clock, its, ticked)));
     }
 
-    /** Runs a step of the process, which a disk fault ends. */
-    void survive(Runnable step) {
+    /** Runs a step of the process. Returns false if a disk fault means that the step's thread never runs again. */
+    boolean survive(Runnable step) {
         try {
             step.run();
+            return true;
         } catch (SimulatedDisk.Crash e) {
-            losePower();
-            timeline.after(timeline.between(10 * MS, 200 * MS), this::start);
+            losePowerDuringDiskCall();
         } catch (StorageException e) {
             if (!diskMayFail) {
                 throw e;
@@ -118,6 +118,23 @@ final class Machine implements Surroundings {
             log("stops: " + e.getMessage());
             kill();
             timeline.after(timeline.between(50 * MS, 200 * MS), this::start);
+        }
+        return false;
+    }
+
+    /** The call never returns, and the other threads run on meanwhile. So a promise made before an fsync gets out. */
+    private void losePowerDuringDiskCall() {
+        Incarnation doomed = process;
+        Runnable cut = () -> {
+            if (doomed.isAlive()) {
+                losePower();
+                timeline.after(timeline.between(10 * MS, 200 * MS), this::start);
+            }
+        };
+        if (isUp()) {
+            timeline.after(timeline.between(0, 20 * MS), cut);
+        } else {
+            cut.run();
         }
     }
 

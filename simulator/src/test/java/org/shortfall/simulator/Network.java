@@ -13,6 +13,7 @@ final class Network {
 
     private static final class Link {
         boolean cut;
+        int connection;
         long bulkFreeAtNs;
         long bytesPerMs = 100_000;
         UnaryOperator<byte[]> corruption = UnaryOperator.identity();
@@ -59,7 +60,12 @@ final class Network {
     }
 
     private void deliver(int from, int to, byte[] message, long atNs) {
-        timeline.at(atNs, () -> machines.get(to).drive(replica -> replica.onPeerMessage(from, message)));
+        int connection = links[from][to].connection;
+        timeline.at(atNs, () -> {
+            if (links[from][to].connection == connection) {
+                machines.get(to).drive(replica -> replica.onPeerMessage(from, message));
+            }
+        });
     }
 
     private long oneWayNs(int from, int to) {
@@ -110,12 +116,15 @@ final class Network {
         loss = share;
     }
 
+    /** The site's connections start afresh at the new rate, and what was queued on them is lost. */
     void throttleTo(int site, long bytesPerMs) {
         for (Link[] from : links) {
             from[site].bytesPerMs = bytesPerMs;
-            // What is queued at the old rate must not hold up what follows.
             from[site].bulkFreeAtNs = 0;
+            from[site].connection++;
         }
+        reportBreak(site, (site + 1) % 3);
+        reportBreak(site, (site + 2) % 3);
     }
 
     /** Stands for a fault that no checksum sees, such as bad memory. */

@@ -47,6 +47,7 @@ final class Scenario {
 
     void clientsUse(Machine... sites) {
         simulation.traders.forEach(trader -> trader.sites = List.of(sites));
+        simulation.subscribers.forEach(subscriber -> subscriber.sites = List.of(sites));
     }
 
     void expectAcknowledgements() {
@@ -89,6 +90,11 @@ final class Scenario {
     void cutAllPower() {
         simulation.machines.forEach(Machine::losePower);
         simulation.machines.forEach(Machine::start);
+    }
+
+    void cutAllPowerWhileWriting() {
+        simulation.machines.forEach(machine -> machine.disk.crashAfter(simulation.timeline.between(0, 4)));
+        run(300);
     }
 
     void resendEverything() {

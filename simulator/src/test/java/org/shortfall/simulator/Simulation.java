@@ -35,7 +35,7 @@ final class Simulation {
     final Judge judge;
     final List<Feed> feeds = new ArrayList<>();
     final List<Trader> traders = new ArrayList<>();
-    private final List<Subscriber> subscribers = new ArrayList<>();
+    final List<Subscriber> subscribers = new ArrayList<>();
 
     Simulation(long seed) {
         timeline = new Timeline(seed);
@@ -97,6 +97,9 @@ final class Simulation {
     /** Ends every fault, lets the cluster recover by itself, and checks all that it holds at every site. */
     void healAndCheck() {
         heal();
+        await(
+                "stalled disks to move",
+                () -> machines.stream().allMatch(it -> it.diskStalledUntilNs <= timeline.nowNs()));
         traders.forEach(trader -> trader.trading = false);
         await("every fill's acknowledgement", () -> traders.stream().allMatch(Trader::isSettled));
         awaitServing();
@@ -118,12 +121,15 @@ final class Simulation {
                     "site " + machine.site + " to be fresh",
                     () -> export(machine).stream().noneMatch(Answer::stale));
         }
-        checkAgainstRecomputation(timeline.any(machines));
+        List<Machine> whole =
+                machines.stream().filter(machine -> !machine.historyHasHoles).toList();
+        checkAgainstRecomputation(timeline.any(whole.isEmpty() ? machines : whole));
     }
 
     /** Answers from every site, against the reference calculation over what one disk has kept. */
     private void checkAgainstRecomputation(Machine machine) {
         List<Answer> soFar = judge.answers();
+        long reached = judge.newestPosition();
         run(300 * MS);
         List<SnapshotId> snapshots = History.open(machine.disk, null).snapshots();
         long keptFrom = snapshots.isEmpty() ? 0 : snapshots.getFirst().position();
@@ -147,7 +153,7 @@ final class Simulation {
             }
         }
         for (Valuation value : machine.audit().recompute().accounts()) {
-            judge.onAnswer(new Answer(value.account(), value.margin(), value.tag(), Answer.UNKNOWN_AGE, true), 0);
+            judge.onAnswer(new Answer(value.account(), value.margin(), value.tag(), Answer.UNKNOWN_AGE, true), reached);
         }
     }
 

@@ -15,9 +15,9 @@ import org.shortfall.protocol.service.StreamSink;
 /** Follows the shortfall stream from site to site, and keeps the list that its events add up to. */
 final class Subscriber {
     final Set<String> inShortfall = new TreeSet<>();
+    List<Machine> sites;
 
     private final Timeline timeline;
-    private final List<Machine> sites;
     private final Judge judge;
     private final long loadedPosition;
     private OptionalLong cursor = OptionalLong.empty();
@@ -56,6 +56,9 @@ final class Subscriber {
     private final class Connection implements StreamSink {
         Runnable cancel = () -> {};
 
+        /** What was missed is replayed before the first heartbeat. */
+        private boolean live;
+
         @Override
         public void onList(Tag tag, List<Answer> accounts, long agedAtNs) {
             if (hears(tag, 0)) {
@@ -70,13 +73,16 @@ final class Subscriber {
                 judge.onCrossings(
                         tag.epoch(), changes.stream().map(Answer::account).toList());
                 changes.forEach(this::cross);
+                changes.forEach(answer -> judge.countEvent(live && answer.stale()));
             }
         }
 
         @Override
         public void onHeartbeat(Tag tag, int priceAgeMs, boolean stale, long agedAtNs) {
-            if (hears(tag, 0) && !stale) {
-                freshAtNs = timeline.nowNs();
+            if (hears(tag, 0)) {
+                live = true;
+                judge.countEvent(stale);
+                freshAtNs = stale ? freshAtNs : timeline.nowNs();
             }
         }
 

@@ -1,0 +1,48 @@
+package org.shortfall.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The history checker against real processes, through a crash, a lost disk, a partition and a cold start. */
+class CheckIT {
+    @Test
+    void everyPromiseHoldsThroughFaults(@TempDir Path folder) throws Exception {
+        Path log = folder.resolve("check.log");
+        Path report = folder.resolve("report.json");
+        Process check = Shell.start(
+                log,
+                "check",
+                "--seconds",
+                25,
+                "--scale",
+                0.001,
+                "--faults",
+                "kill,partition,pause,empty_disk",
+                "--out",
+                report);
+        try {
+            assertThat(check.waitFor(Duration.ofMinutes(6))).as("it ends").isTrue();
+            assertThat(check.exitValue()).as(Files.readString(log)).isZero();
+        } finally {
+            check.destroy();
+        }
+        JsonNode checked = new ObjectMapper().readTree(report.toFile()).get("checked");
+        assertThat(checked.fieldNames())
+                .toIterable()
+                .contains(
+                        "faults",
+                        "fills answered saved",
+                        "fills answered conflict",
+                        "answers marked fresh",
+                        "answers marked stale",
+                        "answers recomputed",
+                        "stream changes");
+    }
+}
