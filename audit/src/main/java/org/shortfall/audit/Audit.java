@@ -13,6 +13,7 @@ import org.shortfall.audit.Stops.Stop;
 import org.shortfall.ledger.AccountCopy;
 import org.shortfall.ledger.Census;
 import org.shortfall.ledger.Valuation;
+import org.shortfall.ledger.reports.Spill;
 import org.shortfall.margin.Holdings;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Movement;
@@ -20,6 +21,7 @@ import org.shortfall.protocol.service.AccountAt;
 import org.shortfall.storage.FileDisk;
 import org.shortfall.storage.History;
 import org.shortfall.storage.Replay;
+import org.shortfall.storage.ScratchFiles;
 
 /**
  * Answers recomputed from one node's files by the plain reference calculation. It only reads, so the node may be
@@ -31,19 +33,27 @@ import org.shortfall.storage.Replay;
  */
 public final class Audit {
     private final History history;
+    private final Spill spill;
 
     public Audit(History history) {
+        this(history, Spill.HEAP);
+    }
+
+    private Audit(History history, Spill spill) {
+        this.spill = spill;
         this.history = history;
     }
 
     /** {@code folder} is a data folder, or an archive by itself. */
     public static Audit of(Path folder, @Nullable Path archive) {
-        return new Audit(History.open(FileDisk.readOnly(folder), archive == null ? null : FileDisk.readOnly(archive)));
+        return new Audit(
+                History.open(FileDisk.readOnly(folder), archive == null ? null : FileDisk.readOnly(archive)),
+                new ScratchFiles(Path.of(System.getProperty("java.io.tmpdir")))::allocate);
     }
 
     /** Every account, at the last position that the files show as committed. */
     public Census recompute() {
-        Reconstruction reconstruction = new Reconstruction(history.identity().shard(), _ -> true);
+        Reconstruction reconstruction = new Reconstruction(history.identity().shard(), _ -> true, spill);
         play(reconstruction, Long.MAX_VALUE, Long.MAX_VALUE);
         return reconstruction.census();
     }
@@ -111,7 +121,7 @@ public final class Audit {
     }
 
     private long visitInOnePass(Predicate<String> chosen, Stops stops) {
-        Reconstruction reconstruction = new Reconstruction(history.identity().shard(), chosen);
+        Reconstruction reconstruction = new Reconstruction(history.identity().shard(), chosen, spill);
         reconstruction.observe(position -> stops.arrive(position, reconstruction));
         play(reconstruction, stops.nextPosition(), stops.lastPosition());
         long reached = reconstruction.state().tag().position();

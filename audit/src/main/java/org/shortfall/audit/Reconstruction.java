@@ -23,6 +23,7 @@ import org.shortfall.ledger.ShardState;
 import org.shortfall.ledger.Valuation;
 import org.shortfall.ledger.actions.Settlement;
 import org.shortfall.ledger.actions.Settlements;
+import org.shortfall.ledger.reports.Spill;
 import org.shortfall.margin.Book;
 import org.shortfall.margin.Holdings;
 import org.shortfall.margin.Reference;
@@ -49,9 +50,9 @@ final class Reconstruction implements Effects {
     private LongConsumer atEachPosition = _ -> {};
     private @Nullable List<Payment> payments;
 
-    Reconstruction(int shard, Predicate<String> chosen) {
+    Reconstruction(int shard, Predicate<String> chosen, Spill spill) {
         this.chosen = chosen;
-        state = new ShardState(shard, this);
+        state = new ShardState(shard, this, spill);
     }
 
     ShardState state() {

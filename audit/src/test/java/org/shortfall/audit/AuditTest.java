@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.ledger.Census;
+import org.shortfall.ledger.Executions;
 import org.shortfall.ledger.PlainShard;
 import org.shortfall.ledger.RandomJournal;
 import org.shortfall.ledger.Valuation;
@@ -95,6 +96,21 @@ class AuditTest {
             assertThat(census.tag()).isEqualTo(new Tag(1, position, epoch));
             assertThat(margins(census)).isEqualTo(model.marginsAt.get(position));
         }
+    }
+
+    @Test
+    void aCorrectionOfAFillInTheSnapshotIsRecomputedAndCountsAsATrade() {
+        try (NodeFiles files = new NodeFiles(data, StorageOptions.DEFAULTS)) {
+            files.commit(records(stock("ACME", 50), account("A", 0), Executions.execution("T", "ACME", 100, 49)));
+            files.snapshot();
+            files.commit(records(Executions.correction("C", "T", 80, 47, 9), Executions.bust("B", "C")));
+        }
+        Audit audit = Audit.of(data, null);
+
+        assertThat(margins(audit.recompute(4)).get("A").equity()).isEqualByComparingTo("240");
+        assertThat(margins(audit.recompute()).get("A").requirement()).isZero();
+        assertThat(audit.why("A", 3, 4).trades().equity()).isEqualByComparingTo("140");
+        assertThat(audit.why("A", 3, 5).trades().equity()).isEqualByComparingTo("-100");
     }
 
     @Test

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.shortfall.model.Amendment;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.SettledRange;
@@ -56,6 +57,8 @@ final class SettledRanges {
                 add(ref < 0 ? fills.literal(ref) : dictionary.name(NameSpace.SOURCE, ref), fills.sequence(row));
             } else if (body instanceof Records records && records.inputs().get(row) instanceof CashMovement cash) {
                 add(cash.source(), cash.sequence());
+            } else if (body instanceof Records records && records.inputs().get(row) instanceof Amendment.OfFill named) {
+                add(named.source(), named.sequence());
             }
         }
     }

@@ -32,6 +32,11 @@ record InputEndpoints(ShortfallClient anySite, ShortfallClient ownSite) {
         return List.of(
                 Route.post("/v1/prices", Role.PRICES, this::publish),
                 rows("/v1/fills", Role.FILLS, RowKind.FILLS),
+                rows("/v1/busts", Role.FILLS, RowKind.BUSTS),
+                rows("/v1/corrections", Role.FILLS, RowKind.CORRECTIONS),
+                rows("/v1/executions", Role.FILLS, RowKind.EXECUTIONS),
+                rows("/v1/execution-busts", Role.FILLS, RowKind.EXECUTION_BUSTS),
+                rows("/v1/execution-corrections", Role.FILLS, RowKind.EXECUTION_CORRECTIONS),
                 rows("/v1/cash", Role.FILLS, RowKind.CASH),
                 rows("/v1/marks", Role.PRICES, RowKind.PRICES),
                 rows("/v1/accounts", Role.ADMIN, RowKind.ACCOUNTS),

@@ -18,7 +18,9 @@ import java.time.LocalDate;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Function;
+import org.shortfall.model.Amendment;
 import org.shortfall.model.Answer;
+import org.shortfall.model.Execution;
 import org.shortfall.model.Fill;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Margin;
@@ -40,6 +42,9 @@ public final class Json {
                     .addSerializer(Token.class, as(Token::toString))
                     .addSerializer(Instrument.class, as(InputViews::instrument))
                     .addSerializer(Fill.class, as(InputViews::fill))
+                    .addSerializer(Execution.class, as(ReportViews::execution))
+                    .addSerializer(Amendment.OfExecution.class, as(ReportViews::ofExecution))
+                    .addSerializer(Amendment.OfFill.class, as(ReportViews::ofFill))
                     .addSerializer(Tick.class, as(InputViews::tick))
                     .addSerializer(Scenarios.class, as(InputViews::scenarios))
                     .addSerializer(Margin.class, as(JsonViews::margin))

@@ -231,6 +231,36 @@ class ApiTest {
     }
 
     @Test
+    void fillsOfBothKindsAreBustedAndCorrected() throws Exception {
+        String id = "'source':'drop','trade_date':'2026-03-02','account':'AMENDED','side':'sell','exec_id':";
+        String restated = "'source':'amended','fill_sequence':1,'account':'AMENDED','instrument':'ACME',"
+                + "'quantity':10,'price':'45','fill_time':'2026-03-02T15:00:00Z','sequence':";
+        cluster.post("a1", "/v1/accounts", "[{'account':'AMENDED'}]").ok();
+        cluster.post("a1", "/v1/execution-corrections", "[{" + id + "'C','ref_exec_id':'T','quantity':2,'price':'47'}]")
+                .ok();
+        cluster.post("a1", "/v1/corrections", "[{" + restated + "2,'new_quantity':2,'new_price':'44'}]")
+                .ok();
+        assertThat(cluster.get("c1", "/v1/suspense").ok().get("items").toString())
+                .contains(
+                        "execution T of source drop (sell, 2026-03-02)",
+                        "\"ref_exec_id\":\"T\"",
+                        "\"new_price\":\"44\"");
+
+        cluster.post("b1", "/v1/executions", "[{" + id + "'T','instrument':'ACME','quantity':9,'price':'45'}]")
+                .ok();
+        cluster.post("b1", "/v1/fills", "[" + fill("amended", 1, "AMENDED", 10) + "]")
+                .ok();
+        assertThat(cluster.get("c1", "/v1/accounts/AMENDED").ok().get("excess").textValue())
+                .isEqualTo("6.00");
+
+        cluster.post("c1", "/v1/execution-busts", "[{" + id + "'B','ref_exec_id':'C'}]")
+                .ok();
+        cluster.post("c1", "/v1/busts", "[{" + restated + "3}]").ok();
+        assertThat(cluster.get("a1", "/v1/accounts/AMENDED").ok().get("excess").textValue())
+                .isEqualTo("0.00");
+    }
+
+    @Test
     void shortfallsArePagedWorstFirstAndTheExportHasEveryone() throws Exception {
         cluster.post(
                         "a1",

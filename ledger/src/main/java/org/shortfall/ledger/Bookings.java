@@ -8,6 +8,7 @@ import org.shortfall.model.CashMovement;
 import org.shortfall.model.Fill;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Outcome;
+import org.shortfall.model.Trade;
 
 /**
  * Fills, opening positions and cash. A first sight takes its identity and is then placed: applied, or put in suspense.
@@ -36,7 +37,7 @@ final class Bookings {
 
     Verdict fill(
             int source, long sequence, int account, int book, int instrument, long quantity, long price, long timeNs) {
-        int fingerprint = (int) mix(mix(mix(mix(mix(0, account), book), instrument), quantity), price);
+        int fingerprint = fingerprint(account, book, instrument, quantity, price);
         Outcome seen = identities.judge(source, sequence, fingerprint);
         if (seen != Outcome.SAVED) {
             return Verdict.ofIdentity(seen, names.sources(), source);
@@ -128,7 +129,43 @@ final class Bookings {
         return Verdict.SAVED;
     }
 
-    void place(long position, Fill fill) {
+    /** Undoes a trade that was placed: takes it out of suspense, or books its opposite at the trade's own time. */
+    void reverse(Trade trade) {
+        if (suspense.holdsLike(trade)) {
+            suspense.supersede(trade);
+        } else {
+            int account = names.accounts().id(trade.account());
+            int instrument = names.instruments().id(trade.instrument());
+            int book = names.books().id(trade.book());
+            trades.trade(account, book, instrument, -trade.quantity(), trade.price(), trade.timeNs());
+        }
+    }
+
+    /** False if the trade is not in suspense, though it names something undefined. */
+    boolean couldHavePlaced(Trade trade) {
+        int account = names.accounts().id(trade.account());
+        return suspense.holdsLike(trade) || need(account, names.instruments().id(trade.instrument()), 0) == null;
+    }
+
+    boolean wouldWait(Trade trade) {
+        int account = names.accounts().id(trade.account());
+        return needOfTrade(account, names.instruments().id(trade.instrument()), trade.price(), trade.timeNs()) != null;
+    }
+
+    int fingerprint(Trade trade) {
+        return fingerprint(
+                names.accounts().id(trade.account()),
+                names.books().id(trade.book()),
+                names.instruments().id(trade.instrument()),
+                trade.quantity(),
+                trade.price());
+    }
+
+    private static int fingerprint(int account, int book, int instrument, long quantity, long price) {
+        return (int) mix(mix(mix(mix(mix(0, account), book), instrument), quantity), price);
+    }
+
+    void place(long position, Trade fill) {
         int account = names.accounts().id(fill.account());
         int instrument = names.instruments().id(fill.instrument());
         Need need = needOfTrade(account, instrument, fill.price(), fill.timeNs());

@@ -8,6 +8,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.reports.Spill;
 import org.shortfall.margin.Book;
 import org.shortfall.model.ActionList;
 import org.shortfall.model.ApiToken;
@@ -32,12 +33,12 @@ public final class Ledger {
     private volatile Tag applied;
     private boolean catchingUp;
 
-    public Ledger(int shard, Executor front, List<Executor> partitions, LedgerListener listener) {
+    public Ledger(int shard, Executor front, List<Executor> partitions, LedgerListener listener, Spill spill) {
         this.front = front;
         applied = new Tag(shard, 0, 0);
         this.partitions = new Partitions(partitions, applied);
         dispatcher = new Dispatcher(this.partitions, listener);
-        state = new ShardState(shard, dispatcher);
+        state = new ShardState(shard, dispatcher, spill);
         stream = new ShortfallStream(front, this.partitions, state.names().accounts(), listener);
     }
 

@@ -1,9 +1,19 @@
 package org.shortfall.ledger;
 
+import org.jspecify.annotations.Nullable;
+import org.shortfall.model.ReportId;
 import org.shortfall.protocol.NameSpace;
 
-/** A definition that an input in suspense waits for. */
-record Need(NameSpace space, int id) {
+/** What an input in suspense waits for: a definition, or the report that it busts or corrects. */
+record Need(NameSpace space, int id, @Nullable ReportId report) {
+    Need(NameSpace space, int id) {
+        this(space, id, null);
+    }
+
+    static Need report(ReportId report) {
+        return new Need(NameSpace.SOURCE, 0, report);
+    }
+
     static Need account(int id) {
         return new Need(NameSpace.ACCOUNT, id);
     }

@@ -1,6 +1,7 @@
 package org.shortfall.ledger;
 
 import java.util.Arrays;
+import org.shortfall.model.Outcome;
 import org.shortfall.protocol.NameSpace;
 import org.shortfall.protocol.Postings;
 
@@ -11,8 +12,10 @@ final class PostingsApplier {
     private final NameTables names;
     private final Progress progress;
     private final Bookings bookings;
+    private final Reports reports;
 
-    PostingsApplier(Sections state, Bookings bookings) {
+    PostingsApplier(Sections state, Bookings bookings, Reports reports) {
+        this.reports = reports;
         names = state.names;
         progress = state.progress;
         this.bookings = bookings;
@@ -39,6 +42,9 @@ final class PostingsApplier {
                         postings.quantity(row),
                         postings.price(row),
                         postings.timeNs(row));
+                if (verdict.outcome() == Outcome.SAVED) {
+                    reports.afterFill(sources[row], postings.sequence(row));
+                }
             } else {
                 verdict = bookings.opening(accounts[row], books[row], instruments[row], postings.quantity(row));
             }

@@ -3,8 +3,10 @@ package org.shortfall.ledger;
 import java.util.BitSet;
 import java.util.Queue;
 import org.shortfall.model.Account;
+import org.shortfall.model.Amendment;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.CloseSource;
+import org.shortfall.model.Execution;
 import org.shortfall.model.Expiry;
 import org.shortfall.model.Fill;
 import org.shortfall.model.Input;
@@ -20,18 +22,21 @@ import org.shortfall.model.Scenarios;
 import org.shortfall.model.SettledRange;
 import org.shortfall.model.Split;
 import org.shortfall.model.Tick;
+import org.shortfall.model.Trade;
 import org.shortfall.protocol.Records;
 
 /** Sends each kind of record to the class that applies it, and retries what a definition lets out of suspense. */
 final class RecordsApplier {
     private final Sections state;
     private final Bookings bookings;
+    private final Reports reports;
     private final Queue<Need> met;
     private final Ticks ticks;
     private final Actions actions;
     private final Definitions definitions;
 
-    RecordsApplier(Sections state, Ticks ticks, Actions actions, Bookings bookings) {
+    RecordsApplier(Sections state, Ticks ticks, Actions actions, Bookings bookings, Reports reports) {
+        this.reports = reports;
         this.state = state;
         this.bookings = bookings;
         met = state.met;
@@ -78,7 +83,9 @@ final class RecordsApplier {
                 case Expiry expiry -> actions.expire(expiry);
                 case PriceOverride override -> actions.override(override);
                 case PriceRelease release -> actions.release(release);
-                case Fill fill -> bookings.fill(fill);
+                case Fill fill -> fill(fill);
+                case Execution execution -> reports.execution(execution);
+                case Amendment amendment -> reports.amendment(amendment);
                 case OpeningPosition opening -> bookings.opening(opening);
                 case CashMovement cash -> bookings.cash(cash);
                 case SettledRange range -> settle(range);
@@ -95,7 +102,7 @@ final class RecordsApplier {
         for (Need need = met.poll(); need != null; need = met.poll()) {
             for (Suspense.Waiting waiting : state.suspense.release(need)) {
                 switch (waiting.input()) {
-                    case Fill fill -> bookings.place(waiting.position(), fill);
+                    case Trade trade -> bookings.place(waiting.position(), trade);
                     case OpeningPosition opening -> bookings.place(waiting.position(), opening);
                     case CashMovement cash -> bookings.place(waiting.position(), cash);
                     case Instrument instrument -> definitions.place(waiting.position(), instrument);
@@ -104,6 +111,14 @@ final class RecordsApplier {
                 }
             }
         }
+    }
+
+    private Verdict fill(Fill fill) {
+        Verdict verdict = bookings.fill(fill);
+        if (verdict.outcome() == Outcome.SAVED) {
+            reports.afterFill(state.names.sources().id(fill.source()), fill.sequence());
+        }
+        return verdict;
     }
 
     private Verdict settle(SettledRange range) {
@@ -115,6 +130,7 @@ final class RecordsApplier {
     private Verdict close(CloseSource close) {
         Names sources = state.names.sources();
         int source = sources.intern(close.source());
+        reports.afterClose(close.source());
         return Verdict.ofIdentity(state.identities.close(source), sources, source);
     }
 

@@ -7,6 +7,8 @@ import java.util.Queue;
 import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.identity.Identities;
 import org.shortfall.ledger.identity.RecentRequests;
+import org.shortfall.ledger.reports.KeptReports;
+import org.shortfall.ledger.reports.Spill;
 import org.shortfall.ledger.snapshot.Part;
 import org.shortfall.ledger.snapshot.Section;
 
@@ -21,6 +23,7 @@ final class Sections {
     final Accounts accounts;
     final Instruments instruments;
     final Suspense suspense;
+    final KeptReports reports;
     final Adjustments adjustments;
     final SplitCalendar calendar;
     final RecentFills recentFills = new RecentFills();
@@ -29,7 +32,8 @@ final class Sections {
     /** What inputs in suspense may have been waiting for. It is empty between bodies. */
     final Queue<Need> met = new ArrayDeque<>();
 
-    Sections(int shard, Effects effects) {
+    Sections(int shard, Effects effects, Spill spill) {
+        reports = new KeptReports(names, spill);
         progress = new Progress(shard, effects);
         accounts = new Accounts(effects);
         instruments = new Instruments(names.instruments(), feeds, effects);
@@ -57,6 +61,8 @@ final class Sections {
         sections.put(Part.CONTENTS, identities.contents());
         sections.put(Part.REQUESTS, requests);
         sections.put(Part.SUSPENSE, suspense);
+        sections.put(Part.FORGOTTEN, identities.forgotten());
+        sections.put(Part.REPORTS, reports);
         return sections;
     }
 }

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import org.shortfall.ledger.actions.Adjustment;
+import org.shortfall.ledger.reports.Spill;
 import org.shortfall.ledger.snapshot.Chunk;
 import org.shortfall.ledger.snapshot.FrozenSections;
 import org.shortfall.ledger.snapshot.SnapshotReader;
@@ -28,14 +29,15 @@ public final class ShardState {
     private final RecordsApplier recordsApplier;
     private final SnapshotReader snapshotReader;
 
-    public ShardState(int shard, Effects effects) {
+    public ShardState(int shard, Effects effects, Spill spill) {
         this.effects = effects;
-        sections = new Sections(shard, effects);
+        sections = new Sections(shard, effects, spill);
         ticks = new Ticks(sections, effects);
         actions = new Actions(sections, effects);
         Bookings bookings = new Bookings(sections, effects);
-        postingsApplier = new PostingsApplier(sections, bookings);
-        recordsApplier = new RecordsApplier(sections, ticks, actions, bookings);
+        Reports reports = new Reports(sections, bookings);
+        postingsApplier = new PostingsApplier(sections, bookings, reports);
+        recordsApplier = new RecordsApplier(sections, ticks, actions, bookings, reports);
         snapshotReader = new SnapshotReader(sections.byPart(), (bytes, account) -> effects.restored(account, bytes));
     }
 

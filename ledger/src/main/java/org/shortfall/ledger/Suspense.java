@@ -7,13 +7,19 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.agrona.collections.Int2IntCounterMap;
+import org.agrona.collections.Long2LongCounterMap;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
+import org.shortfall.model.Amendment;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
+import org.shortfall.model.NumberedId;
 import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.ReportId;
 import org.shortfall.model.Scenarios;
+import org.shortfall.model.Trade;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.NameSpace;
 import org.shortfall.protocol.Smile;
@@ -26,8 +32,8 @@ final class Suspense implements Section {
 
     record Waiting(long position, Input input, Need need) {}
 
-    /** What an input without an identity sets. Only one input waits for each. */
-    private record Subject(Class<?> kind, List<String> names) {}
+    /** What an input without an identity sets, or the trade that one stands for. Only one input waits for each. */
+    private record Subject(Class<?> kind, List<?> names) {}
 
     private final NameTables names;
     private final Effects effects;
@@ -35,6 +41,8 @@ final class Suspense implements Section {
     private final Map<Need, NavigableMap<Long, Waiting>> byNeed = new HashMap<>();
     private final Map<Subject, Waiting> bySubject = new HashMap<>();
     private final Int2IntCounterMap countByAccount = new Int2IntCounterMap(0);
+
+    private final Long2LongCounterMap awaitedSequences = new Long2LongCounterMap(0);
 
     Suspense(NameTables names, Effects effects) {
         this.names = names;
@@ -60,6 +68,22 @@ final class Suspense implements Section {
         byPosition.put(waiting.position, waiting);
         byNeed.computeIfAbsent(waiting.need, _ -> new TreeMap<>()).put(waiting.position, waiting);
         subjectOf(waiting.input).ifPresent(subject -> bySubject.put(subject, waiting));
+        if (waiting.need.report() instanceof NumberedId number) {
+            awaitedSequences.incrementAndGet(number.sequence());
+        }
+    }
+
+    /** Whether an amendment waits for a fill with this sequence, from any source. */
+    boolean awaitsNumber(long sequence) {
+        return !awaitedSequences.isEmpty() && awaitedSequences.containsKey(sequence);
+    }
+
+    /** Drops the amendments whose trades can no longer arrive. */
+    void abandon(Predicate<ReportId> isGone) {
+        byPosition.values().stream()
+                .filter(waiting -> waiting.input instanceof Amendment amendment && isGone.test(amendment.target()))
+                .toList()
+                .forEach(this::remove);
     }
 
     boolean holdsLike(Input input) {
@@ -86,6 +110,9 @@ final class Suspense implements Section {
             return others.isEmpty() ? null : others;
         });
         subjectOf(waiting.input).ifPresent(bySubject::remove);
+        if (waiting.need.report() instanceof NumberedId number) {
+            awaitedSequences.decrementAndGet(number.sequence());
+        }
         if (waiting.input instanceof Input.ForAccount posting
                 && countByAccount.decrementAndGet(accountOf(posting)) == 0) {
             effects.incomplete(accountOf(posting), false);
@@ -103,6 +130,7 @@ final class Suspense implements Section {
             case OpeningPosition opening ->
                 Optional.of(new Subject(
                         OpeningPosition.class, List.of(opening.account(), opening.book(), opening.instrument())));
+            case Trade trade -> Optional.of(new Subject(Trade.class, List.of(trade.id())));
             default -> Optional.empty();
         };
     }
@@ -116,6 +144,9 @@ final class Suspense implements Section {
     }
 
     private String describe(Need need, IntPredicate isListed) {
+        if (need.report() != null) {
+            return need.report().toString();
+        }
         String name = need.space().label() + " " + names.of(need.space()).name(need.id());
         return need.space() == NameSpace.INSTRUMENT && isListed.test(need.id()) ? "other terms for " + name : name;
     }
@@ -135,7 +166,7 @@ final class Suspense implements Section {
         long position = item.varint();
         Need need = new Need(item.bool() ? NameSpace.ACCOUNT : NameSpace.INSTRUMENT, (int) item.varint());
         Input input = Smile.decode(item.bytes(), Input.class);
-        file(new Waiting(position, input, need));
+        file(new Waiting(position, input, input instanceof Amendment named ? Need.report(named.target()) : need));
         if (input instanceof Input.ForAccount posting) {
             countByAccount.incrementAndGet(accountOf(posting));
         }

@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.shortfall.ledger.reports.Spill;
 import org.shortfall.model.Account;
 import org.shortfall.model.Input;
 import org.shortfall.model.Method;
@@ -105,7 +106,7 @@ public final class LedgerBench {
         List<Executor> others = Stream.generate(() -> thread(longestPartitionTaskNs))
                 .limit(partitions)
                 .toList();
-        return new Ledger(1, front, partitions == 0 ? List.of(front) : others, new LedgerListener() {});
+        return new Ledger(1, front, partitions == 0 ? List.of(front) : others, new LedgerListener() {}, Spill.HEAP);
     }
 
     private List<ByteBuffer> book() {

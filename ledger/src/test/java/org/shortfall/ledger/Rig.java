@@ -9,6 +9,7 @@ import java.util.Random;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.shortfall.ledger.reports.Spill;
 import org.shortfall.model.Input;
 import org.shortfall.model.Margin;
 import org.shortfall.model.Tag;
@@ -61,7 +62,7 @@ public final class Rig implements LedgerListener {
     public Rig(int partitions, long seed) {
         random = new Random(seed);
         ledger = new Ledger(
-                1, executor(), Stream.generate(this::executor).limit(partitions).toList(), this);
+                1, executor(), Stream.generate(this::executor).limit(partitions).toList(), this, Spill.HEAP);
     }
 
     static Rig restored(List<byte[]> chunks, int partitions, long seed) {

@@ -17,7 +17,7 @@ public record Fill(
         long quantity,
         long price,
         long timeNs)
-        implements Input.ForAccount {
+        implements Trade {
     public Fill {
         Limits.name("source", source);
         Limits.sequence(sequence);
@@ -26,5 +26,22 @@ public record Fill(
         Limits.name("instrument", instrument);
         Limits.quantity("quantity", quantity);
         Limits.price("price", price);
+    }
+
+    @Override
+    public NumberedId id() {
+        return new NumberedId(source, sequence);
+    }
+
+    @Override
+    public Fill corrected(String newInstrument, long newQuantity, long newPrice) {
+        return new Fill(source, sequence, account, book, newInstrument, newQuantity, newPrice, timeNs);
+    }
+
+    /** Checks the identity of an amendment of this fill. */
+    void requireOther(String otherSource, long otherSequence) {
+        if (id().equals(new NumberedId(Limits.name("source", otherSource), Limits.sequence(otherSequence)))) {
+            throw new InvalidInputException("a bust or correction of " + id() + " needs a number of its own");
+        }
     }
 }

@@ -35,7 +35,7 @@ final class Ledgers {
         Connections connections = new Connections();
         newest = connections;
         stages.front().execute(() -> stream.interrupt("this node is loading a snapshot"));
-        Ledger ledger = new Ledger(shard, stages.front(), stages.partitions(), connections);
+        Ledger ledger = new Ledger(shard, stages.front(), stages.partitions(), connections, folder::scratch);
         Runnable announce = () -> stages.sequencer().execute(() -> ready.accept(ledger));
         if (snapshot.equals(Snapshot.NONE)) {
             announce.run();

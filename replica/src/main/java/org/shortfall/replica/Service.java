@@ -9,8 +9,10 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.Ledger;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Clock;
+import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Input;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Report;
 import org.shortfall.model.Tick;
 import org.shortfall.prices.PriceDesk;
 import org.shortfall.protocol.Body;
@@ -61,7 +63,7 @@ record Service(
             return;
         }
         try {
-            requireNoFutureTicks(body);
+            requireNothingFuture(body);
         } catch (InvalidInputException e) {
             reply.fail(Failure.invalid(Objects.requireNonNull(e.getMessage())));
             return;
@@ -70,11 +72,13 @@ record Service(
         stages.sequencer().execute(() -> submissions.add(encoded, withAnswers, reply, clock.monotonicNs()));
     }
 
-    private void requireNoFutureTicks(Body body) {
+    private void requireNothingFuture(Body body) {
         if (body instanceof Records records) {
             for (Input input : records.inputs()) {
                 if (input instanceof Tick tick) {
                     desk.freshness().requireNotFuture(tick);
+                } else if (input instanceof Report report && report.id() instanceof ExecutionId id) {
+                    id.requireNotFuture(clock.wallNs());
                 }
             }
         }

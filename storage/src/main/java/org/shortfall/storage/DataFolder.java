@@ -1,5 +1,6 @@
 package org.shortfall.storage;
 
+import java.nio.ByteBuffer;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,11 @@ public final class DataFolder implements AutoCloseable {
 
     public Origin origin() {
         return origin;
+    }
+
+    /** See {@link Disk#scratch}. Any thread may call it. */
+    public ByteBuffer scratch(int sizeBytes) {
+        return disk.scratch(sizeBytes);
     }
 
     public Snapshots snapshots() {

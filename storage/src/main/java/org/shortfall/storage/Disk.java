@@ -1,5 +1,6 @@
 package org.shortfall.storage;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
@@ -24,6 +25,11 @@ public interface Disk {
     void delete(String name);
 
     void syncFolder();
+
+    /** A block of zeros that need not survive the process. A real disk keeps it out of the heap. */
+    default ByteBuffer scratch(int sizeBytes) {
+        return ByteBuffer.allocate(sizeBytes);
+    }
 
     /** Claims the folder for this process, or fails if it is claimed already. */
     Lock lock();

@@ -72,6 +72,11 @@ public final class FileDisk implements Disk {
     }
 
     @Override
+    public ByteBuffer scratch(int sizeBytes) {
+        return new ScratchFiles(folder).allocate(sizeBytes);
+    }
+
+    @Override
     public void rename(String from, String to) {
         Path source = toChange(from);
         run("rename", source, () -> Files.move(source, folder.resolve(to), StandardCopyOption.ATOMIC_MOVE));

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Objects;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.Decimals;
-import org.shortfall.model.Fill;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
@@ -15,6 +14,7 @@ import org.shortfall.model.Kind;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Scenarios;
 import org.shortfall.model.Tick;
+import org.shortfall.model.Trade;
 
 /** Checks what rows say about instruments against the instruments that are defined. */
 final class References {
@@ -39,7 +39,7 @@ final class References {
                 }
             }
             case Tick tick -> checkPrice(require("instrument", tick.instrument()), tick.price());
-            case Fill fill -> {
+            case Trade fill -> {
                 Instrument instrument = instruments.get(fill.instrument());
                 if (instrument != null) {
                     checkPrice(instrument, fill.price());
@@ -52,7 +52,7 @@ final class References {
     /** Whether the row will wait in suspense for an instrument or a currency. */
     boolean waits(Input input) {
         return switch (input) {
-            case Fill fill -> !instruments.containsKey(fill.instrument());
+            case Trade fill -> !instruments.containsKey(fill.instrument());
             case OpeningPosition position -> !instruments.containsKey(position.instrument());
             case CashMovement cash -> !isCurrency(cash.currency());
             default -> false;

@@ -1,7 +1,11 @@
 package org.shortfall.cli.csv;
 
 import org.shortfall.model.Account;
+import org.shortfall.model.Amendment;
 import org.shortfall.model.CashMovement;
+import org.shortfall.model.Execution;
+import org.shortfall.model.ExecutionCorrection;
+import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Fill;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
@@ -25,6 +29,9 @@ record RowKey(String columns, String first, String second, String third, long nu
             case OpeningPosition row ->
                 new RowKey("account, book and instrument", row.account(), row.book(), row.instrument(), 0);
             case Fill row -> numbered(row.source(), row.sequence());
+            case Amendment.OfFill row -> numbered(row.source(), row.sequence());
+            case Execution row -> text(row.id());
+            case Amendment.OfExecution row -> text(row.id());
             case CashMovement row -> numbered(row.source(), row.sequence());
             case Tick row -> new RowKey("instrument and time", row.instrument(), "", "", row.timeNs());
             default -> throw new IllegalArgumentException("No file holds " + input);
@@ -33,14 +40,25 @@ record RowKey(String columns, String first, String second, String third, long nu
 
     /** A hash of what a repeat must match, which leaves out a fill's time. */
     static long contentHash(Input input) {
-        Input content = input instanceof Fill f
-                ? new Fill(f.source(), f.sequence(), f.account(), f.book(), f.instrument(), f.quantity(), f.price(), 0)
-                : input;
+        Input content = switch (input) {
+            case Fill f ->
+                new Fill(f.source(), f.sequence(), f.account(), f.book(), f.instrument(), f.quantity(), f.price(), 0);
+            case Execution e -> new Execution(e.id(), e.book(), e.instrument(), e.size(), e.price(), 0);
+            case ExecutionCorrection c ->
+                new ExecutionCorrection(c.id(), c.refExecId(), c.instrument(), c.size(), c.price(), 0);
+            default -> input;
+        };
         return mix(0, content.toString());
     }
 
     long wideHash() {
         return mix(mix(mix(mix(0, number), first), second), third);
+    }
+
+    private static RowKey text(ExecutionId id) {
+        long dateAndSide = id.side().signed(id.tradeDate().toEpochDay() + 1);
+        return new RowKey(
+                "source, trade_date, exec_id, account and side", id.source(), id.execId(), id.account(), dateAndSide);
     }
 
     private static RowKey numbered(String source, long sequence) {

@@ -26,6 +26,91 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
         "422": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/busts:
+    post:
+      operationId: saveBusts
+      summary: "Undo numbered fills, restating each (role fills)"
+      parameters:
+        - $ref: "#/components/parameters/after"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/Bust"}}
+      responses:
+        "200":
+          description: Every row is durable at two sites
+          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "422": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/corrections:
+    post:
+      operationId: saveCorrections
+      summary: "Correct numbered fills, restating each (role fills)"
+      parameters:
+        - $ref: "#/components/parameters/after"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/Correction"}}
+      responses:
+        "200":
+          description: Every row is durable at two sites
+          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "422": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/executions:
+    post:
+      operationId: saveExecutions
+      summary: "Save fills with text identities (role fills)"
+      parameters:
+        - $ref: "#/components/parameters/after"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/Execution"}}
+      responses:
+        "200":
+          description: Every row is durable at two sites
+          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "422": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/execution-busts:
+    post:
+      operationId: saveExecutionBusts
+      summary: "Undo fills with text identities (role fills)"
+      parameters:
+        - $ref: "#/components/parameters/after"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/ExecutionBust"}}
+      responses:
+        "200":
+          description: Every row is durable at two sites
+          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "422": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/execution-corrections:
+    post:
+      operationId: saveExecutionCorrections
+      summary: "Correct fills with text identities (role fills)"
+      parameters:
+        - $ref: "#/components/parameters/after"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/ExecutionCorrection"}}
+      responses:
+        "200":
+          description: Every row is durable at two sites
+          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "422": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/cash:
     post:
       operationId: saveCash
@@ -418,6 +503,79 @@ components:
         instrument: {$ref: "#/components/schemas/Name"}
         quantity: {type: integer, format: int64}
         price: {$ref: "#/components/schemas/Decimal"}
+        time: {type: string, format: date-time}
+    Bust:
+      type: object
+      additionalProperties: false
+      required: [source, sequence, fill_sequence, account, instrument, quantity, price, fill_time]
+      properties:
+        source: {$ref: "#/components/schemas/Name"}
+        sequence: {type: integer, format: int64}
+        fill_sequence: {type: integer, format: int64}
+        account: {$ref: "#/components/schemas/Name"}
+        instrument: {$ref: "#/components/schemas/Name"}
+        quantity: {type: integer, format: int64}
+        price: {$ref: "#/components/schemas/Decimal"}
+        fill_time: {type: string, format: date-time}
+        fill_source: {$ref: "#/components/schemas/Name"}
+        book: {type: string}
+    Correction:
+      type: object
+      additionalProperties: false
+      required: [source, sequence, fill_sequence, account, instrument, quantity, price, fill_time, new_quantity, new_price]
+      properties:
+        source: {$ref: "#/components/schemas/Name"}
+        sequence: {type: integer, format: int64}
+        fill_sequence: {type: integer, format: int64}
+        account: {$ref: "#/components/schemas/Name"}
+        instrument: {$ref: "#/components/schemas/Name"}
+        quantity: {type: integer, format: int64}
+        price: {$ref: "#/components/schemas/Decimal"}
+        fill_time: {type: string, format: date-time}
+        new_quantity: {type: integer, format: int64}
+        new_price: {$ref: "#/components/schemas/Decimal"}
+        fill_source: {$ref: "#/components/schemas/Name"}
+        book: {type: string}
+    Execution:
+      type: object
+      additionalProperties: false
+      required: [source, trade_date, exec_id, account, side, instrument, quantity, price]
+      properties:
+        source: {$ref: "#/components/schemas/Name"}
+        trade_date: {type: string, format: date}
+        exec_id: {$ref: "#/components/schemas/Name"}
+        account: {$ref: "#/components/schemas/Name"}
+        side: {type: string, enum: [buy, sell]}
+        instrument: {$ref: "#/components/schemas/Name"}
+        quantity: {type: integer, format: int64}
+        price: {$ref: "#/components/schemas/Decimal"}
+        book: {type: string}
+        time: {type: string, format: date-time}
+    ExecutionBust:
+      type: object
+      additionalProperties: false
+      required: [source, trade_date, exec_id, account, side, ref_exec_id]
+      properties:
+        source: {$ref: "#/components/schemas/Name"}
+        trade_date: {type: string, format: date}
+        exec_id: {$ref: "#/components/schemas/Name"}
+        account: {$ref: "#/components/schemas/Name"}
+        side: {type: string, enum: [buy, sell]}
+        ref_exec_id: {$ref: "#/components/schemas/Name"}
+    ExecutionCorrection:
+      type: object
+      additionalProperties: false
+      required: [source, trade_date, exec_id, account, side, ref_exec_id, quantity, price]
+      properties:
+        source: {$ref: "#/components/schemas/Name"}
+        trade_date: {type: string, format: date}
+        exec_id: {$ref: "#/components/schemas/Name"}
+        account: {$ref: "#/components/schemas/Name"}
+        side: {type: string, enum: [buy, sell]}
+        ref_exec_id: {$ref: "#/components/schemas/Name"}
+        quantity: {type: integer, format: int64}
+        price: {$ref: "#/components/schemas/Decimal"}
+        instrument: {$ref: "#/components/schemas/Name"}
         time: {type: string, format: date-time}
     Cash:
       type: object

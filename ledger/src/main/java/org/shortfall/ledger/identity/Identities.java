@@ -28,6 +28,21 @@ public final class Identities {
         contents.put(source, sequence, fingerprint);
     }
 
+    public boolean isClosed(int source) {
+        return sequences.isClosed(source);
+    }
+
+    /** Checks what an amendment says was saved under a number of an open source. */
+    public Restatement check(int source, long sequence, int fingerprint) {
+        if (!sequences.contains(source, sequence)) {
+            return Restatement.UNSEEN;
+        }
+        if (contents.neverHad(source, sequence)) {
+            return Restatement.ELSEWHERE;
+        }
+        return contents.differs(source, sequence, fingerprint) ? Restatement.DIFFERENT : Restatement.ACCEPTED;
+    }
+
     public Outcome settle(int source, long first, long last) {
         if (sequences.isClosed(source)) {
             return Outcome.REFUSED;
@@ -58,5 +73,9 @@ public final class Identities {
 
     public Section contents() {
         return contents;
+    }
+
+    public Section forgotten() {
+        return contents.forgotten;
     }
 }

@@ -33,6 +33,8 @@ final class RecentContents implements Section {
         }
     }
 
+    final ForgottenPages forgotten = new ForgottenPages();
+
     private final Map<Key, Page> pages = new HashMap<>();
     private final @Nullable Page[] latestOfSource = new Page[CACHED_SOURCES];
     // The queue is a ring, with each page's mask of present fingerprints beside it, so that two copies freeze it.
@@ -45,6 +47,13 @@ final class RecentContents implements Section {
         Page page = find(source, sequence >>> PAGE_BITS);
         int index = (int) sequence & (Long.SIZE - 1);
         return page != null && (masks[slot(page.serial)] & 1L << index) != 0 && page.fingerprints[index] != fingerprint;
+    }
+
+    /** Whether it is certain that the identity was never put here. */
+    boolean neverHad(int source, long sequence) {
+        Page page = find(source, sequence >>> PAGE_BITS);
+        boolean present = page != null && (masks[slot(page.serial)] & 1L << (sequence & (Long.SIZE - 1))) != 0;
+        return !present && !forgotten.mayInclude(source, sequence >>> PAGE_BITS);
     }
 
     void put(int source, long sequence, int fingerprint) {
@@ -75,6 +84,7 @@ final class RecentContents implements Section {
         Page dropped = ring[slot(serial)];
         if (dropped != null) {
             pages.remove(dropped.key);
+            forgotten.add(dropped.key.source, dropped.key.number);
             latestOfSource[dropped.key.source % CACHED_SOURCES] = null;
         }
         latestSerial = serial;

@@ -14,6 +14,13 @@ public enum RowKind {
     ACCOUNTS("account", "method cash"),
     POSITIONS("account instrument quantity", "book"),
     FILLS("source sequence account instrument quantity price", "book time"),
+    BUSTS("source sequence fill_sequence account instrument quantity price fill_time", "fill_source book"),
+    CORRECTIONS(
+            "source sequence fill_sequence account instrument quantity price fill_time new_quantity new_price",
+            "fill_source book"),
+    EXECUTIONS("source trade_date exec_id account side instrument quantity price", "book time"),
+    EXECUTION_BUSTS("source trade_date exec_id account side ref_exec_id", ""),
+    EXECUTION_CORRECTIONS("source trade_date exec_id account side ref_exec_id quantity price", "instrument time"),
     CASH("source sequence account amount", "currency"),
     PRICES("instrument price", "time");
 
@@ -40,6 +47,11 @@ public enum RowKind {
             case ACCOUNTS -> Inputs.account(row);
             case POSITIONS -> Inputs.position(row);
             case FILLS -> Inputs.fill(row);
+            case BUSTS -> Reports.bust(row);
+            case CORRECTIONS -> Reports.correction(row);
+            case EXECUTIONS -> Reports.execution(row);
+            case EXECUTION_BUSTS -> Reports.executionBust(row);
+            case EXECUTION_CORRECTIONS -> Reports.executionCorrection(row);
             case CASH -> Inputs.cash(row);
             case PRICES -> Inputs.tick(row);
         };
@@ -47,6 +59,6 @@ public enum RowKind {
 
     @Override
     public String toString() {
-        return name().toLowerCase(Locale.ROOT);
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
 }

@@ -1,0 +1,162 @@
+package org.shortfall.ledger;
+
+import static org.shortfall.ledger.snapshot.Hashes.mix;
+
+import java.time.LocalDate;
+import org.shortfall.ledger.identity.Identities;
+import org.shortfall.ledger.reports.Kept;
+import org.shortfall.ledger.reports.KeptReports;
+import org.shortfall.model.Amendment;
+import org.shortfall.model.Execution;
+import org.shortfall.model.ExecutionBust;
+import org.shortfall.model.ExecutionCorrection;
+import org.shortfall.model.ExecutionId;
+import org.shortfall.model.FillBust;
+import org.shortfall.model.FillCorrection;
+import org.shortfall.model.NumberedId;
+import org.shortfall.model.Outcome;
+import org.shortfall.model.ReportId;
+import org.shortfall.model.Trade;
+
+/** Takes in fills with text identities, busts and corrections: tells repeats, and saves each first sight. */
+final class Reports {
+    private final NameTables names;
+    private final Progress progress;
+    private final Instruments instruments;
+    private final Identities identities;
+    private final KeptReports kept;
+    private final Suspense suspense;
+    private final Bookings bookings;
+    private final Amendments amendments;
+
+    Reports(Sections state, Bookings bookings) {
+        names = state.names;
+        progress = state.progress;
+        instruments = state.instruments;
+        identities = state.identities;
+        kept = state.reports;
+        suspense = state.suspense;
+        this.bookings = bookings;
+        amendments = new Amendments(state, bookings);
+    }
+
+    Verdict execution(Execution execution) {
+        ExecutionId id = execution.id();
+        int source = names.sources().intern(id.source());
+        intern(execution);
+        if (identities.isClosed(source)) {
+            return Verdict.ofIdentity(Outcome.REFUSED, names.sources(), source);
+        }
+        Kept before = kept.get(id);
+        if (before != null) {
+            boolean same = before instanceof Kept.Root root && saysTheSame(root.original(), execution);
+            return same ? Verdict.DUPLICATE : Verdict.CONFLICT;
+        }
+        kept.requireRoom(id);
+        int instrument = names.instruments().id(execution.instrument());
+        if (instruments.refusesPrice(instrument, execution.price())) {
+            return instruments.negativePrice(instrument);
+        }
+        if (suspense.isFull() && bookings.wouldWait(execution)) {
+            return Suspense.FULL;
+        }
+        kept.put(id, Kept.Root.of(execution));
+        bookings.place(progress.position(), execution);
+        amendments.applyThoseWaitingFor(id);
+        dropSurplusDate();
+        return Verdict.SAVED;
+    }
+
+    Verdict amendment(Amendment amendment) {
+        ReportId id = amendment.id();
+        int source = names.sources().intern(id.source());
+        int content = internAndFingerprint(amendment);
+        Outcome seen = judge(id, source, content);
+        if (seen != Outcome.SAVED) {
+            return Verdict.ofIdentity(seen, names.sources(), source);
+        }
+        kept.requireRoom(id);
+        kept.requireRoom(amendment.target());
+        Verdict verdict = amendments.take(progress.position(), amendment, content);
+        if (verdict.outcome() == Outcome.SAVED && id instanceof NumberedId number) {
+            identities.save(source, number.sequence(), content);
+        }
+        dropSurplusDate();
+        return verdict;
+    }
+
+    /** Follows each numbered fill that is saved. This is on the hot path, and mostly stops at one comparison. */
+    void afterFill(int source, long sequence) {
+        if (suspense.awaitsNumber(sequence)) {
+            amendments.applyThoseWaitingFor(new NumberedId(names.sources().name(source), sequence));
+        }
+    }
+
+    /** A closed source's fills can no longer arrive or be amended. */
+    void afterClose(String source) {
+        kept.dropSource(names.sources().id(source));
+        suspense.abandon(target -> target.source().equals(source));
+    }
+
+    private void dropSurplusDate() {
+        LocalDate dropped = kept.dropSurplusDate();
+        if (dropped != null) {
+            suspense.abandon(target ->
+                    target instanceof ExecutionId text && text.tradeDate().equals(dropped));
+        }
+    }
+
+    private Outcome judge(ReportId id, int source, int content) {
+        if (identities.isClosed(source)) {
+            return Outcome.REFUSED;
+        }
+        return switch (kept.get(id)) {
+            case null ->
+                id instanceof NumberedId number ? identities.judge(source, number.sequence(), content) : Outcome.SAVED;
+            case Kept.Link link -> link.content() == content ? Outcome.DUPLICATE : Outcome.CONFLICT;
+            case Kept.Orphan orphan -> orphan.content() == content ? Outcome.DUPLICATE : Outcome.CONFLICT;
+            case Kept.Root _ -> Outcome.CONFLICT;
+        };
+    }
+
+    private static boolean saysTheSame(Trade first, Trade second) {
+        return first.book().equals(second.book())
+                && first.instrument().equals(second.instrument())
+                && first.quantity() == second.quantity()
+                && first.price() == second.price();
+    }
+
+    /** As with a fill, times are no part of the content. */
+    private int internAndFingerprint(Amendment amendment) {
+        names.accounts().intern(amendment.account());
+        long hash = switch (amendment) {
+            case ExecutionBust bust -> mix(2, bust.refExecId().hashCode());
+            case ExecutionCorrection correction -> {
+                String instrument = correction.instrument();
+                int id = instrument.isEmpty()
+                        ? Names.UNKNOWN
+                        : names.instruments().intern(instrument);
+                yield mix(
+                        mix(mix(mix(3, correction.refExecId().hashCode()), id), correction.size()), correction.price());
+            }
+            case FillBust bust -> mix(4, internAndFingerprintFill(bust));
+            case FillCorrection correction ->
+                mix(mix(mix(5, internAndFingerprintFill(correction)), correction.quantity()), correction.price());
+        };
+        return (int) hash;
+    }
+
+    private long internAndFingerprintFill(Amendment.OfFill amendment) {
+        intern(amendment.fill());
+        int source = names.sources().intern(amendment.target().source());
+        return mix(
+                mix(bookings.fingerprint(amendment.fill()), source),
+                amendment.target().sequence());
+    }
+
+    private void intern(Trade trade) {
+        names.accounts().intern(trade.account());
+        names.books().intern(trade.book());
+        names.instruments().intern(trade.instrument());
+    }
+}

@@ -1,0 +1,31 @@
+package org.shortfall.ledger.reports;
+
+import org.jspecify.annotations.Nullable;
+import org.shortfall.model.ReportId;
+import org.shortfall.model.Trade;
+
+/** What is kept under an identity. A trade and its amendments form a tree, in which each names its parent. */
+public sealed interface Kept {
+    /**
+     * A trade.
+     *
+     * @param booked what stands in its place, or null once it is busted
+     * @param rank of the correction that gave {@code booked}
+     */
+    record Root(Trade original, @Nullable Trade booked, Rank rank) implements Kept {
+        public static Root of(Trade trade) {
+            return new Root(trade, trade, Rank.ORIGINAL);
+        }
+    }
+
+    /**
+     * An amendment that has found its trade.
+     *
+     * @param content a fingerprint of what it said
+     * @param result a fingerprint of the trade as it left it
+     */
+    record Link(int content, int result, ReportId root, Rank rank) implements Kept {}
+
+    /** An amendment in suspense. */
+    record Orphan(int content) implements Kept {}
+}

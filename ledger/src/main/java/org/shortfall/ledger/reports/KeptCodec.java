@@ -1,0 +1,127 @@
+package org.shortfall.ledger.reports;
+
+import org.shortfall.ledger.NameTables;
+import org.shortfall.model.Execution;
+import org.shortfall.model.ExecutionId;
+import org.shortfall.model.Fill;
+import org.shortfall.model.NumberedId;
+import org.shortfall.model.ReportId;
+import org.shortfall.model.Side;
+import org.shortfall.model.Trade;
+import org.shortfall.protocol.ByteReader;
+import org.shortfall.protocol.ByteWriter;
+
+/** The stored form of identities and of what is kept under them. Names are ids, and must be in the tables already. */
+final class KeptCodec {
+    private static final int UNCHANGED = 0;
+    private static final int CORRECTED = 1;
+    private static final int BUSTED = 2;
+    private static final int LINK = 3;
+    private static final int ORPHAN = 4;
+
+    private final NameTables names;
+    private final ByteWriter out = new ByteWriter();
+
+    KeptCodec(NameTables names) {
+        this.names = names;
+    }
+
+    /** Leaves out the trade date or the numbered source, which chooses the log. */
+    byte[] key(ReportId id) {
+        switch (id) {
+            case NumberedId number -> out.clear().varint(number.sequence());
+            case ExecutionId text ->
+                out.clear()
+                        .varint(names.sources().id(text.source()))
+                        .varint(names.accounts().id(text.account()))
+                        .bool(text.side() == Side.SELL)
+                        .string(text.execId());
+        }
+        return out.toArray();
+    }
+
+    byte[] encode(Kept kept) {
+        out.clear();
+        switch (kept) {
+            case Kept.Root root -> write(root);
+            case Kept.Link link -> {
+                out.u8(LINK).i32(link.content()).i32(link.result());
+                writeRootId(link.root());
+                write(link.rank());
+            }
+            case Kept.Orphan orphan -> out.u8(ORPHAN).i32(orphan.content());
+        }
+        return out.toArray();
+    }
+
+    Kept decode(ReportId id, byte[] value) {
+        ByteReader in = new ByteReader(value);
+        int kind = in.u8();
+        return switch (kind) {
+            case UNCHANGED -> Kept.Root.of(readTrade(id, in));
+            case CORRECTED -> new Kept.Root(readTrade(id, in), readTrade(id, in), readRank(in));
+            case BUSTED -> new Kept.Root(readTrade(id, in), null, Rank.ORIGINAL);
+            case LINK -> new Kept.Link(in.i32(), in.i32(), readRootId(id, in), readRank(in));
+            case ORPHAN -> new Kept.Orphan(in.i32());
+            default -> throw new IllegalStateException(id + " is kept in the unknown form " + kind);
+        };
+    }
+
+    private void write(Kept.Root root) {
+        Trade booked = root.booked();
+        int kind = booked == null ? BUSTED : root.rank().depth() == 0 ? UNCHANGED : CORRECTED;
+        out.u8(kind);
+        write(root.original());
+        if (booked != null && kind == CORRECTED) {
+            write(booked);
+            write(root.rank());
+        }
+    }
+
+    private void write(Trade trade) {
+        if (trade instanceof Fill) {
+            out.varint(names.accounts().id(trade.account()));
+        }
+        out.varint(names.books().id(trade.book()))
+                .varint(names.instruments().id(trade.instrument()))
+                .signed(trade.quantity())
+                .signed(trade.price())
+                .i64(trade.timeNs());
+    }
+
+    private Trade readTrade(ReportId id, ByteReader in) {
+        String account = id instanceof ExecutionId text
+                ? text.account()
+                : names.accounts().name((int) in.varint());
+        String book = names.books().name((int) in.varint());
+        String instrument = names.instruments().name((int) in.varint());
+        long quantity = in.signed();
+        return switch (id) {
+            case NumberedId(String source, long sequence) ->
+                new Fill(source, sequence, account, book, instrument, quantity, in.signed(), in.i64());
+            case ExecutionId text -> new Execution(text, book, instrument, Math.abs(quantity), in.signed(), in.i64());
+        };
+    }
+
+    private void writeRootId(ReportId root) {
+        switch (root) {
+            case NumberedId number ->
+                out.varint(names.sources().id(number.source())).varint(number.sequence());
+            case ExecutionId text -> out.string(text.execId());
+        }
+    }
+
+    private ReportId readRootId(ReportId link, ByteReader in) {
+        return link instanceof ExecutionId text
+                ? text.withExecId(in.string())
+                : new NumberedId(names.sources().name((int) in.varint()), in.varint());
+    }
+
+    private void write(Rank rank) {
+        out.signed(rank.order()).varint(rank.depth()).string(rank.name());
+    }
+
+    private static Rank readRank(ByteReader in) {
+        return new Rank(in.signed(), (int) in.varint(), in.string());
+    }
+}

@@ -1,0 +1,107 @@
+package org.shortfall.ledger.reports;
+
+import java.time.LocalDate;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.NameTables;
+import org.shortfall.ledger.snapshot.Items;
+import org.shortfall.ledger.snapshot.Section;
+import org.shortfall.model.ExecutionId;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.NumberedId;
+import org.shortfall.model.ReportId;
+import org.shortfall.protocol.ByteReader;
+
+/**
+ * Every report with a text identity, in a log for each trade date, and the numbered ones that an amendment has touched,
+ * in a log for each source. A log is dropped whole.
+ */
+public final class KeptReports implements Section {
+    private final NameTables names;
+    private final Spill spill;
+    private final KeptCodec codec;
+
+    /** A trade date's key is its day since 1970, and a source's is the complement of its id. */
+    private final NavigableMap<Long, KeyedLog> logs = new TreeMap<>();
+
+    private final NavigableMap<Long, KeyedLog> dates = logs.tailMap(0L, true);
+
+    public KeptReports(NameTables names, Spill spill) {
+        this.names = names;
+        this.spill = spill;
+        codec = new KeptCodec(names);
+    }
+
+    public @Nullable Kept get(ReportId id) {
+        KeyedLog log = logs.get(logKey(id));
+        byte[] value = log == null ? null : log.get(codec.key(id));
+        return value == null ? null : codec.decode(id, value);
+    }
+
+    /** Refuses a new identity that can't be kept. A date that was dropped is older than all that remain. */
+    public void requireRoom(ReportId id) {
+        KeyedLog log = logs.get(logKey(id));
+        if (log != null && log.isFull()) {
+            throw new InvalidInputException("the shard has no room for more identities beside " + id);
+        }
+        if (id instanceof ExecutionId text
+                && dates.size() == ExecutionId.KEPT_TRADE_DATES
+                && logKey(id) < dates.firstKey()) {
+            throw new InvalidInputException("trade date %s is too old: identities are kept for %d trade dates, from %s"
+                    .formatted(text.tradeDate(), dates.size(), LocalDate.ofEpochDay(dates.firstKey())));
+        }
+    }
+
+    public void put(ReportId id, Kept kept) {
+        open(logKey(id)).put(codec.key(id), codec.encode(kept));
+    }
+
+    /** Drops the oldest trade date if there is one too many, and returns it. */
+    public @Nullable LocalDate dropSurplusDate() {
+        return dates.size() > ExecutionId.KEPT_TRADE_DATES
+                ? LocalDate.ofEpochDay(dates.pollFirstEntry().getKey())
+                : null;
+    }
+
+    public void dropSource(int source) {
+        logs.remove((long) ~source);
+    }
+
+    public long sizeBytes() {
+        return logs.values().stream().mapToLong(KeyedLog::sizeBytes).sum();
+    }
+
+    private long logKey(ReportId id) {
+        return switch (id) {
+            case ExecutionId text -> text.tradeDate().toEpochDay();
+            case NumberedId number -> ~names.sources().id(number.source());
+        };
+    }
+
+    private KeyedLog open(long key) {
+        return logs.computeIfAbsent(key, _ -> new KeyedLog(spill));
+    }
+
+    @Override
+    public Items freeze() {
+        record Frozen(long key, Items pages) {}
+        NavigableMap<Integer, Frozen> byFirstItem = new TreeMap<>();
+        int count = 0;
+        for (var log : logs.entrySet()) {
+            Items pages = log.getValue().freeze();
+            byFirstItem.put(count, new Frozen(log.getKey(), pages));
+            count += pages.count();
+        }
+        return new Items(count, (out, item) -> {
+            var found = byFirstItem.floorEntry(item);
+            Frozen log = found.getValue();
+            log.pages.writer().accept(out.signed(log.key), item - found.getKey());
+        });
+    }
+
+    @Override
+    public void restore(ByteReader item) {
+        open(item.signed()).restore(item);
+    }
+}

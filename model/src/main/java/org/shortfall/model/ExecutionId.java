@@ -1,0 +1,47 @@
+package org.shortfall.model;
+
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.Locale;
+
+/** A text identity. An ExecID alone is not one: it repeats across days, and the two sides of a cross share it. */
+public record ExecutionId(String source, LocalDate tradeDate, String execId, String account, Side side)
+        implements ReportId {
+    /** A shard keeps this many trade dates, the newest that it has seen. */
+    public static final int KEPT_TRADE_DATES = 7;
+
+    /** A Friday evening's trade can be dated Tuesday. Later dates would push the current ones out of the shards. */
+    public static final int MOST_DAYS_AHEAD = 4;
+
+    public ExecutionId {
+        Limits.name("source", source);
+        Limits.whole("the trade date's year", tradeDate.getYear(), 1970, 2199);
+        Limits.name("exec_id", execId);
+        Limits.name("account", account);
+    }
+
+    /** The identity of another report about the same trade. */
+    public ExecutionId withExecId(String other) {
+        return new ExecutionId(source, tradeDate, other, account, side);
+    }
+
+    public void requireNotFuture(long nowNs) {
+        LocalDate today = LocalDate.ofInstant(Times.toInstant(nowNs), ZoneOffset.UTC);
+        if (tradeDate.isAfter(today.plusDays(MOST_DAYS_AHEAD))) {
+            throw new InvalidInputException(
+                    "trade date " + tradeDate + " is more than " + MOST_DAYS_AHEAD + " days ahead");
+        }
+    }
+
+    void requireOther(String refExecId) {
+        if (Limits.name("ref_exec_id", refExecId).equals(execId)) {
+            throw new InvalidInputException("execution " + execId + " names itself as the one that it changes");
+        }
+    }
+
+    @Override
+    public String toString() {
+        return "execution %s of source %s (%s, %s)"
+                .formatted(execId, source, side.name().toLowerCase(Locale.ROOT), tradeDate);
+    }
+}

@@ -1,0 +1,85 @@
+package org.shortfall.model.rows;
+
+import java.time.LocalDate;
+import org.shortfall.model.Execution;
+import org.shortfall.model.ExecutionBust;
+import org.shortfall.model.ExecutionCorrection;
+import org.shortfall.model.ExecutionId;
+import org.shortfall.model.Fill;
+import org.shortfall.model.FillBust;
+import org.shortfall.model.FillCorrection;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Side;
+
+/** Turns rows into fills with text identities, busts and corrections. */
+final class Reports {
+    private Reports() {}
+
+    static Execution execution(Fields row) {
+        return new Execution(
+                id(row),
+                row.name("book", ""),
+                row.name("instrument"),
+                row.whole("quantity"),
+                row.price("price"),
+                row.timeNsOrNow("time"));
+    }
+
+    static ExecutionBust executionBust(Fields row) {
+        return new ExecutionBust(id(row), row.name("ref_exec_id"));
+    }
+
+    static ExecutionCorrection executionCorrection(Fields row) {
+        return new ExecutionCorrection(
+                id(row),
+                row.name("ref_exec_id"),
+                row.name("instrument", ""),
+                row.whole("quantity"),
+                row.price("price"),
+                row.timeNsOrNow("time"));
+    }
+
+    static FillBust bust(Fields row) {
+        return new FillBust(row.name("source"), row.whole("sequence"), restated(row));
+    }
+
+    static FillCorrection correction(Fields row) {
+        return new FillCorrection(
+                row.name("source"),
+                row.whole("sequence"),
+                restated(row),
+                row.whole("new_quantity"),
+                row.price("new_price"));
+    }
+
+    private static ExecutionId id(Fields row) {
+        LocalDate tradeDate = row.dateOrNull("trade_date");
+        if (tradeDate == null) {
+            throw new InvalidInputException("trade_date is missing");
+        }
+        ExecutionId id = new ExecutionId(
+                row.name("source"),
+                tradeDate,
+                row.name("exec_id"),
+                row.name("account"),
+                row.choice("side", Side.values()));
+        id.requireNotFuture(row.nowNs());
+        return id;
+    }
+
+    /** The time has no default here: "now" could fall on the other side of a split from the fill. */
+    private static Fill restated(Fields row) {
+        if (!row.has("fill_time")) {
+            throw new InvalidInputException("fill_time is missing");
+        }
+        return new Fill(
+                row.name("fill_source", row.name("source")),
+                row.whole("fill_sequence"),
+                row.name("account"),
+                row.name("book", ""),
+                row.name("instrument"),
+                row.whole("quantity"),
+                row.price("price"),
+                row.timeNsOrNow("fill_time"));
+    }
+}
