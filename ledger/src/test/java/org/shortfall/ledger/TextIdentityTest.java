@@ -35,7 +35,7 @@ import org.shortfall.protocol.Records;
 
 class TextIdentityTest {
     private static final String GOLDEN = "reports-v1.bin";
-    private static final byte REPORTS_PART = 31;
+    private static final byte REPORTS_PART = 51;
 
     private final Rig rig = new Rig(2, 1);
 

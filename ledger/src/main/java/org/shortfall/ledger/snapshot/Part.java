@@ -25,8 +25,8 @@ public enum Part {
     CONTENTS(10),
     REQUESTS(11),
     SUSPENSE(12),
-    FORGOTTEN(30),
-    REPORTS(31),
+    FORGOTTEN(50),
+    REPORTS(51),
     /** Cash and positions. These come from the partitions, with the accounts in no particular order. */
     HOLDINGS(100),
     /** The state hash. */
