@@ -21,11 +21,14 @@ final class Classes extends Records {
     /** The class's slot among the moving ones, plus one, or zero while it rests. */
     private static final int MOVING = 3;
 
-    private static final int OPTION_UNITS = 4;
-    /** A bound on the options' gains and minimum, in steps, so that taking an option off leaves no residue. */
-    private static final int REACH = 5;
+    /** The options' own worst loss, which is the class's if it has no stock. */
+    private static final int OPTIONS_LOSS = 4;
 
-    private static final int OPTION_GAINS = 6;
+    private static final int OPTION_UNITS = 5;
+    /** A bound on the options' gains and minimum, in steps, so that taking an option off leaves no residue. */
+    private static final int REACH = 6;
+
+    private static final int OPTION_GAINS = 7;
     private static final int WIDTH = OPTION_GAINS + POINTS;
 
     private static final double MOST_REACH = 0x1p61;
@@ -87,9 +90,12 @@ final class Classes extends Records {
     void setOption(int slot, List<Long> scenarios, long optionMark, long oldUnits, long units, Totals totals) {
         int at = WIDTH * slot;
         count(at, -1, totals);
+        long least = Long.MAX_VALUE;
         for (int point = 0; point < POINTS; point++) {
             data[at + OPTION_GAINS + point] += (units - oldUnits) * scenarios.get(point);
+            least = Math.min(least, data[at + OPTION_GAINS + point]);
         }
+        data[at + OPTIONS_LOSS] = -least;
         data[at + OPTION_UNITS] += Math.abs(units) - Math.abs(oldUnits);
         data[at + REACH] += reachSteps(scenarios, units) - reachSteps(scenarios, oldUnits);
         data[at + MINIMUM] += minimum(units, optionMark) - minimum(oldUnits, optionMark);
@@ -113,15 +119,19 @@ final class Classes extends Records {
         }
     }
 
-    /** The class's minimum has already been changed by {@code change}. */
+    /** The class is moving or has no stock, and its minimum has already been changed by {@code change}. */
     private void countMinimum(int at, long change, Totals totals) {
         long minimum = data[at + MINIMUM];
         int cell = (int) data[at + CELL];
         if (isWide(at)) {
             totals.add(cell, wideCharge(at, minimum).subtract(wideCharge(at, minimum - change)));
         } else {
-            long worstLoss = -gain(at, worstPoint(at));
-            totals.add(cell, 1, Math.max(worstLoss, minimum) - Math.max(worstLoss, minimum - change));
+            long loss = data[at + MOVING] == 0
+                    ? data[at + OPTIONS_LOSS]
+                    : moving.worstLoss((int) data[at + MOVING] - 1, gains);
+            if (loss < Math.max(minimum, minimum - change)) {
+                totals.add(cell, 1, Math.max(loss, minimum) - Math.max(loss, minimum - change));
+            }
         }
         if (data[at + MOVING] != 0) {
             moving.setMinimum((int) data[at + MOVING] - 1, minimum);

@@ -44,6 +44,11 @@ final class MovingClasses extends Records {
         data[WIDTH * slot + MINIMUM] = minimum;
     }
 
+    long worstLoss(int slot, long[] stockGains) {
+        int at = WIDTH * slot;
+        return -(data[at + STOCK_UNITS] * stockGains[point(at)] + data[at + OPTIONS_GAIN]);
+    }
+
     void aim(int slot, int point, long optionsGain, double leastMark, double greatestMark) {
         int at = WIDTH * slot;
         data[at + IDS] = (data[at + IDS] & ~POINT_MASK) | (long) point << POINT_SHIFT;
@@ -69,7 +74,10 @@ final class MovingClasses extends Records {
     }
 
     private long charge(int at, long[] stockGains) {
-        int point = (int) ((data[at + IDS] & POINT_MASK) >>> POINT_SHIFT);
-        return charge(data[at + STOCK_UNITS], stockGains, point, data[at + OPTIONS_GAIN], data[at + MINIMUM]);
+        return charge(data[at + STOCK_UNITS], stockGains, point(at), data[at + OPTIONS_GAIN], data[at + MINIMUM]);
+    }
+
+    private int point(int at) {
+        return (int) ((data[at + IDS] & POINT_MASK) >>> POINT_SHIFT);
     }
 }

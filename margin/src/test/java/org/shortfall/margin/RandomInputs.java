@@ -30,12 +30,15 @@ final class RandomInputs {
     private final int instruments;
     private final double extremes;
     private final boolean foreignCurrencies;
+    /** Tiny prices and vast quantities, so that the rounding of one unit's figures shows in the cents. */
+    private final boolean dust;
 
     RandomInputs(Random random, int instruments, double extremes) {
         this.random = random;
         this.instruments = instruments;
         this.extremes = extremes;
         foreignCurrencies = random.nextInt(3) == 0;
+        dust = random.nextInt(4) == 0;
     }
 
     Terms terms() {
@@ -66,7 +69,7 @@ final class RandomInputs {
 
     /** Around each price at which a rule changes. */
     long price(Kind kind) {
-        long price = upTo(List.of(ONE / 2, 6 * ONE, 100 * ONE).get(random.nextInt(3)), Limits.MAX_PRICE);
+        long price = upTo(dust ? 100 : List.of(ONE / 2, 6 * ONE, 100 * ONE).get(random.nextInt(3)), Limits.MAX_PRICE);
         return kind == Kind.FUTURE && random.nextInt(4) == 0 ? -price : price;
     }
 
@@ -81,7 +84,8 @@ final class RandomInputs {
     }
 
     long quantity() {
-        return upTo(1_000 >> random.nextInt(9), Limits.MAX_QUANTITY) * (random.nextBoolean() ? 1 : -1);
+        return upTo((dust ? 10_000_000 : 1_000) >> random.nextInt(9), Limits.MAX_QUANTITY)
+                * (random.nextBoolean() ? 1 : -1);
     }
 
     BigDecimal amount() {

@@ -109,6 +109,15 @@ class WorkedAccountsTest {
     }
 
     @Test
+    void smallMovesAddUpPastSixtyFourBits() {
+        book.fill(ACCOUNT, 0, SHARE, 1_000_000_000L, 0);
+        for (int dollars = 51; dollars <= 250; dollars++) {
+            book.setMark(SHARE, price(Integer.toString(dollars)));
+            expect(dollars + "000000000.00", 15 * dollars + "0000000.00");
+        }
+    }
+
+    @Test
     void fillsAtEveryLimitAccumulateAndUnwind() {
         book.defineInstrument(OTHER, Fixtures.terms(Kind.FUTURE, Limits.MAX_MULTIPLIER, 0, 0), Limits.MAX_PRICE);
         book.setQuantity(ACCOUNT, 0, OTHER, BigInteger.valueOf(Long.MAX_VALUE - 1));
