@@ -30,6 +30,9 @@ final class DemoCommand extends Subcommand {
             description = "The size, as for `bench`. Default: to suit this machine.")
     private double scale = LocalCluster.comfortableScale();
 
+    @Option(names = "--no-browser", description = "Print the console's URL, but don't open it.")
+    private boolean noBrowser;
+
     @Override
     void run() {
         if (seconds != null) {
@@ -37,7 +40,11 @@ final class DemoCommand extends Subcommand {
         }
         boolean terminal =
                 Optional.ofNullable(System.console()).map(Console::isTerminal).orElse(false);
-        Demo demo = new Demo(new BookShape(scale, 1, false), new Screen(out(), terminal));
+        Demo demo = new Demo(new BookShape(scale, 1, false), new Screen(out(), terminal), url -> {
+            if (terminal && !noBrowser) {
+                Desktop.browse(url);
+            }
+        });
         LocalCluster.Options options = new LocalCluster.Options(
                 Launcher.commandPrefix(3), LocalCluster.DEFAULT_PARENT, 1, false, WanProfile.KESTREL);
         if (!demo.play(options, seconds)) {

@@ -10,6 +10,7 @@ import java.io.StringWriter;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -109,13 +110,15 @@ class BenchTest {
     @Test
     void theDemoTellsOfADarkSiteAndChecksItself() {
         StringWriter shown = new StringWriter();
+        List<String> opened = new ArrayList<>();
 
-        boolean right = new Demo(BOOK, new Screen(new PrintWriter(shown), false)).play(cluster(1), 6);
+        boolean right = new Demo(BOOK, new Screen(new PrintWriter(shown), false), opened::add).play(cluster(1), 6);
 
         assertThat(right).isTrue();
         assertThat(shown.toString())
                 .contains("goes dark", "accounts in shortfall", "is back", "Nothing was lost or doubled")
                 .doesNotContain("\033");
+        assertThat(opened).singleElement().asString().contains("/#token=");
     }
 
     private String runInParts(String book, List<String> parts) {

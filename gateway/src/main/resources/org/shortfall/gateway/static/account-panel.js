@@ -16,14 +16,17 @@ const SETTLE_MS = 120;
 
 export class AccountPanel {
   #api;
+  #watchlist;
   #account = null;
-  #answer = null;
+  #entry = null;
+  #reads = null;
   #breakdown = null;
   #settling;
   #questions;
 
-  constructor(api, selection) {
+  constructor(api, watchlist, selection) {
     this.#api = api;
+    this.#watchlist = watchlist;
     this.#questions = [
       new Question(byId("what-if"), (fields) => askWhatIf(api, this.#account, fields)),
       new Question(byId("why"), (fields) => askWhy(api, this.#account, fields)),
@@ -33,8 +36,8 @@ export class AccountPanel {
   }
 
   draw(connected) {
-    const answer = this.#answer?.value && asShown(this.#answer.value, connected);
-    const problem = this.#account === null ? "Choose an account, or type its name." : this.#answer.error?.message;
+    const answer = this.#entry?.answer && asShown(this.#entry.answer, connected);
+    const problem = this.#account === null ? "Choose an account, or type its name." : this.#reads.error?.message;
     setText(byId("account-name"), this.#account ?? "Account");
     setText(byId("account-problem"), answer ? "" : (problem ?? ""));
     setText(byId("account-tag"), answer ? describeTag(answer) : "");
@@ -45,14 +48,15 @@ export class AccountPanel {
   }
 
   #open(account) {
-    this.#answer?.stop();
+    this.#reads?.stop();
     this.#breakdown?.stop();
     clearTimeout(this.#settling);
     for (const question of this.#questions) question.clear();
     byId("why").reset();
     this.#account = account;
+    this.#entry = this.#watchlist.open(account);
     this.#breakdown = null;
-    this.#answer = new Poll(every(REREAD_MS), () => this.#read(account));
+    this.#reads = new Poll(every(REREAD_MS), () => this.#read(account));
     this.#settling = setTimeout(() => {
       this.#breakdown = pollBreakdown(this.#api, account);
     }, SETTLE_MS);
@@ -61,7 +65,8 @@ export class AccountPanel {
   /** "Why it moved" starts from where the account was when it was opened. */
   async #read(account) {
     const answer = await this.#api.answer(account);
-    if (account === this.#account && !this.#answer.value) byId("why").elements.from.value = grouped(answer.position);
+    if (account === this.#account && !this.#reads.value) byId("why").elements.from.value ||= grouped(answer.position);
+    this.#watchlist.update(answer, answer.askedAt);
     return answer;
   }
 }

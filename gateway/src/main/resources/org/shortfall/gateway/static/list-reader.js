@@ -49,7 +49,10 @@ export class ListReader {
   async #readDue() {
     for (let entry = this.#mostOverdue(); entry && !document.hidden; entry = this.#mostOverdue()) {
       this.#triedAt.set(entry, now());
-      entry.update(await this.#api.answer(entry.answer.account));
+      const answer = await this.#api.answer(entry.answer.account);
+      this.#watchlist.update(answer, answer.askedAt);
+      // A row that holds still can outlast its account's place in the watchlist.
+      entry.update(answer);
     }
   }
 

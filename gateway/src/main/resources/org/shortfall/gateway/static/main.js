@@ -23,7 +23,7 @@ const watchlist = new Watchlist();
 const selection = new Selection();
 const stream = new Stream(api, watchlist);
 const list = new ListPanel(api, watchlist, selection, draw);
-const account = new AccountPanel(api, selection);
+const account = new AccountPanel(api, watchlist, selection);
 const cluster = new ClusterPanel(api);
 const suspense = new SuspensePanel(api);
 

@@ -19,6 +19,7 @@ export class Watchlist {
   /** When every account's place in the order was last known; null until the first list. */
   rankedAt = null;
   #entries = new Map();
+  #open = { account: null, entry: null };
 
   get size() {
     return this.#entries.size;
@@ -44,7 +45,16 @@ export class Watchlist {
   }
 
   update(answer, askedAt) {
-    this.#entries.get(answer.account)?.update({ ...answer, askedAt });
+    const dated = { ...answer, askedAt };
+    this.#entries.get(answer.account)?.update(dated);
+    if (answer.account === this.#open.account) this.#open.entry.update(dated);
+  }
+
+  /** Follows one more account, in shortfall or not, so that its panel and its row never disagree. */
+  open(account) {
+    this.#open = { account, entry: new Entry() };
+    this.#open.entry.answer = this.#entries.get(account)?.answer ?? null;
+    return this.#open.entry;
   }
 
   /** Worst first, then by name. Only accounts whose names hold the filter, in either case. */

@@ -3,6 +3,7 @@ package org.shortfall.harness.demo;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.harness.bench.BookLoader;
@@ -27,10 +28,13 @@ public final class Demo {
 
     private final Workload workload;
     private final Screen screen;
+    private final Consumer<String> onConsoleUrl;
 
-    public Demo(BookShape book, Screen screen) {
+    /** @param onConsoleUrl takes a URL that signs in to the console, once the book is loaded */
+    public Demo(BookShape book, Screen screen, Consumer<String> onConsoleUrl) {
         this.workload = new Workload(book);
         this.screen = screen;
+        this.onConsoleUrl = onConsoleUrl;
     }
 
     /**
@@ -63,8 +67,11 @@ public final class Demo {
                 book.positions(),
                 book.instruments()));
         new BookLoader(folder, folder.config().sites().getFirst().name(), workload).load();
-        screen.tell("The console: "
-                + folder.config().url(folder.config().members(1).getLast()) + "/#token=" + folder.adminToken());
+        // The far site never goes dark, so its console shows the whole failover.
+        String consoleUrl =
+                folder.config().url(folder.config().members(1).getLast()) + "/#token=" + folder.adminToken();
+        screen.tell("The console: " + consoleUrl);
+        onConsoleUrl.accept(consoleUrl);
         screen.tell("From another terminal: bin/shortfall get "
                 + workload.accounts().name(1) + " --cluster " + folder.path());
         screen.tell(String.format(

@@ -1,0 +1,305 @@
+package org.shortfall.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.Keys;
+import org.shortfall.model.Role;
+
+/** The console in a real browser, against real nodes of two shards. Each test filters the list to its own accounts. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class ConsoleTest {
+    private static final String ROWS = "#list-rows .row";
+    private static final String NAMES = ROWS + " .name";
+    private static final String SEARCH = "#search input";
+    private static final AtomicInteger SEQUENCE = new AtomicInteger();
+
+    private static Browser browser;
+    private static HttpCluster cluster;
+    private static HttpFeed feed;
+
+    @BeforeAll
+    static void start(@TempDir Path folder) throws Exception {
+        browser = new Browser();
+        cluster = new HttpCluster(folder, 2, false);
+        post(
+                "instruments",
+                "{'instrument':'ACME','kind':'stock','price':'40'}",
+                "{'instrument':'MOVER','kind':'stock','price':'100'}");
+        feed = new HttpFeed(cluster);
+    }
+
+    @AfterAll
+    static void stop() throws Exception {
+        try (Browser _ = browser;
+                HttpCluster _ = cluster;
+                HttpFeed _ = feed) {
+            // Closes those that were started, last first.
+        }
+    }
+
+    @AfterEach
+    void noScriptFailedAndThePolicyBlockedNothing() {
+        assertThat(browser.complaints()).isEmpty();
+    }
+
+    @Test
+    void signingInTakesAGoodTokenWhichLeavesNoTraceInTheUrlAndCanBeRevoked() {
+        cluster.tokens.put("brief", Set.of(Role.READ));
+        browser.open(url("b1") + "/#token=wrong");
+        browser.seesPart("#sign-in-error", "unknown or revoked");
+        browser.submit("#sign-in input", "fills");
+        browser.seesPart("#sign-in-error", "lacks the role read");
+        browser.submit("#sign-in input", "brief");
+        browser.sees("#own-node", "Node b1, site b");
+
+        browser.open(url("b1") + "/#token=brief");
+        browser.sees("#health", "Live");
+        assertThat(browser.driver.getCurrentUrl()).doesNotContain("brief");
+        browser.await(
+                "#nodes tbody tr",
+                rows -> rows.hasSize(6)
+                        .filteredOn(row -> row.contains("★ leader"))
+                        .hasSize(2));
+
+        cluster.tokens.remove("brief");
+        browser.seesPart("#sign-in-error", "unknown or revoked");
+        browser.sees("#desk");
+    }
+
+    @Test
+    void theListFollowsPricesAndCashWorstFirst() throws Exception {
+        account("live-1", "-8000", "MOVER", 100);
+        account("live-2", "-15400", "MOVER", 200);
+        account("live-3", "-7000", "MOVER", 100);
+        watch("live-");
+        browser.sees(ROWS, "1 live-1 500.00 2,000.00 2,500.00", "2 live-2 400.00 4,600.00 5,000.00");
+
+        feed.tick("MOVER", "90");
+        browser.sees(
+                ROWS,
+                "1 live-2 1,900.00 2,600.00 4,500.00",
+                "2 live-1 1,250.00 1,000.00 2,250.00",
+                "3 live-3 250.00 2,000.00 2,250.00");
+        deposit("live-2", "1900");
+        browser.sees(NAMES, "live-1", "live-3");
+
+        browser.find("#list").sendKeys(Keys.HOME, Keys.ARROW_DOWN);
+        browser.sees("#account-name", "live-3");
+        browser.submit(SEARCH, "live-2");
+        browser.sees("#account-figures", "Excess, USD 0.00 Equity 4,500.00 Requirement 4,500.00");
+    }
+
+    @Test
+    void anAccountShowsItsPartsAndAnswersWhatIfAndWhy() throws Exception {
+        post("accounts", "{'account':'fund','method':'portfolio','cash':'-15000'}");
+        post(
+                "positions",
+                "{'account':'fund','book':'long','instrument':'ACME','quantity':1000}",
+                "{'account':'fund','book':'short','instrument':'ACME','quantity':-600}");
+        browser.open(url("c1") + "/#token=read&account=fund");
+        browser.sees("#account-figures", "Shortfall, USD 1,400.00 Equity 1,000.00 Requirement 2,400.00");
+        browser.sees("#charges tbody tr", "ACME portfolio worst loss ▼ down 5/5 2,400.00");
+        browser.sees("#positions tbody tr", "ACME long 1,000 40.00 40,000.00", "ACME short −600 40.00 −24,000.00");
+        browser.sees("#books tbody tr", "Cash, USD −15,000.00", "Book long 1 40,000.00", "Book short 1 −24,000.00");
+
+        browser.type("#what-if [name=fills]", "ACME -100 @ 38");
+        browser.type("#what-if [name=withdrawal]", "1,000.50");
+        browser.submit("#what-if [name=move]", "-2.5");
+        browser.sees(
+                "#what-if tbody tr",
+                "Equity 1,000.00 −500.50",
+                "Requirement 2,400.00 1,755.00",
+                "Excess −1,400.00 −2,255.50",
+                "Shortfall 1,400.00 2,255.50");
+        browser.submit("#what-if [name=withdrawal]", "1,5");
+        browser.seesPart("#what-if .error", "'1,5' is not a number");
+        browser.sees("#what-if table");
+
+        deposit("fund", "250");
+        browser.sees("#account-equity", "1,250.00");
+        browser.submit("#why [name=to]", "");
+        browser.sees(
+                "#why tbody tr",
+                "Before 1,000.00 2,400.00",
+                "Prices 0.00 0.00",
+                "Terms 0.00 0.00",
+                "Cash +250.00 0.00",
+                "Trades 0.00 0.00",
+                "After 1,250.00 2,400.00");
+    }
+
+    @Test
+    void amountsThatAreOneFloatKeepTheirCentsAndTheirOrder() throws Exception {
+        post(
+                "accounts",
+                "{'account':'huge-a','cash':'-900000000000000.01'}",
+                "{'account':'huge-b','cash':'-900000000000000.02'}");
+        watch("huge-");
+        browser.sees(NAMES, "huge-b", "huge-a");
+        browser.sees(ROWS + " .strong", "900,000,000,000,000.02", "900,000,000,000,000.01");
+    }
+
+    @Test
+    void namesStayTextAndSuspenseIsFlaggedUntilItClears() throws Exception {
+        String name = "<img src=x onerror=alert(1)>&amp;/?#%2F+é";
+        String unknown = "<script>alert(2)</script>";
+        post("accounts", "{'account':'%s','cash':'-1'}".formatted(name));
+        post("positions", "{'account':'%s','book':'<b>x</b>','instrument':'ACME','quantity':-1}".formatted(name));
+        post(
+                "fills",
+                "{'source':'s','sequence':1,'account':'%s','instrument':'%s','quantity':3,'price':'1'}"
+                        .formatted(name, unknown));
+        watch("<img");
+        browser.sees(NAMES, name);
+        browser.find(ROWS).click();
+        browser.sees("#account-name", name);
+        browser.sees("#positions tbody tr", "ACME <b>x</b> −1 40.00 −40.00");
+        browser.seesPart("#suspense tbody tr", "fill 3 " + unknown);
+        browser.sees(".flag.incomplete", "INCOMPLETE: 1 IN SUSPENSE", "INCOMPLETE", "INCOMPLETE", "1 WAITING");
+        assertThat(browser.driver.executeScript(
+                        "return document.querySelectorAll('.panel :is(b, script, img[src=x])').length"))
+                .isEqualTo(0L);
+
+        post("instruments", "{'instrument':'%s','kind':'stock','price':'1'}".formatted(unknown));
+        browser.sees(".flag.incomplete");
+        browser.seesPart("#positions", unknown);
+    }
+
+    @Test
+    void aDeadFeedMarksThePageAndTheAnswersThatDependOnIt() throws Exception {
+        account("feed-holder", "-4000", "ACME", 100);
+        post("accounts", "{'account':'feed-cash-only','cash':'-1'}");
+        watch("feed-");
+        browser.submit(SEARCH, "feed-");
+        feed.setDead(true);
+        try {
+            browser.sees("#health", "STALE");
+            browser.sees(ROWS + " .who", "feed-holder STALE", "feed-cash-only");
+            browser.sees("#account-flags", "STALE");
+            browser.seesPart("#feeds tbody tr", "main ▲");
+            assertThat(browser.driver.getTitle()).startsWith("STALE");
+        } finally {
+            feed.setDead(false);
+        }
+        browser.sees("#health", "Live");
+        browser.sees(".flag.stale");
+    }
+
+    @Test
+    void silenceAndSleepMarkEverythingStaleAndNothingIsMissed() throws Exception {
+        post("accounts", "{'account':'quiet-1','cash':'-1'}");
+        try (Relay relay = new Relay(cluster.folder.config().node("a1").httpPort())) {
+            browser.open(relay.url() + "/#token=read");
+            browser.type(SEARCH, "quiet-");
+            browser.sees(ROWS + " .who", "quiet-1");
+
+            relay.setSilent(true);
+            browser.seesPart("#health-reason", "the node is silent");
+            browser.sees(ROWS + " .who", "quiet-1 STALE");
+            post("accounts", "{'account':'quiet-2','cash':'-2'}");
+            deposit("quiet-1", "1");
+            // All that a page sees of a laptop's sleep is that the wall clock has jumped.
+            browser.driver.executeScript("const real = Date.now; Date.now = () => real() + 3_600_000");
+            browser.seesPart("#health-reason", "this tab was asleep. Last heard 60 min ago");
+
+            relay.setSilent(false);
+            browser.sees("#health", "Live");
+            browser.sees(ROWS + " .who", "quiet-2");
+        }
+    }
+
+    @Test
+    void aLostNodeOffersTheOthersAndThePageRecoversWhenItReturns() throws Exception {
+        post("accounts", "{'account':'lost-1','cash':'-1'}");
+        browser.open(url("c2") + "/#token=read&account=lost-1");
+        browser.sees("#own-node", "Node c2, site c");
+        browser.sees("#account-outcome", "1.00");
+
+        cluster.gateways.remove("c2").close();
+        cluster.stopNode("c2");
+        browser.sees("#health", "NO CONNECTION");
+        browser.sees("#account-flags, #cluster-flags, #suspense-flags", "STALE", "STALE", "STALE");
+        browser.await("#other-nodes a", links -> links.containsExactlyInAnyOrder("a1", "a2", "b1", "b2", "c1"));
+        deposit("lost-1", "-4");
+
+        String first = browser.driver.getWindowHandle();
+        browser.find("#other-nodes a[href='" + url("b2") + "']").click();
+        HttpCluster.await(() -> browser.driver.getWindowHandles().size() == 2);
+        browser.driver.getWindowHandles().stream()
+                .filter(tab -> !tab.equals(first))
+                .forEach(browser.driver.switchTo()::window);
+        browser.sees("#own-node", "Node b2, site b");
+        browser.sees("#account-outcome", "5.00");
+        browser.driver.close();
+        browser.driver.switchTo().window(first);
+
+        cluster.startNode("c2");
+        browser.sees("#health", "Live");
+        browser.sees("#account-outcome", "5.00");
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void fortyThousandInShortfallDrawOnlyTheRowsInViewAndRankingFindsOneOutOfView() throws Exception {
+        post(
+                "accounts",
+                IntStream.rangeClosed(1, 40_000)
+                        .mapToObj(n -> "{'account':'many-%d','cash':'-%d'}".formatted(n, n))
+                        .collect(Collectors.joining(",")));
+        watch("many-");
+        browser.await(
+                NAMES, names -> names.startsWith("many-40000", "many-39999").hasSizeLessThan(50));
+        deposit("many-20000", "-30000");
+        browser.find("#rank").click();
+        browser.await(NAMES, names -> names.startsWith("many-20000", "many-40000"));
+
+        browser.find("#list").sendKeys(Keys.END);
+        browser.await(
+                ROWS, rows -> rows.endsWith("40,000 many-1 1.00 −1.00 0.00").hasSizeLessThan(50));
+        browser.sees("#account-name", "many-1");
+    }
+
+    private static void watch(String filter) {
+        browser.open(url("a1") + "/#token=read");
+        browser.sees("#health", "Live");
+        browser.type(SEARCH, filter);
+    }
+
+    private static String url(String node) {
+        return cluster.folder.config().url(cluster.folder.config().node(node));
+    }
+
+    private static void account(String name, String cash, String instrument, int quantity) throws Exception {
+        post("accounts", "{'account':'%s','cash':'%s'}".formatted(name, cash));
+        post("positions", "{'account':'%s','instrument':'%s','quantity':%d}".formatted(name, instrument, quantity));
+    }
+
+    private static void deposit(String account, String amount) throws Exception {
+        post(
+                "cash",
+                "{'source':'bank','sequence':%d,'account':'%s','amount':'%s'}"
+                        .formatted(SEQUENCE.incrementAndGet(), account, amount));
+    }
+
+    /** Inputs are idempotent, and a busy machine may ask for them again. */
+    private static void post(String kind, String... rows) throws Exception {
+        HttpCluster.await(() -> {
+            HttpCluster.Result result = cluster.post("a1", "/v1/" + kind, "[" + String.join(",", rows) + "]");
+            assertThat(result.status()).as(result.text()).isIn(200, 503);
+            return result.status() == 200;
+        });
+    }
+}

@@ -1,0 +1,60 @@
+package org.shortfall.gateway;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+
+/** Stands between the browser and a node, and can go silent without closing anything, as a dead network does. */
+final class Relay implements AutoCloseable {
+    private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.ofLiteral("127.0.0.1"));
+    private volatile boolean silent;
+
+    Relay(int nodePort) throws IOException {
+        Thread.startVirtualThread(() -> accept(nodePort));
+    }
+
+    String url() {
+        return "http://127.0.0.1:" + listener.getLocalPort();
+    }
+
+    void setSilent(boolean silent) {
+        this.silent = silent;
+    }
+
+    @Override
+    public void close() throws IOException {
+        silent = false;
+        listener.close();
+    }
+
+    private void accept(int nodePort) {
+        try {
+            while (true) {
+                Socket browser = listener.accept();
+                Socket node = new Socket(listener.getInetAddress(), nodePort);
+                Thread.startVirtualThread(() -> copy(browser, node));
+                Thread.startVirtualThread(() -> copy(node, browser));
+            }
+        } catch (IOException _) {
+            // The relay was closed.
+        }
+    }
+
+    private void copy(Socket from, Socket to) {
+        byte[] buffer = new byte[16_384];
+        try (from;
+                to) {
+            InputStream in = from.getInputStream();
+            for (int count = in.read(buffer); count >= 0; count = in.read(buffer)) {
+                while (silent) {
+                    Thread.sleep(10);
+                }
+                to.getOutputStream().write(buffer, 0, count);
+            }
+        } catch (IOException | InterruptedException _) {
+            // One side has hung up, and now both have.
+        }
+    }
+}
