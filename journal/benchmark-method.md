@@ -1,0 +1,81 @@
+# How the benchmark makes its load and judges a run
+
+Figures here are from a 32-core machine that other builds and tests were using. They explain choices and are not results.
+
+## The problem
+
+The load has to come from several hosts that can't talk to each other, since the network between them is what gets cut.
+Every site must see the same ticks. A run of 25 minutes is 600 million fills, too many to write down, yet one lost fill
+must show. And the generator must not flatter the engine: a book that drifts away from zero excess, or a clock that
+stops while a client is blocked, would hide the costs that we want to know.
+
+## Everything is a function of seed and schedule
+
+Random numbers are addressed by key (SplitMix64 at an index) instead of drawn in turn. So a position, a trade or a price
+at any moment can be computed alone, on any host.
+
+- **Positions** are not stored. A book's slots divide the popularity curve into strata, and each draws from its own,
+  which gives a skew with no repeats and no set to remember. Storing them would take 360 MB a process at scale 10 for the
+  instruments alone.
+- **Prices** are four wavelengths of interpolated noise on a cent grid, with a market factor and a bounce. A true random
+  walk would have to be replayed by every fill that needs a price.
+- **Fills** are round trips: odd numbers reverse a trade made 0.5 to 20 s of traffic earlier. The book keeps its size
+  and accounts keep their excess, with no state in the generator. The first reversals wrap round to the last trades, so a
+  whole run moves only cash, and one loaded book serves any number of runs.
+
+The price is time. A fill takes 350 to 400 ns to make and a tick 55 ns; with the machine busy, 630 and 110. Part of a fill's cost
+is `StrictMath`. `Math` may differ in its last bit between hosts, and one bit could choose another instrument.
+
+Opening cash comes from the reference calculation (4.5 s on four cores at scale 1). A quick estimate in doubles was the
+other option, but it would have been a second copy of the rules.
+
+## Timing a breach
+
+Only the generator can say which tick caused a shortfall, and for an ordinary account that would take a second margin
+engine. So up to 240 accounts, from the largest down, also hold a stock of their own that steps 4% down and up. They take
+fills like any other. A breach that is never reported stays open until the next, so conflation can't hide a stall.
+
+A probe always crosses by a wide margin, and each step is a 4% move in some stock, which may suit or hurt a scheme that
+skips accounts by bounds. The other accounts supply the close calls: at scale 1, 17,000 cross zero each second, far
+more than I had guessed (a few thousand). I left that in.
+
+Two first guesses failed their tests. A fall of 8.5% put 30% of the accounts in shortfall, not a third; it is now 11%.
+That fall then outweighed a probe's step, which went from 6% of the account's gross holdings to 15%.
+
+## Judging
+
+| Option | Why, or why not |
+|---|---|
+| Count the acknowledgements | It trusts the product's word |
+| Record every fill | Gigabytes, to be gathered from every host |
+| Replay the generator, value by the reference, compare with each site's export | Chosen: it needs only the run's options |
+
+A test loses or doubles single fills and expects exactly one wrong account each time. What this can't see is a trade and
+its reversal both lost at the same price. It shares the rule formulas with the engine, so it can't catch a wrong rule;
+the worked examples do that.
+
+Samples are recomputed by the as-of query, also in a local run, where the data folder could be read directly. It is the
+same code over the same files, and one path is less to keep right. Large accounts are sampled least, as each costs a
+full recomputation.
+
+## What the first runs changed
+
+- **I blamed the cold start for a backlog that never cleared.** The first seconds after a load are slow, so the warm-up
+  now climbs to its rates. That did not rescue the run: the engine of that
+  hour (c8fe880) topped out near 280,000 fills/s, with two thirds of its book threads' time in valuing accounts. With
+  bbf58b8 the same run held 400,000.
+- **Reading every stale answer again added load when the cluster had least to spare.** Repeated reads now go in rounds of
+  64 until some come back fresh. The waits keep running meanwhile.
+- **On two cores the compilers starved the cluster.** At scale 0.01 the median fill waited 4.8 s. With only the quick
+  compiler it waited 18 ms, and the cores were still full. So on fewer than four cores the launcher leaves out the
+  optimizing compiler, the generator sends every 5 ms, and the default scale is 0.005.
+- **Load hosts need one clock** (foreseen, not seen). If one host sends a tick 20 ms early, another site's breach looks 20 ms quicker. Each
+  load process takes the slowest node's clock, by the quickest of ten round trips. This has only been run on one host.
+
+Memory is bounded by the client's window and by a cap on open re-reads: with a site dark for 50 s at scale 0.1, the
+generator's live heap rose from 67 MB to 163 MB and stayed there.
+
+## Limits
+
+A local run has no packet loss, and its WAN proxy shares a process with the generator, so a pause there delays the links
+too. The floor uses one TCP connection for each hop, so under loss it has stalls that the product's peer links avoid.
