@@ -9,8 +9,6 @@ import org.shortfall.model.Times;
 
 /** Takes a feed's ticks on its callers' threads, and has the loop pass on what changed at most once an interval. */
 final class Feed implements FeedPublisher, Dispatcher.Standing {
-    /** No more than a node allows. A future tick that was kept here would hide all later ones. */
-    private static final long MAX_AHEAD_NS = 10_000_000;
 
     private final Context context;
     private final Dispatcher dispatcher;
@@ -61,6 +59,13 @@ final class Feed implements FeedPublisher, Dispatcher.Standing {
     }
 
     @Override
+    public Optional<String> lastRefusedTick() {
+        return targets.stream()
+                .flatMap(target -> target.lastRefusedTick().stream())
+                .findFirst();
+    }
+
+    @Override
     public void close() {
         inbox.offer(this::onClientClosed);
     }
@@ -85,7 +90,8 @@ final class Feed implements FeedPublisher, Dispatcher.Standing {
             throw ShortfallException.unavailable("the feed's publisher is closed");
         }
         if (Limits.whole(what, timeNs, 0, Long.MAX_VALUE) > table.latestAllowedNs() || !flushDue) {
-            table.allowUpTo(sourceClock.wallNs() + MAX_AHEAD_NS);
+            // No more than a node allows. A future tick that was kept here would hide all later ones.
+            table.allowUpTo(sourceClock.wallNs() + context.cluster().feedClockErrorNs());
         }
         if (timeNs > table.latestAllowedNs()) {
             throw new InvalidInputException(what + " " + Times.toInstant(timeNs) + " is in the future");

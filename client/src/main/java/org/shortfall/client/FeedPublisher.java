@@ -28,6 +28,9 @@ public interface FeedPublisher extends AutoCloseable {
     /** Why some node is not taking the feed at present, if one is not. */
     Optional<String> problem();
 
+    /** The latest tick that a node left out, and why: only a future's price may be negative. The feed stays live. */
+    Optional<String> lastRefusedTick();
+
     /** Sends what the nodes have room for, without waiting for replies, and stops. */
     @Override
     void close();

@@ -20,6 +20,7 @@ final class FeedTarget {
     private static final Logger LOG = LoggerFactory.getLogger(FeedTarget.class);
 
     private static final int MAX_PARTS_IN_FLIGHT = 8;
+    private static final long BETWEEN_WARNINGS_NS = MILLISECONDS.toNanos(1000);
     private static final long IMAGE_AFTER_REFUSAL_NS = MILLISECONDS.toNanos(100);
 
     private final String feed;
@@ -34,6 +35,8 @@ final class FeedTarget {
     private int partsInFlight;
     private boolean stopped;
     private volatile @Nullable String problem;
+    private volatile @Nullable String lastRefusedTick;
+    private long nextWarningNs = System.nanoTime();
 
     /** The lane's reference for each of the table's first {@code mappedSlots} slots. */
     private int[] refs = new int[0];
@@ -55,6 +58,11 @@ final class FeedTarget {
     /** Any thread. */
     Optional<String> problem() {
         return Optional.ofNullable(problem);
+    }
+
+    /** Any thread. */
+    Optional<String> lastRefusedTick() {
+        return Optional.ofNullable(lastRefusedTick);
     }
 
     /** The slots must include every change that the watermark covers. */
@@ -104,7 +112,7 @@ final class FeedTarget {
         int[] slots = takeSlots();
         boolean last = owed.nextSetBit(nextSlot) < 0;
         return new FeedMessage(
-                feed, header.sequence(), header.image(), part, last, header.watermarkNs(), readTicks(slots));
+                feed, header.sequence(), header.image(), part, last, header.watermarkNs(), readTicks(slots), true);
     }
 
     private int[] takeSlots() {
@@ -155,6 +163,14 @@ final class FeedTarget {
         resumeNs = System.nanoTime() + delayNs;
     }
 
+    private void noteRefusedTick(String cause) {
+        lastRefusedTick = cause;
+        if (System.nanoTime() - nextWarningNs >= 0) {
+            nextWarningNs = System.nanoTime() + BETWEEN_WARNINGS_NS;
+            LOG.warn("Shard {} left out a tick of feed {}: {}", lane.shard(), feed, cause);
+        }
+    }
+
     private final class Reply implements Handler<FeedOutcome> {
         private final long sequence;
         private final boolean last;
@@ -167,6 +183,10 @@ final class FeedTarget {
         @Override
         public void onResult(int index, FeedOutcome outcome) {
             partsInFlight--;
+            if (outcome.status() == FeedOutcome.Status.ACCEPTED
+                    && !outcome.cause().isEmpty()) {
+                noteRefusedTick(outcome.cause());
+            }
             if (sequence >= imageSequence && outcome.status() != FeedOutcome.Status.ACCEPTED) {
                 boolean imageWillDo = outcome.status() == FeedOutcome.Status.GAP && sequence > imageSequence;
                 startOver(outcome.cause(), imageWillDo ? 0 : IMAGE_AFTER_REFUSAL_NS);

@@ -17,6 +17,9 @@ final class TickTable {
     private static final int MAX_INSTRUMENTS = 1 << 24;
 
     private final Map<String, Integer> slots = new HashMap<>();
+    /** Only a node knows whether a negative price is good, so one must not displace the last price that surely is. */
+    private final Map<String, Integer> negativeSlots = new HashMap<>();
+
     private final List<String> instruments = new ArrayList<>();
     private final BitSet changed = new BitSet();
 
@@ -36,8 +39,9 @@ final class TickTable {
     }
 
     void put(String instrument, long price, long timeNs) {
-        Integer known = slots.get(instrument);
-        int slot = known != null ? known : add(instrument);
+        Map<String, Integer> bySign = price < 0 ? negativeSlots : slots;
+        Integer known = bySign.get(instrument);
+        int slot = known != null ? known : add(instrument, bySign);
         if (known == null
                 || timeNs(slot) > latestAllowedNs
                 || Tick.supersedes(timeNs, price, timeNs(slot), price(slot))) {
@@ -76,14 +80,14 @@ final class TickTable {
         return changed;
     }
 
-    private int add(String instrument) {
+    private int add(String instrument, Map<String, Integer> bySign) {
         Dictionary.requireUnicode(NameSpace.INSTRUMENT, NameSpace.INSTRUMENT.check(instrument));
         int slot = size();
         Limits.whole("the number of instruments in a feed", slot + 1, 0, MAX_INSTRUMENTS);
         if (2 * slot == cells.length) {
             cells = Arrays.copyOf(cells, 2 * cells.length);
         }
-        slots.put(instrument, slot);
+        bySign.put(instrument, slot);
         instruments.add(instrument);
         return slot;
     }

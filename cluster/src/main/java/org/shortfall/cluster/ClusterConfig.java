@@ -4,14 +4,17 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Limits;
 
 /**
  * What every node and client of a cluster agrees on. It holds no secret. Shards are counted from 1.
  *
  * @param tls whether every port speaks TLS; only a loopback cluster may go without
  * @param historyMib how much journal and snapshots each node keeps, if not the default
+ * @param feedClockErrorMs how wrong a feed's clock may be, if not the default
  */
 public record ClusterConfig(
         UUID id,
@@ -20,6 +23,7 @@ public record ClusterConfig(
         List<NodeConfig> nodes,
         List<Route> routes,
         @Nullable Integer historyMib,
+        @Nullable Integer feedClockErrorMs,
         @Nullable Archive archive,
         SlotTable slots) {
 
@@ -29,10 +33,20 @@ public record ClusterConfig(
         Checks.require(id != null, "the cluster has no id");
         Checks.require(slots != null, "the cluster has no slot table");
         Checks.require(historyMib == null || historyMib >= 0, "history_mib is negative");
+        if (feedClockErrorMs != null) {
+            Limits.whole("feed_clock_error_ms", feedClockErrorMs, 0, Limits.FRESH_MS / 2);
+        }
         sites = sites == null ? List.of() : List.copyOf(sites);
         nodes = nodes == null ? List.of() : List.copyOf(nodes);
         routes = routes == null ? List.of() : List.copyOf(routes);
         new TopologyRules(sites, nodes).check(tls, routes, slots);
+    }
+
+    /** It counts toward every age, and a tick dated further ahead is refused. */
+    public long feedClockErrorNs() {
+        return feedClockErrorMs == null
+                ? Limits.DEFAULT_FEED_CLOCK_ERROR_NS
+                : TimeUnit.MILLISECONDS.toNanos(feedClockErrorMs);
     }
 
     public int shardCount() {
@@ -93,11 +107,11 @@ public record ClusterConfig(
     }
 
     public ClusterConfig withRoutes(List<Route> newRoutes) {
-        return new ClusterConfig(id, tls, sites, nodes, newRoutes, historyMib, archive, slots);
+        return new ClusterConfig(id, tls, sites, nodes, newRoutes, historyMib, feedClockErrorMs, archive, slots);
     }
 
     public ClusterConfig withArchive(Archive newArchive) {
-        return new ClusterConfig(id, tls, sites, nodes, routes, historyMib, newArchive, slots);
+        return new ClusterConfig(id, tls, sites, nodes, routes, historyMib, feedClockErrorMs, newArchive, slots);
     }
 
     private Optional<Route> route(String fromSite, NodeConfig node) {

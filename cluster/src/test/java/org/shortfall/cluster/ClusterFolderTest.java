@@ -26,6 +26,7 @@ class ClusterFolderTest {
             List.of(C1, A1, B1),
             List.of(new Route("c", "a1", new Address("gate.example", 9000), new Address("fd00::9", 9001))),
             512,
+            25,
             new Archive("archive"),
             SlotTable.even(1));
 

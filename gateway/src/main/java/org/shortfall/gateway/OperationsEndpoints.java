@@ -24,8 +24,9 @@ record OperationsEndpoints(ShortfallClient client, String node, Metrics metrics)
         return client.queryNode(node, new Query.Status());
     }
 
+    /** A rolling restart goes on once this says yes, so the node's vote must count too. */
     private static Reply readiness(NodeStatus status) {
-        return status.serving()
+        return status.serving() && status.verified()
                 ? Reply.ok(Json.object("status", "ready"))
                 : new HttpFailure(HttpResponseStatus.SERVICE_UNAVAILABLE, status.explanation()).reply();
     }

@@ -15,6 +15,7 @@ import org.shortfall.protocol.Body;
 import org.shortfall.protocol.Epoch;
 import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Records;
+import org.shortfall.protocol.UnknownFormatException;
 
 /**
  * Gives the journal its meaning: turns bodies into {@link Effects}, on one thread and with no clock. A live ledger and
@@ -68,11 +69,20 @@ public final class ShardState {
         judge(body);
     }
 
-    /** A body that can't be read takes no position. Every replica fails on it alike, so stopping would stop them all. */
+    /**
+     * A malformed body takes no position: every replica fails on it alike, so stopping would stop them all. A body from
+     * a later release is different, since a replica of that release applies it.
+     */
     Verdicts judge(ByteBuffer bytes) {
         Body body;
         try {
             body = Body.decode(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
+        } catch (UnknownFormatException e) {
+            throw new IllegalStateException(
+                    "the journal after position " + tag().position()
+                            + " was written by a newer release of Shortfall, so upgrade this one (" + e.getMessage()
+                            + ")",
+                    e);
         } catch (RuntimeException e) {
             return Verdicts.ofUnreadableBody("the batch can't be read: " + e.getMessage());
         }

@@ -1,6 +1,8 @@
 package org.shortfall.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.shortfall.ledger.Inputs.cash;
 import static org.shortfall.ledger.Inputs.currency;
 import static org.shortfall.ledger.Inputs.instrument;
@@ -9,28 +11,49 @@ import static org.shortfall.model.Decimals.ONE;
 import static org.shortfall.model.Outcome.REFUSED;
 
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
+import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
+import org.shortfall.model.IssueToken;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Rates;
+import org.shortfall.model.Role;
 import org.shortfall.model.Scenarios;
 import org.shortfall.model.Tick;
+import org.shortfall.protocol.Body;
 import org.shortfall.protocol.Postings;
+import org.shortfall.protocol.Records;
+import org.shortfall.protocol.UnknownFormatException;
 
 class BadInputTest {
     private final Rig rig = new Rig(2, 1);
 
     @Test
     void anUnreadableBodyTakesNoPosition() {
-        Receipt receipt = rig.await(done -> rig.ledger.apply(ByteBuffer.wrap(new byte[] {99}), true, done));
+        Receipt receipt = rig.await(done -> rig.ledger.apply(ByteBuffer.wrap(new byte[] {Body.RECORDS}), true, done));
 
         assertThat(receipt.tag().position()).isZero();
-        assertThat(receipt.reasons().get(0)).contains("unknown code 99");
+        assertThat(receipt.reasons().get(0)).contains("can't be read");
+    }
+
+    @Test
+    void aBodyFromANewerReleaseStopsTheLedger() {
+        Input known = new IssueToken("desk", "0".repeat(64), Set.of(Role.FILLS));
+        String bytes = new String(new Records(1, List.of(known)).encode(), StandardCharsets.ISO_8859_1);
+        List<String> newer = List.of("c", bytes.replace("IssueToken", "IssueBonds"), bytes.replace("FILLS", "LOANS"));
+        for (String body : newer) {
+            Rig older = new Rig(1, 1);
+            ByteBuffer journaled = StandardCharsets.ISO_8859_1.encode(body);
+            assertThatThrownBy(() -> older.<Receipt>await(done -> older.ledger.apply(journaled, false, done)))
+                    .hasMessageContaining("after position 0 was written by a newer release");
+        }
     }
 
     @Test
@@ -85,6 +108,9 @@ class BadInputTest {
                 byte[] bytes = item.body().encode();
                 if (random.nextBoolean()) {
                     bytes[random.nextInt(bytes.length)] ^= (byte) (1 << random.nextInt(8));
+                }
+                if (catchThrowable(() -> Body.decode(bytes)) instanceof UnknownFormatException) {
+                    continue;
                 }
                 steady.ledger.apply(ByteBuffer.wrap(bytes));
                 restarted.ledger.apply(ByteBuffer.wrap(bytes));

@@ -7,7 +7,7 @@ package org.shortfall.model;
  * @param localAgeMs how far behind the feed is at this site
  * @param complete false while this site waits for an image
  * @param sequence the last accepted at this site, or -1
- * @param ticks accepted since the process started; so too the counts of gaps and refused messages
+ * @param ticks accepted since the process started; so too the counts of gaps, and of messages or lone ticks refused
  */
 public record FeedStatus(
         String feed, int ageMs, int localAgeMs, boolean complete, long sequence, long ticks, long gaps, long refused) {}

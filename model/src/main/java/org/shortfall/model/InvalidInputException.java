@@ -1,7 +1,7 @@
 package org.shortfall.model;
 
 /** Input that is malformed or past a stated limit. The message names the cause and is meant for the user. */
-public final class InvalidInputException extends IllegalArgumentException {
+public class InvalidInputException extends IllegalArgumentException {
     private static final long serialVersionUID = 1L;
 
     public InvalidInputException(String message) {

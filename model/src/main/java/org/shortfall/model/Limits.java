@@ -15,6 +15,9 @@ public final class Limits {
     /** An answer whose prices may be older than this is stale. */
     public static final int FRESH_MS = 250;
 
+    /** How wrong a feed's clock may be, unless the cluster's configuration says otherwise. */
+    public static final long DEFAULT_FEED_CLOCK_ERROR_NS = 10_000_000;
+
     private Limits() {}
 
     public static String name(String what, String name) {

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.Access;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
@@ -50,7 +51,7 @@ public final class Node implements AutoCloseable {
         try {
             ended.get();
         } catch (ExecutionException e) {
-            throw new IllegalStateException(config.name() + " stopped: " + e.getCause(), e);
+            throw new IllegalStateException(config.name() + " stopped: " + describe(e.getCause()), e);
         }
     }
 
@@ -65,6 +66,10 @@ public final class Node implements AutoCloseable {
             running.close();
             ended.complete(true);
         }
+    }
+
+    private static String describe(@Nullable Throwable fault) {
+        return String.valueOf(fault instanceof IllegalStateException ? fault.getMessage() : fault);
     }
 
     private RunningReplica startReplica() {

@@ -95,7 +95,8 @@ final class RunningReplica implements AutoCloseable {
                 node.site(),
                 members.stream().map(NodeConfig::name).toList(),
                 Settings.of(config.memberNumber(node), priorities),
-                Long.getLong("shortfall.snapshotEveryBytes", ReplicaSettings.SNAPSHOT_EVERY_BYTES));
+                Long.getLong("shortfall.snapshotEveryBytes", ReplicaSettings.SNAPSHOT_EVERY_BYTES),
+                config.feedClockErrorNs());
     }
 
     private void tick() {

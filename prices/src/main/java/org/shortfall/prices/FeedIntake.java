@@ -60,8 +60,7 @@ final class FeedIntake {
             feed.advance(message, nowNs);
             time.feedReached(message.watermarkNs(), nowNs);
         }
-        conflate(message.ticks(), feed);
-        return FeedOutcome.ACCEPTED;
+        return conflate(message.ticks(), feed);
     }
 
     /** Moves a newly defined instrument's held tick into the table, ahead of any watermark for its new roster. */
@@ -116,16 +115,24 @@ final class FeedIntake {
             if (ticks.timeNs(row) > limitNs) {
                 return describe(ticks, row) + " " + bounds.describeFuture(ticks.timeNs(row), nowNs);
             }
-            if (ticks.price(row) < 0 && !mayBeNegative(idOf(ticks, row))) {
-                return describe(ticks, row) + " has the price " + Decimals.format(ticks.price(row))
-                        + ", and only a future may be negative";
+            if (!message.conflated() && isWronglyNegative(ticks, row)) {
+                return describeNegative(ticks, row);
             }
         }
         return null;
     }
 
-    private boolean mayBeNegative(int id) {
-        return !catalogue.isDefined(id) || catalogue.admits(id, -1);
+    private boolean isWronglyNegative(Ticks ticks, int row) {
+        if (ticks.price(row) >= 0) {
+            return false;
+        }
+        int id = idOf(ticks, row);
+        return catalogue.isDefined(id) && !catalogue.admits(id, ticks.price(row));
+    }
+
+    private String describeNegative(Ticks ticks, int row) {
+        return describe(ticks, row) + " has the price " + Decimals.format(ticks.price(row))
+                + ", and only a future may be negative";
     }
 
     private String describe(Ticks ticks, int row) {
@@ -141,9 +148,15 @@ final class FeedIntake {
         return ref >= 0 ? ref : catalogue.id(ticks.literal(ref));
     }
 
-    private void conflate(Ticks ticks, LocalFeed feed) {
-        feed.ticks += ticks.size();
+    private FeedOutcome conflate(Ticks ticks, LocalFeed feed) {
+        int refusedRow = -1;
         for (int row = 0; row < ticks.size(); row++) {
+            if (isWronglyNegative(ticks, row)) {
+                feed.refused++;
+                refusedRow = row;
+                continue;
+            }
+            feed.ticks++;
             int id = idOf(ticks, row);
             if (catalogue.isDefined(id)) {
                 table.tick(id, ticks.price(row), ticks.timeNs(row));
@@ -156,6 +169,7 @@ final class FeedIntake {
                 feed.droppedATick = true;
             }
         }
+        return refusedRow < 0 ? FeedOutcome.ACCEPTED : FeedOutcome.acceptedExcept(describeNegative(ticks, refusedRow));
     }
 
     private void release(int id, @Nullable HeldTick tick) {

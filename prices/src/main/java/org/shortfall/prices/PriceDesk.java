@@ -29,7 +29,6 @@ public final class PriceDesk {
      *     ahead is refused
      */
     public record Options(int self, int members, long bootId, long feedClockErrorNs) {
-        public static final long DEFAULT_FEED_CLOCK_ERROR_NS = 10 * Durations.MS;
 
         public Options {
             Limits.whole("a replica's number", self, 0, members - 1L);
@@ -37,7 +36,7 @@ public final class PriceDesk {
         }
 
         public Options(int self, int members, long bootId) {
-            this(self, members, bootId, DEFAULT_FEED_CLOCK_ERROR_NS);
+            this(self, members, bootId, Limits.DEFAULT_FEED_CLOCK_ERROR_NS);
         }
     }
 

@@ -75,6 +75,17 @@ class PriceDeskTest {
     }
 
     @Test
+    void aConflatedMessageLosesOnlyItsNegativeTick() {
+        Ticks ticks = ticks(new Tick("ACME", 8, now() - MS), new Tick("ACME", -1, now()), new Tick("OIL", -37, now()));
+        FeedOutcome outcome = leader.publish(new FeedMessage("main", 1, true, 0, true, now(), ticks, true));
+        assertThat(outcome.status()).isEqualTo(ACCEPTED);
+        assertThat(outcome.cause()).contains("ACME", "only a future");
+        assertThat(publish(2, false).status()).isEqualTo(ACCEPTED);
+        assertThat(leader.marks.get(0).price()).isEqualTo(8);
+        assertThat(leader.marks.get(1).price()).isEqualTo(-37);
+    }
+
+    @Test
     void aLateTickLosesToANewerOneThatRepeatedTheOldPriceEvenAfterFailover() {
         publish(1, true, new Tick("ACME", 5, now() - 30 * MS));
         long lateNs = now();

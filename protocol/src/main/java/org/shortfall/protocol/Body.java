@@ -1,7 +1,5 @@
 package org.shortfall.protocol;
 
-import org.shortfall.model.InvalidInputException;
-
 /** What a parcel carries. The first byte names the kind and its version: a changed layout takes a new code. */
 public sealed interface Body permits Postings, Records, Epoch {
     int FILLS = 1;
@@ -40,7 +38,7 @@ public sealed interface Body permits Postings, Records, Epoch {
             case OPENING_POSITIONS -> PostingsCodec.read(Postings.Type.OPENING_POSITIONS, in);
             case RECORDS -> Records.read(in);
             case EPOCH -> Epoch.read(in);
-            default -> throw new InvalidInputException("a body has the unknown code " + code);
+            default -> throw new UnknownFormatException("a body has the unknown code " + code);
         };
     }
 }

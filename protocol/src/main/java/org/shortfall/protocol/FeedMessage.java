@@ -13,13 +13,27 @@ import org.shortfall.model.Limits;
  * @param image the message holds the last tick of every instrument that has had one
  * @param part counts from 0
  * @param watermarkNs with this message the site has everything that the feed published up to this source time
+ * @param conflated it merges ticks that the sender took one at a time, so a bad one is refused alone
  */
 public record FeedMessage(
-        String feed, long sequence, boolean image, int part, boolean last, long watermarkNs, Ticks ticks) {
+        String feed,
+        long sequence,
+        boolean image,
+        int part,
+        boolean last,
+        long watermarkNs,
+        Ticks ticks,
+        boolean conflated) {
     public FeedMessage {
         Limits.name("feed", feed);
         Limits.sequence(sequence);
         Limits.whole("a feed message's time", watermarkNs, 0, Long.MAX_VALUE);
+    }
+
+    /** A part that is taken or refused whole. */
+    public FeedMessage(
+            String feed, long sequence, boolean image, int part, boolean last, long watermarkNs, Ticks ticks) {
+        this(feed, sequence, image, part, last, watermarkNs, ticks, false);
     }
 
     /** A message in one part. */
@@ -30,12 +44,20 @@ public record FeedMessage(
     /** The same message with its instruments named by another table. The prices and times are shared. */
     public FeedMessage withInstruments(int[] refs, List<String> literals) {
         return new FeedMessage(
-                feed, sequence, image, part, last, watermarkNs, new Ticks(refs, literals, ticks.prices, ticks.timesNs));
+                feed,
+                sequence,
+                image,
+                part,
+                last,
+                watermarkNs,
+                new Ticks(refs, literals, ticks.prices, ticks.timesNs),
+                conflated);
     }
 
     public void writeTo(ByteWriter out) {
         out.string(feed).varint(sequence).bool(image).varint(part).bool(last).i64(watermarkNs);
         ticks.writeTo(out);
+        out.bool(conflated);
     }
 
     public static FeedMessage read(ByteReader in) {
@@ -46,7 +68,8 @@ public record FeedMessage(
                 in.count("a feed message's part", Integer.MAX_VALUE),
                 in.bool(),
                 in.i64(),
-                Ticks.read(in));
+                Ticks.read(in),
+                in.bool());
     }
 
     /** Ticks in columns, in any order. A ref of 0 or more is an id in a table of names; {@code ~ref} indexes the literals. */

@@ -3,7 +3,7 @@ package org.shortfall.protocol;
 /**
  * What a site did with a {@link FeedMessage}. Only an accepted message changed any price.
  *
- * @param cause for the sender to read; empty if accepted
+ * @param cause for the sender to read. If the message was accepted it is empty, or names a tick that was left out
  */
 public record FeedOutcome(Status status, String cause) {
     public static final FeedOutcome ACCEPTED = new FeedOutcome(Status.ACCEPTED, "");
@@ -13,6 +13,10 @@ public record FeedOutcome(Status status, String cause) {
         /** The site may have missed something, and takes nothing from this feed until an image. */
         GAP,
         REFUSED
+    }
+
+    public static FeedOutcome acceptedExcept(String cause) {
+        return new FeedOutcome(Status.ACCEPTED, cause);
     }
 
     public static FeedOutcome gap(String cause) {

@@ -11,6 +11,9 @@ import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.annotation.JsonTypeIdResolver;
+import com.fasterxml.jackson.databind.exc.InvalidFormatException;
+import com.fasterxml.jackson.databind.exc.InvalidTypeIdException;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.AnnotatedParameter;
 import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
@@ -87,8 +90,16 @@ public final class Smile {
                 throw refusal;
             }
             String cause = e instanceof JsonProcessingException json ? json.getOriginalMessage() : e.getMessage();
-            throw new InvalidInputException("a record is malformed: " + cause);
+            String message = "a record is malformed: " + cause;
+            throw namesSomethingUnknown(e) ? new UnknownFormatException(message) : new InvalidInputException(message);
         }
+    }
+
+    private static boolean namesSomethingUnknown(IOException failure) {
+        return failure instanceof InvalidTypeIdException
+                || failure instanceof UnrecognizedPropertyException
+                || (failure instanceof InvalidFormatException value
+                        && value.getTargetType().isEnum());
     }
 
     private static Object present(@Nullable Object value) {

@@ -48,7 +48,8 @@ public final class Topologies {
                         null));
             }
         }
-        return new ClusterConfig(UUID.randomUUID(), tls, sites, nodes, List.of(), null, null, SlotTable.even(shards));
+        return new ClusterConfig(
+                UUID.randomUUID(), tls, sites, nodes, List.of(), null, null, null, SlotTable.even(shards));
     }
 
     /** The cluster that a topology file describes. It always uses TLS. */

@@ -22,6 +22,7 @@ record TopologyFile(
         @Nullable List<Node> nodes,
         @Nullable List<Route> routes,
         @Nullable Integer historyMib,
+        @Nullable Integer feedClockErrorMs,
         @Nullable Archive archive) {
 
     private static final int FORMAT_VERSION = 1;
@@ -83,6 +84,7 @@ record TopologyFile(
                 configs,
                 requireNonNullElse(routes, List.of()),
                 historyMib,
+                feedClockErrorMs,
                 archive,
                 SlotTable.even(shards));
     }

@@ -19,15 +19,24 @@ final class Ledgers {
     private final PriceDesk desk;
     private final Answers answers;
     private final ShortfallStream stream;
+    private final WarmUp warmUp;
     private volatile @Nullable LedgerListener newest;
 
-    Ledgers(int shard, Stages stages, DataFolder folder, PriceDesk desk, Answers answers, ShortfallStream stream) {
+    Ledgers(
+            int shard,
+            Stages stages,
+            DataFolder folder,
+            PriceDesk desk,
+            Answers answers,
+            ShortfallStream stream,
+            WarmUp warmUp) {
         this.shard = shard;
         this.stages = stages;
         this.folder = folder;
         this.desk = desk;
         this.answers = answers;
         this.stream = stream;
+        this.warmUp = warmUp;
     }
 
     /** {@code ready} gets, on the sequencer's thread, a ledger that holds the snapshot. */
@@ -63,6 +72,7 @@ final class Ledgers {
         public void epoch(Tag tag, Epoch epoch) {
             if (equals(newest)) {
                 desk.committed(tag.epoch(), epoch);
+                warmUp.onEpoch(epoch);
             }
         }
 
@@ -77,6 +87,7 @@ final class Ledgers {
         public void swept(Crossings crossings) {
             if (equals(newest)) {
                 stream.onSwept(crossings);
+                warmUp.onSwept(crossings.tag().epoch());
             }
         }
 

@@ -15,6 +15,7 @@ final class Progress {
     private volatile @Nullable Ledger latest;
     private volatile @Nullable Ledger readable;
     private volatile long currentAtNs = NEVER;
+    private volatile boolean warm;
     private volatile boolean retired;
 
     /** The newest whole ledger. Its names are good even while it is too far behind to answer. */
@@ -53,8 +54,25 @@ final class Progress {
         return new Grant(ledger.rolesOf(tokenHash), knowledge);
     }
 
+    boolean isCurrent(long nowNs) {
+        return readable != null && isInTouch(nowNs);
+    }
+
     boolean isServing(long nowNs) {
-        return !retired && readable != null && isInTouch(nowNs);
+        return warm && !retired && isCurrent(nowNs);
+    }
+
+    /** See {@link WarmUp}. */
+    boolean isWarm() {
+        return warm;
+    }
+
+    void setWarm() {
+        warm = true;
+    }
+
+    boolean isRetired() {
+        return retired;
     }
 
     void retire() {

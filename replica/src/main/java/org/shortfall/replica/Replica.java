@@ -46,6 +46,7 @@ public final class Replica {
     private final Applier applier;
     private final StateHashes hashes;
     private final StatusReport report;
+    private final WarmUp warmUp;
     private final ShardService service;
 
     private boolean stepScheduled;
@@ -92,14 +93,15 @@ public final class Replica {
         intake = new Intake(sequencer);
         submissions = new Submissions(boot, self, intake, surroundings);
         desk = new PriceDesk(
-                new PriceDesk.Options(self, Settings.VOTERS, boot),
+                new PriceDesk.Options(self, Settings.VOTERS, boot, settings.feedClockErrorNs()),
                 stages.prices(),
                 clock,
                 this::unsweptEpochs,
                 new PriceEffects());
         Answers answers = new Answers(desk.freshness(), progress, clock);
         stream = new ShortfallStream(answers);
-        Ledgers ledgers = new Ledgers(settings.shard(), stages, folder, desk, answers, stream);
+        warmUp = new WarmUp(desk.freshness(), progress, clock);
+        Ledgers ledgers = new Ledgers(settings.shard(), stages, folder, desk, answers, stream, warmUp);
         SnapshotTaker taker =
                 new SnapshotTaker(folder, writer, stages, settings.snapshotEveryBytes(), this::onSnapshotTaken);
         applier = new Applier(sequencer, submissions, taker, ledgers, desk, answers, progress, stages.sequencer());
@@ -128,6 +130,7 @@ public final class Replica {
         long dueNs = sequencer.tick(nowNs);
         submissions.expire(nowNs);
         gates.expire(nowNs);
+        warmUp.review(nowNs);
         desk.tick();
         if (nowNs - nextHeartbeatNs >= 0) {
             nextHeartbeatNs = nowNs + STREAM_HEARTBEAT_NS;

@@ -10,7 +10,12 @@ import org.shortfall.consensus.Settings;
  * @param snapshotEveryBytes must be the same at all three, which compare their states at each snapshot
  */
 public record ReplicaSettings(
-        int shard, String site, List<String> members, Settings sequencer, long snapshotEveryBytes) {
+        int shard,
+        String site,
+        List<String> members,
+        Settings sequencer,
+        long snapshotEveryBytes,
+        long feedClockErrorNs) {
     public static final long SNAPSHOT_EVERY_BYTES = 128L << 20;
 
     int self() {

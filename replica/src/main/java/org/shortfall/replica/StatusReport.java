@@ -61,6 +61,10 @@ final class StatusReport {
             return "waiting for " + waitingFor;
         } else if (progress.readable() == null) {
             return "catching up with the journal";
+        } else if (progress.isRetired()) {
+            return "stopping";
+        } else if (!progress.isWarm() && progress.isInTouch(clock.monotonicNs())) {
+            return "caught up, and waiting until its answers are fresh";
         }
         return progress.isServing(clock.monotonicNs()) ? "serving" : "behind, or out of touch with the leader";
     }

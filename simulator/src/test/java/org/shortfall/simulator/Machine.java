@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.shortfall.audit.Audit;
 import org.shortfall.consensus.Settings;
+import org.shortfall.model.Limits;
 import org.shortfall.protocol.service.Gate;
 import org.shortfall.protocol.service.NodeStatus;
 import org.shortfall.protocol.service.Query;
@@ -94,7 +95,8 @@ final class Machine implements Surroundings {
 
     private ReplicaSettings settings() {
         Settings sequencer = new Settings(site, List.of(1, 1, 0), 64 * KIB, 64 * KIB, 8192 * KIB, 2 * KIB, 1024 * KIB);
-        return new ReplicaSettings(1, NAMES.get(site), NAMES, sequencer, snapshotEveryBytes);
+        return new ReplicaSettings(
+                1, NAMES.get(site), NAMES, sequencer, snapshotEveryBytes, Limits.DEFAULT_FEED_CLOCK_ERROR_NS);
     }
 
     private void tick(Incarnation clock, Stages its, Replica ticked) {

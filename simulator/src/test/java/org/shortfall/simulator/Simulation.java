@@ -130,6 +130,7 @@ final class Simulation {
     private void checkAgainstRecomputation(Machine machine) {
         List<Answer> soFar = judge.answers();
         long reached = judge.newestPosition();
+        await("the disk's stall to end", () -> timeline.nowNs() >= machine.diskStalledUntilNs);
         run(300 * MS);
         List<SnapshotId> snapshots = History.open(machine.disk, null).snapshots();
         long keptFrom = snapshots.isEmpty() ? 0 : snapshots.getFirst().position();

@@ -56,6 +56,15 @@ public final class NodeProcess {
         }
     }
 
+    /** Asks it to stop, with SIGTERM, and waits until it has gone. */
+    public synchronized void stop() {
+        if (process != null) {
+            process.destroy();
+            process.onExit().join();
+            process = null;
+        }
+    }
+
     /** Empty unless it is running. */
     public synchronized OptionalLong pid() {
         return process != null && process.isAlive() ? OptionalLong.of(process.pid()) : OptionalLong.empty();

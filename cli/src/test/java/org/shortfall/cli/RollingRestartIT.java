@@ -1,0 +1,75 @@
+package org.shortfall.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.shortfall.harness.local.LocalCluster;
+import org.shortfall.harness.local.NodeProcess;
+import org.shortfall.harness.wan.WanProfile;
+
+/** The manual's rolling restart, on real processes with wide-area delays and users at every site. */
+@Timeout(180)
+class RollingRestartIT {
+    private static final List<String> SHORTFALL = List.of(
+            "env", "SHORTFALL_NO_BUILD=1", Shell.ROOT.resolve("bin/shortfall").toString());
+    private static final Duration CALM = Duration.ofSeconds(2);
+
+    private final HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+    @Test
+    void noUserSeesAStaleAnswerOrLosesOrDoublesAFill(@TempDir Path folder) throws Exception {
+        try (LocalCluster cluster =
+                        LocalCluster.start(new LocalCluster.Options(SHORTFALL, folder, 1, false, WanProfile.KESTREL));
+                LightLoad a = new LightLoad("a", cluster.openClient("a"));
+                LightLoad b = new LightLoad("b", cluster.openClient("b"));
+                LightLoad c = new LightLoad("c", cluster.openClient("c"))) {
+            List<LightLoad> sites = List.of(a, b, c);
+            awaitReady(cluster, cluster.nodes().getFirst());
+            Shell.await("fresh answers", () -> sites.stream().allMatch(site -> site.calmForNs() > CALM.toNanos()));
+            sites.forEach(LightLoad::watch);
+
+            for (NodeProcess node : cluster.nodes()) {
+                Instant stoppedAt = Instant.now();
+                node.stop();
+                node.start();
+                awaitReady(cluster, node);
+                System.out.println(node.node().name() + " was away from " + stoppedAt + " to " + Instant.now());
+            }
+
+            for (LightLoad site : sites) {
+                long fillsBefore = site.fills.get();
+                Shell.await("more fills", () -> site.fills.get() > fillsBefore + 10 || !site.complaints.isEmpty());
+                System.out.println(site.fills + " fills, oldest prices " + site.oldestAgeMs + " ms");
+            }
+            assertThat(sites.stream().flatMap(site -> site.complaints.stream())).isEmpty();
+        }
+    }
+
+    private void awaitReady(LocalCluster cluster, NodeProcess node) throws Exception {
+        HttpRequest request = HttpRequest.newBuilder(
+                        URI.create(cluster.folder().config().url(node.node()) + "/readyz"))
+                .build();
+        Shell.await(node.node().name() + " to be ready", () -> {
+            cluster.requireNoCrash();
+            try {
+                return http.send(request, HttpResponse.BodyHandlers.discarding())
+                                .statusCode()
+                        == 200;
+            } catch (IOException notListening) {
+                return false;
+            }
+        });
+    }
+}

@@ -1,0 +1,48 @@
+package org.shortfall.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.shortfall.client.ClientOptions;
+import org.shortfall.client.FeedPublisher;
+import org.shortfall.client.ShortfallClient;
+import org.shortfall.model.Account;
+import org.shortfall.model.Answer;
+import org.shortfall.model.Clock;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.Method;
+import org.shortfall.model.OpeningPosition;
+
+class BadTickTest {
+    @Test
+    void aNegativeTickForAStockIsReportedAndCountedAndTheFeedStaysLive(@TempDir Path path) throws Exception {
+        try (HttpCluster cluster = new HttpCluster(path, 1, false);
+                ShortfallClient client =
+                        ShortfallClient.open(ClientOptions.of(cluster.folder, "a", cluster.folder.adminToken()));
+                FeedPublisher feed = client.feed(Instrument.MAIN_FEED)) {
+            client.submitAll(List.of(
+                            Instrument.stock("ACME", 50 * Decimals.ONE),
+                            new Account("A", Method.RULES, BigDecimal.ZERO)))
+                    .join();
+            client.submit(new OpeningPosition("A", "", "ACME", 1)).join();
+
+            long nowNs = Clock.SYSTEM.wallNs();
+            feed.tick("ACME", 40 * Decimals.ONE, nowNs - 1);
+            feed.tick("ACME", -Decimals.ONE, nowNs);
+            HttpCluster.await(() -> {
+                feed.completeTo(Clock.SYSTEM.wallNs());
+                Answer answer = client.read("A").join().orElseThrow();
+                return !answer.stale() && answer.margin().equity().intValueExact() == 40;
+            });
+
+            assertThat(feed.lastRefusedTick().orElseThrow()).contains("ACME", "only a future");
+            assertThat(feed.problem()).isEmpty();
+            assertThat(cluster.get("a1", "/metrics").text()).containsPattern("feed_refused_total.feed=.main.. [1-9]");
+        }
+    }
+}
