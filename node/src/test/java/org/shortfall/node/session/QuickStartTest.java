@@ -42,7 +42,7 @@ class QuickStartTest {
                         "--enable-native-access=ALL-UNNAMED",
                         "--class-path",
                         System.getProperty("java.class.path"),
-                        "../client/example/QuickStart.java",
+                        "../client/example/src/main/java/QuickStart.java",
                         folder.path().toString())
                 .redirectErrorStream(true)
                 .redirectOutput(output.toFile())
