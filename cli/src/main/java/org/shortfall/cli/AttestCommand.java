@@ -1,12 +1,10 @@
 package org.shortfall.cli;
 
 import org.shortfall.client.ShortfallClient;
-import org.shortfall.model.Limits;
 import org.shortfall.protocol.service.NodeStatus;
 import org.shortfall.protocol.service.Query;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -23,19 +21,12 @@ final class AttestCommand extends Subcommand {
     @Mixin
     private ClusterOption cluster;
 
-    @Option(names = "--reason", required = true, paramLabel = "TEXT", description = "Why, for the record.")
-    private String reason;
-
-    @Option(
-            names = "--operator",
-            paramLabel = "WHO",
-            defaultValue = "${sys:user.name}",
-            description = "Who vouches. Default: your user name.")
-    private String operator;
+    @Mixin
+    private Signature signature;
 
     @Override
     void run() {
-        Query.Attest attest = new Query.Attest(Limits.name("--operator", operator), Limits.name("--reason", reason));
+        Query.Attest attest = new Query.Attest(signature.operator(), signature.reason());
         try (ShortfallClient client = ShortfallClient.open(ClientOption.defaultsFor(cluster.open(), null))) {
             NodeStatus status = client.queryNode(name, attest).join();
             out().println("Attested " + name + ". It reports: " + status.explanation());

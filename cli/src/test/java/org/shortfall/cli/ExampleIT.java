@@ -90,6 +90,44 @@ class ExampleIT {
     }
 
     @Test
+    void operatorSplitsExpiresAndOverridesInTwoCurrencies() throws Exception {
+        startAndLoad(2);
+        String splits = "source,sequence,instrument,new_shares,old_shares\nactions,1,ALPHA,7,1\nactions,2,BETA,3,2";
+        assertThat(load("splits", splits)).startsWith("splits: 2 saved");
+        assertThat(load("splits", splits)).startsWith("splits: 0 saved, 2 duplicate");
+        KINDS.stream().filter(kind -> !kind.equals("prices")).forEach(this::load);
+        assertThat(figures("LONG")).isEqualTo("12500.00 5625.00");
+        // At -15% the 150 shares lose 750, and 150 units of the put gain 3.73333333 each.
+        assertThat(figures("HEDGED")).isEqualTo("2200.00 190.01");
+
+        load("expiries", "instrument,price\nCL,-20");
+        assertThat(figures("OIL")).isEqualTo("-20000.00 0.00");
+
+        load("cash", "source,sequence,account,amount,currency\nbank,1,OIL,30000,EUR");
+        load("instruments", "instrument,kind,price,long_rate\nEUR,fx,1.1,0.05");
+        assertThat(figures("OIL")).isEqualTo("13000.00 1650.00");
+
+        output("override", "EUR", "1.2", "--reason", "bad fix", "--operator", "ann", "--cluster", cluster);
+        assertThat(figures("OIL")).isEqualTo("16000.00 1800.00");
+        assertThat(output("get", "OIL", "--cluster", cluster)).contains("OVERRIDDEN");
+        assertThat(output("actions", "--cluster", cluster))
+                .contains("1.2 in place of 1.1, by ann", "bad fix", "7 for 1", "at -20");
+        String exported = output("export", "--cluster", cluster);
+        assertThat(exported.lines().filter(line -> line.endsWith(",true")))
+                .singleElement()
+                .asString()
+                .startsWith("OIL,");
+        Shell.await(
+                "the files to agree",
+                () -> firstColumns(output("recompute", cluster.resolve("data/c1"))
+                                + output("recompute", cluster.resolve("data/c2")))
+                        .containsAll(firstColumns(exported)));
+
+        output("release", "EUR", "--reason", "it was right", "--cluster", cluster);
+        assertThat(figures("OIL")).isEqualTo("13000.00 1650.00");
+    }
+
+    @Test
     void killedLeaderComesBackWithAnEmptyDisk() throws Exception {
         Process up = startAndLoad(1);
         String leader = leader();
@@ -133,6 +171,15 @@ class ExampleIT {
 
     private String load(String kind) {
         return output("load", kind, EXAMPLE.resolve(kind + ".csv"), "--cluster", cluster);
+    }
+
+    private String load(String kind, String csv) throws IOException {
+        return output("load", kind, Files.writeString(folder.resolve(kind + ".csv"), csv), "--cluster", cluster);
+    }
+
+    private String figures(String account) throws IOException {
+        JsonNode answer = answer(account);
+        return answer.get("equity").asText() + " " + answer.get("requirement").asText();
     }
 
     private Shell.Result loadFills(String rows) throws IOException {

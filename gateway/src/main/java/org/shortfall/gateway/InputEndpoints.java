@@ -42,6 +42,10 @@ record InputEndpoints(ShortfallClient anySite, ShortfallClient ownSite) {
                 rows("/v1/accounts", Role.ADMIN, RowKind.ACCOUNTS),
                 rows("/v1/positions", Role.ADMIN, RowKind.POSITIONS),
                 rows("/v1/instruments", Role.ADMIN, RowKind.INSTRUMENTS),
+                rows("/v1/splits", Role.ADMIN, RowKind.SPLITS),
+                rows("/v1/expiries", Role.ADMIN, RowKind.EXPIRIES),
+                rows("/v1/overrides", Role.ADMIN, RowKind.OVERRIDES),
+                rows("/v1/releases", Role.ADMIN, RowKind.RELEASES),
                 rows("/v1/scenarios", Role.ADMIN, RowKind.SCENARIOS),
                 Route.post(
                         "/v1/sources/{source}/close",

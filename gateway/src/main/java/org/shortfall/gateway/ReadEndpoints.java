@@ -42,6 +42,7 @@ final class ReadEndpoints {
                 Route.get("/v1/accounts/{account}/detail", this::detail, "limit"),
                 Route.get("/v1/accounts/{account}/why", call -> costly(() -> why(call)), "from", "to"),
                 Route.read(HttpMethod.POST, "/v1/accounts/{account}/what-if", this::whatIf, "at"),
+                Route.get("/v1/actions", this::actions),
                 Route.get("/v1/suspense", this::suspense, "limit"),
                 Route.get("/v1/shortfalls", this::shortfalls, "offset", "limit"),
                 Route.get("/v1/export", call -> costly(() -> export(call))),
@@ -143,6 +144,11 @@ final class ReadEndpoints {
                     return withToken(
                             list(new ShortfallPage(accounts, accounts.size(), tags, ageMs, stale), ms), seen.token());
                 }));
+    }
+
+    private CompletableFuture<Reply> actions(Call call) {
+        return client.queryEveryShard(new Query.Actions(), call.consistency())
+                .thenApply(seen -> Reply.ok(withToken(ActionViews.of(seen.value()), seen.token())));
     }
 
     private CompletableFuture<Reply> instruments(Call call) {

@@ -8,7 +8,6 @@ import org.shortfall.margin.Terms;
 import org.shortfall.model.ActionList;
 import org.shortfall.model.Expiry;
 import org.shortfall.model.InvalidInputException;
-import org.shortfall.model.Kind;
 import org.shortfall.model.PriceOverride;
 import org.shortfall.model.PriceRelease;
 
@@ -34,7 +33,7 @@ final class Actions {
         Terms terms = instruments.get(id).terms();
         if (adjustment.settlement() != null) {
             return adjustment.settlement().price() == expiry.price() ? Verdict.DUPLICATE : Verdict.CONFLICT;
-        } else if (!terms.kind().isOption() && terms.kind() != Kind.FUTURE) {
+        } else if (!terms.kind().expires()) {
             return Verdict.refused(expiry.instrument() + " is neither an option nor a future, so it can't expire");
         } else if (instruments.refusesPrice(id, expiry.price())) {
             return instruments.negativePrice(id);

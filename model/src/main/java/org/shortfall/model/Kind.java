@@ -13,6 +13,10 @@ public enum Kind {
         return this == CALL || this == PUT;
     }
 
+    public boolean expires() {
+        return isOption() || this == FUTURE;
+    }
+
     public boolean admitsPrice(long price) {
         return price >= 0 || this == FUTURE;
     }

@@ -7,12 +7,16 @@ import java.util.Map;
 import java.util.Objects;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.Decimals;
+import org.shortfall.model.Expiry;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
 import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.PriceOverride;
+import org.shortfall.model.PriceRelease;
 import org.shortfall.model.Scenarios;
+import org.shortfall.model.Split;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Trade;
 
@@ -38,6 +42,14 @@ final class References {
                     throw new InvalidInputException(scenarios.instrument() + " is not an option");
                 }
             }
+            case Split split -> {
+                if (require("instrument", split.instrument()).kind() != Kind.STOCK) {
+                    throw new InvalidInputException(split.instrument() + " is not a stock");
+                }
+            }
+            case Expiry expiry -> checkExpiry(require("instrument", expiry.instrument()), expiry.price());
+            case PriceOverride override -> checkPrice(require("instrument", override.instrument()), override.price());
+            case PriceRelease release -> require("instrument", release.instrument());
             case Tick tick -> checkPrice(require("instrument", tick.instrument()), tick.price());
             case Trade fill -> {
                 Instrument instrument = instruments.get(fill.instrument());
@@ -93,6 +105,13 @@ final class References {
             throw new InvalidInputException(column + " '" + name + "' is not a defined instrument");
         }
         return instrument;
+    }
+
+    private static void checkExpiry(Instrument instrument, long price) {
+        if (!instrument.kind().expires()) {
+            throw new InvalidInputException(instrument.instrument() + " is neither an option nor a future");
+        }
+        checkPrice(instrument, price);
     }
 
     private static void checkPrice(Instrument instrument, long price) {

@@ -6,11 +6,15 @@ import org.shortfall.model.CashMovement;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionCorrection;
 import org.shortfall.model.ExecutionId;
+import org.shortfall.model.Expiry;
 import org.shortfall.model.Fill;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.PriceOverride;
+import org.shortfall.model.PriceRelease;
 import org.shortfall.model.Scenarios;
+import org.shortfall.model.Split;
 import org.shortfall.model.Tick;
 
 /**
@@ -33,6 +37,10 @@ record RowKey(String columns, String first, String second, String third, long nu
             case Execution row -> text(row.id());
             case Amendment.OfExecution row -> text(row.id());
             case CashMovement row -> numbered(row.source(), row.sequence());
+            case Split row -> numbered(row.source(), row.sequence());
+            case Expiry row -> new RowKey("instrument", row.instrument(), "", "", 0);
+            case PriceOverride row -> new RowKey("instrument", row.instrument(), "", "", 0);
+            case PriceRelease row -> new RowKey("instrument", row.instrument(), "", "", 0);
             case Tick row -> new RowKey("instrument and time", row.instrument(), "", "", row.timeNs());
             default -> throw new IllegalArgumentException("No file holds " + input);
         };

@@ -285,6 +285,86 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
         "422": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/splits:
+    post:
+      operationId: splitStocks
+      summary: "Split stocks, now or at a stated time (role admin)"
+      parameters:
+        - $ref: "#/components/parameters/after"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/Split"}}
+      responses:
+        "200":
+          description: Every row is durable at two sites
+          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "422": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/expiries:
+    post:
+      operationId: expireInstruments
+      summary: "Close options and futures into cash at a settlement price (role admin)"
+      parameters:
+        - $ref: "#/components/parameters/after"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/Expiry"}}
+      responses:
+        "200":
+          description: Every row is durable at two sites
+          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "422": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/overrides:
+    post:
+      operationId: overridePrices
+      summary: "Replace marks with an operator's prices until they are released (role admin)"
+      parameters:
+        - $ref: "#/components/parameters/after"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/Override"}}
+      responses:
+        "200":
+          description: Every row is durable at two sites
+          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "422": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/releases:
+    post:
+      operationId: releasePrices
+      summary: "End overrides, so that the latest ticks apply (role admin)"
+      parameters:
+        - $ref: "#/components/parameters/after"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/Release"}}
+      responses:
+        "200":
+          description: Every row is durable at two sites
+          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "422": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/actions:
+    get:
+      operationId: listActions
+      summary: "Splits, expiries and standing overrides, for each shard (role read)"
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/stale"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Actions"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/instruments:
     post:
       operationId: defineInstruments
@@ -587,6 +667,80 @@ components:
         account: {$ref: "#/components/schemas/Name"}
         amount: {$ref: "#/components/schemas/Decimal"}
         currency: {$ref: "#/components/schemas/Name"}
+    Split:
+      type: object
+      additionalProperties: false
+      required: [source, sequence, instrument, new_shares, old_shares]
+      properties:
+        source: {$ref: "#/components/schemas/Name"}
+        sequence: {type: integer, format: int64}
+        instrument: {$ref: "#/components/schemas/Name"}
+        new_shares: {type: integer, format: int64}
+        old_shares: {type: integer, format: int64}
+        effective: {type: string, format: date-time}
+    Expiry:
+      type: object
+      additionalProperties: false
+      required: [instrument, price]
+      properties:
+        instrument: {$ref: "#/components/schemas/Name"}
+        price: {$ref: "#/components/schemas/Decimal"}
+    Override:
+      type: object
+      additionalProperties: false
+      required: [instrument, price, operator, reason]
+      properties:
+        instrument: {$ref: "#/components/schemas/Name"}
+        price: {$ref: "#/components/schemas/Decimal"}
+        operator: {$ref: "#/components/schemas/Name"}
+        reason: {$ref: "#/components/schemas/Name"}
+    Release:
+      type: object
+      additionalProperties: false
+      required: [instrument, operator, reason]
+      properties:
+        instrument: {$ref: "#/components/schemas/Name"}
+        operator: {$ref: "#/components/schemas/Name"}
+        reason: {$ref: "#/components/schemas/Name"}
+    Actions:
+      type: object
+      additionalProperties: false
+      required: [splits, expiries, overrides, token]
+      properties:
+        splits:
+          type: array
+          items:
+            type: object
+            properties:
+              shard: {type: integer, format: int64}
+              source: {$ref: "#/components/schemas/Name"}
+              sequence: {type: integer, format: int64}
+              instrument: {$ref: "#/components/schemas/Name"}
+              new_shares: {type: integer, format: int64}
+              old_shares: {type: integer, format: int64}
+              effective: {type: string, format: date-time}
+              in_effect: {type: boolean}
+        expiries:
+          type: array
+          items:
+            type: object
+            properties:
+              shard: {type: integer, format: int64}
+              instrument: {$ref: "#/components/schemas/Name"}
+              price: {$ref: "#/components/schemas/Decimal"}
+        overrides:
+          type: array
+          items:
+            type: object
+            properties:
+              shard: {type: integer, format: int64}
+              instrument: {$ref: "#/components/schemas/Name"}
+              price: {$ref: "#/components/schemas/Decimal"}
+              market_price: {$ref: "#/components/schemas/Decimal"}
+              operator: {$ref: "#/components/schemas/Name"}
+              reason: {$ref: "#/components/schemas/Name"}
+              time: {type: string, format: date-time}
+        token: {type: string}
     Mark:
       type: object
       additionalProperties: false

@@ -22,6 +22,10 @@ public enum RowKind {
     EXECUTION_BUSTS("source trade_date exec_id account side ref_exec_id", ""),
     EXECUTION_CORRECTIONS("source trade_date exec_id account side ref_exec_id quantity price", "instrument time"),
     CASH("source sequence account amount", "currency"),
+    SPLITS("source sequence instrument new_shares old_shares", "effective"),
+    EXPIRIES("instrument price", ""),
+    OVERRIDES("instrument price operator reason", ""),
+    RELEASES("instrument operator reason", ""),
     PRICES("instrument price", "time");
 
     private final String required;
@@ -53,6 +57,10 @@ public enum RowKind {
             case EXECUTION_BUSTS -> Reports.executionBust(row);
             case EXECUTION_CORRECTIONS -> Reports.executionCorrection(row);
             case CASH -> Inputs.cash(row);
+            case SPLITS -> ActionRows.split(row);
+            case EXPIRIES -> ActionRows.expiry(row);
+            case OVERRIDES -> ActionRows.override(row);
+            case RELEASES -> ActionRows.release(row);
             case PRICES -> Inputs.tick(row);
         };
     }

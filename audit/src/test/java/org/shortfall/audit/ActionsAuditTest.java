@@ -1,0 +1,88 @@
+package org.shortfall.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.ledger.Inputs.account;
+import static org.shortfall.ledger.Inputs.stock;
+import static org.shortfall.model.Decimals.ONE;
+
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.shortfall.model.Expiry;
+import org.shortfall.model.Fill;
+import org.shortfall.model.Input;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.Kind;
+import org.shortfall.model.Movement;
+import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.PriceOverride;
+import org.shortfall.model.PriceRelease;
+import org.shortfall.model.Split;
+import org.shortfall.model.Tick;
+import org.shortfall.protocol.Records;
+import org.shortfall.protocol.service.AccountAt;
+import org.shortfall.storage.StorageOptions;
+
+class ActionsAuditTest {
+    private static final int OPENED = 5;
+
+    @TempDir
+    Path data;
+
+    private Audit audit;
+
+    @BeforeEach
+    void writeTheDay() {
+        List<Input> morning = List.of(
+                stock("ACME", 90),
+                Instrument.option("CALL", Kind.CALL, 6 * ONE, "ACME", 120 * ONE),
+                account("A", 0),
+                new OpeningPosition("A", "", "ACME", 101),
+                new OpeningPosition("A", "", "CALL", 2),
+                Split.now("actions", 1, "ACME", 3, 2, 50));
+        List<Input> afternoon = List.of(
+                new Fill("venue", 1, "A", "", "ACME", 1, 80 * ONE, 40),
+                new Tick("ACME", 62 * ONE, 60),
+                new PriceOverride("ACME", 61 * ONE, "ann", "bad print", 70),
+                new Expiry("CALL", ONE),
+                new PriceRelease("ACME", "ann", "it was right"));
+        try (NodeFiles files = new NodeFiles(data, StorageOptions.DEFAULTS)) {
+            files.commit(new Records(1, morning));
+            files.snapshot();
+            files.commit(new Records(2, afternoon));
+        }
+        audit = Audit.of(data, null);
+    }
+
+    @Test
+    void eachPositionIsRecomputed() {
+        List<AccountAt> positions = LongStream.rangeClosed(OPENED, 11)
+                .mapToObj(position -> new AccountAt("A", position))
+                .toList();
+
+        assertThat(audit.asOf(positions))
+                .map(value -> value.margin().equity() + (value.margin().overridden() ? "!" : ""))
+                .containsExactly("10290.00", "10290.00", "10300.00", "10606.00", "10453.00!", "9553.00!", "9706.00");
+        assertThat(audit.recompute().accounts().getFirst().margin().requirement())
+                .isEqualByComparingTo("2371.50");
+    }
+
+    @Test
+    void aSplitIsNeitherAPriceMoveNorATrade() {
+        assertThat(equityByCause(audit.why("A", OPENED, OPENED + 1))).containsOnly(0);
+        // 151 shares gained 2 and 300 units of the call lost 3. The late fill's 2 shares are worth 124, for 80 and 30
+        // in lieu.
+        assertThat(equityByCause(audit.why("A", OPENED, 11))).containsExactly(-598, 0, 0, 14);
+    }
+
+    private static List<Integer> equityByCause(Movement movement) {
+        return List.of(movement.prices(), movement.terms(), movement.cash(), movement.trades()).stream()
+                .map(Movement.Change::equity)
+                .map(BigDecimal::intValueExact)
+                .toList();
+    }
+}

@@ -1,0 +1,73 @@
+package org.shortfall.cli;
+
+import java.util.List;
+import org.shortfall.client.ShortfallClient;
+import org.shortfall.gateway.ActionViews;
+import org.shortfall.model.ActionList;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.PriceOverride;
+import org.shortfall.model.Split;
+import org.shortfall.model.Times;
+import org.shortfall.protocol.service.Query;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "actions", description = "List each shard's standing overrides, splits and expiries.")
+final class ActionsCommand extends Subcommand {
+    @Mixin
+    private ClientOption client = new ClientOption();
+
+    @Mixin
+    private StaleOption stale = new StaleOption();
+
+    @Option(names = "--json", description = "Print JSON.")
+    private boolean json;
+
+    @Override
+    void run() {
+        try (ShortfallClient cluster = client.connect()) {
+            List<ActionList> shards = cluster.queryEveryShard(new Query.Actions(), stale.consistency())
+                    .join()
+                    .value();
+            if (json) {
+                printJson(ActionViews.of(shards));
+            } else {
+                TextTable table = new TextTable().add("SHARD", "ACTION", "INSTRUMENT", "DETAILS");
+                shards.forEach(list -> addRows(list, table));
+                table.print(out());
+            }
+        }
+    }
+
+    private static void addRows(ActionList list, TextTable table) {
+        int shard = list.shard();
+        list.overrides()
+                .forEach(each -> table.add(shard, "override", each.override().instrument(), details(each)));
+        list.splitsToCome().forEach(split -> table.add(shard, "split to come", split.instrument(), details(split)));
+        list.splitsInEffect().forEach(split -> table.add(shard, "split", split.instrument(), details(split)));
+        list.expiries()
+                .forEach(each -> table.add(shard, "expiry", each.instrument(), "at " + Decimals.format(each.price())));
+    }
+
+    private static String details(ActionList.Standing standing) {
+        PriceOverride override = standing.override();
+        return "%s in place of %s, by %s at %s: %s"
+                .formatted(
+                        Decimals.format(standing.mark()),
+                        Decimals.format(standing.marketPrice()),
+                        override.operator(),
+                        Times.toInstant(override.timeNs()),
+                        override.reason());
+    }
+
+    private static String details(Split split) {
+        return "%d for %d at %s (%s %d)"
+                .formatted(
+                        split.newShares(),
+                        split.oldShares(),
+                        Times.toInstant(split.effectiveNs()),
+                        split.source(),
+                        split.sequence());
+    }
+}

@@ -1,0 +1,32 @@
+package org.shortfall.cli;
+
+import org.shortfall.client.Ack;
+import org.shortfall.client.ShortfallClient;
+import org.shortfall.model.Input;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Outcome;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** An operator's command about one instrument's mark. */
+@SuppressWarnings("NullAway.Init")
+abstract class MarkCommand extends Subcommand {
+    @Parameters(index = "0", paramLabel = "INSTRUMENT")
+    String instrument;
+
+    @Mixin
+    Signature signature;
+
+    @Mixin
+    private ClientOption client;
+
+    final void submit(Input input, String ifSaved, String ifDuplicate) {
+        try (ShortfallClient cluster = client.connect()) {
+            Ack ack = cluster.submit(input).join();
+            if (ack.outcome() == Outcome.REFUSED) {
+                throw new InvalidInputException(ack.reason());
+            }
+            out().println(TextTable.printable(instrument + (ack.outcome() == Outcome.SAVED ? ifSaved : ifDuplicate)));
+        }
+    }
+}

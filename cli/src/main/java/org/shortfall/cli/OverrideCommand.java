@@ -1,0 +1,25 @@
+package org.shortfall.cli;
+
+import java.time.Instant;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.PriceOverride;
+import org.shortfall.model.Times;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "override", description = "Replace an instrument's mark, whatever its ticks say, until it is released.")
+@SuppressWarnings("NullAway.Init")
+final class OverrideCommand extends MarkCommand {
+    @Parameters(index = "1", paramLabel = "PRICE")
+    private String price;
+
+    @Override
+    void run() {
+        long mark = Decimals.parse("price", price);
+        submit(
+                new PriceOverride(
+                        instrument, mark, signature.operator(), signature.reason(), Times.toNs(Instant.now())),
+                " is marked at " + Decimals.format(mark) + " until it is released.",
+                " already has this override.");
+    }
+}

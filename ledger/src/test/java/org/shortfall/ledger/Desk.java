@@ -1,0 +1,79 @@
+package org.shortfall.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import org.shortfall.margin.Lot;
+import org.shortfall.margin.Terms;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Fill;
+import org.shortfall.model.Input;
+import org.shortfall.model.Outcome;
+import org.shortfall.model.Tick;
+
+/** A ledger, with short ways to trade and to look at what an account holds. Times are in seconds. */
+final class Desk {
+    static final long SECOND = 1_000_000_000L;
+
+    Rig rig = new Rig(2, 1);
+    private long sequence;
+
+    Desk(Input... opening) {
+        assertThat(rig.apply(opening).outcomes()).containsOnly(Outcome.SAVED);
+    }
+
+    static long price(String text) {
+        return Decimals.parse("price", text);
+    }
+
+    Outcome send(Input input) {
+        return rig.apply(input).outcomes().getFirst();
+    }
+
+    String refusal(Input input) {
+        return rig.apply(input).reasons().get(0);
+    }
+
+    void fill(String account, String instrument, long quantity, String price, long timeS) {
+        Fill fill = new Fill("venue", ++sequence, account, "", instrument, quantity, price(price), timeS * SECOND);
+        assertThat(send(fill)).isEqualTo(Outcome.SAVED);
+    }
+
+    Outcome tick(String instrument, String price, long timeS) {
+        return send(new Tick(instrument, price(price), timeS * SECOND));
+    }
+
+    void clock(long timeS) {
+        rig.apply(SplitOrderTest.clock(timeS * SECOND));
+    }
+
+    void restart() {
+        rig = Rig.restored(rig.snapshot().chunks, 3, 2);
+    }
+
+    long quantity(String account, String instrument) {
+        int id = rig.ledger.names().instruments().id(instrument);
+        return copy(account).holdings().lots().stream()
+                .filter(lot -> lot.instrument() == id)
+                .map(Lot::quantity)
+                .reduce(BigInteger.ZERO, BigInteger::add)
+                .longValueExact();
+    }
+
+    BigDecimal cash(String account) {
+        return copy(account).holdings().cash().getOrDefault(Terms.USD, BigDecimal.ZERO);
+    }
+
+    BigDecimal equity(String account) {
+        return rig.margin(account).equity();
+    }
+
+    org.shortfall.margin.Listing listing(String instrument) {
+        return copy("A").market().listing(rig.ledger.names().instruments().id(instrument));
+    }
+
+    private AccountCopy copy(String account) {
+        return rig.await(done -> rig.ledger.copy(account, done));
+    }
+}

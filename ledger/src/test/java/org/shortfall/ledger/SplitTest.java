@@ -1,0 +1,227 @@
+package org.shortfall.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.ledger.Desk.SECOND;
+import static org.shortfall.ledger.Desk.price;
+import static org.shortfall.ledger.Inputs.account;
+import static org.shortfall.ledger.Inputs.longRate;
+import static org.shortfall.ledger.Inputs.stock;
+import static org.shortfall.model.Decimals.ONE;
+import static org.shortfall.model.Outcome.CONFLICT;
+import static org.shortfall.model.Outcome.DUPLICATE;
+import static org.shortfall.model.Outcome.SAVED;
+
+import java.util.Collections;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.shortfall.ledger.actions.RecentFills;
+import org.shortfall.model.Fill;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.Kind;
+import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.Rates;
+import org.shortfall.model.Scenarios;
+import org.shortfall.model.Split;
+
+/** Splits, against figures worked out on paper. */
+class SplitTest {
+    private static final Instrument CALL = Instrument.option("CALL", Kind.CALL, 6 * ONE, "ACME", 120 * ONE);
+    private static final Scenarios VECTOR = new Scenarios("CALL", Collections.nCopies(Scenarios.POINTS, 3 * ONE));
+
+    private final Desk desk = new Desk(acme(Rates.DEFAULT, 600), CALL, VECTOR, account("A", 0), account("B", 0));
+
+    private static Instrument acme(Rates rates, long liquid) {
+        return new Instrument("ACME", Kind.STOCK, 100 * ONE, 1, null, 0, null, 0, rates, liquid, "USD", "main");
+    }
+
+    private static Split split(long newShares, long oldShares, long timeS) {
+        return new Split("actions", timeS, "ACME", newShares, oldShares, timeS * SECOND, 0);
+    }
+
+    private void hold(String account, String instrument, long quantity) {
+        desk.send(new OpeningPosition(account, "", instrument, quantity));
+    }
+
+    @Test
+    void sevenForOneMakes700SharesAndLeavesNoDustOnceTheyTick() {
+        hold("A", "ACME", 100);
+        hold("B", "ACME", -100);
+        desk.send(split(7, 1, 50));
+        desk.clock(49);
+        assertThat(desk.quantity("A", "ACME")).isEqualTo(100);
+
+        desk.clock(50);
+        assertThat(desk.quantity("A", "ACME")).isEqualTo(700);
+        assertThat(desk.listing("ACME").mark()).isEqualTo(price("14.28571428"));
+        assertThat(desk.listing("ACME").terms().liquidQuantity()).isEqualTo(4200);
+        assertThat(desk.equity("A")).isEqualByComparingTo("10000");
+        assertThat(desk.equity("B")).isEqualByComparingTo("-10000");
+
+        desk.tick("ACME", "15", 51);
+        assertThat(desk.cash("A")).isZero();
+        assertThat(desk.equity("B")).isEqualByComparingTo("-10500");
+    }
+
+    @Test
+    void fractionsArePaidAtTheLastOldPriceEvenIfItComesLate() {
+        hold("A", "ACME", 105);
+        hold("B", "ACME", -105);
+        desk.clock(60);
+        desk.send(split(1, 10, 50));
+        assertThat(desk.quantity("B", "ACME")).isEqualTo(-10);
+        assertThat(desk.cash("A")).isEqualByComparingTo("500");
+
+        desk.tick("ACME", "1010", 55);
+        desk.restart();
+        assertThat(desk.tick("ACME", "102", 49)).isEqualTo(SAVED);
+        assertThat(desk.cash("B")).isEqualByComparingTo("-510");
+        assertThat(desk.equity("A")).isEqualByComparingTo("10610");
+
+        desk.fill("A", "ACME", 5, "101", 48);
+        assertThat(desk.quantity("A", "ACME")).isEqualTo(11);
+        assertThat(desk.cash("A")).isEqualByComparingTo("-505");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "2, 1,   6,  100, 60,    3,    1.5,  0",
+        "3, 2,   3,  150, 80,    4,    2,    0",
+        "1, 10,  3,  10,  1200,  60,   30,   0",
+        "1, 3,   3,  33,  360,   18,   9,    18",
+        "1, 200, 1,  100, 24000, 1200, 600,  -118200"
+    })
+    void optionsFollowTheirStock(
+            long shares,
+            long old,
+            long contracts,
+            long multiplier,
+            String strike,
+            String mark,
+            String gain,
+            String cash) {
+        // No multiplier suits one for 200, so there 3 contracts become none, and one more is bought in the new shares.
+        hold("A", "CALL", 3);
+        desk.clock(60);
+        desk.send(split(shares, old, 50));
+        if (old == 200) {
+            desk.fill("A", "CALL", 1, mark, 55);
+        }
+
+        org.shortfall.margin.Listing call = desk.listing("CALL");
+        assertThat(desk.quantity("A", "CALL")).isEqualTo(contracts);
+        assertThat(call.terms().multiplier()).isEqualTo(multiplier);
+        assertThat(call.terms().strike()).isEqualTo(price(strike));
+        assertThat(call.mark()).isEqualTo(price(mark));
+        assertThat(call.scenarios()).containsOnly(price(gain));
+        assertThat(desk.cash("A")).isEqualByComparingTo(cash);
+        assertThat(desk.equity("A")).isEqualByComparingTo("1800");
+    }
+
+    @Test
+    void theOriginalFilesChangeNothingWhenLoadedAgainButANewRateInThemCounts() {
+        hold("A", "ACME", 10);
+        desk.clock(60);
+        desk.send(split(3, 2, 40));
+        desk.send(split(2, 1, 50));
+        desk.restart();
+
+        assertThat(desk.rig
+                        .apply(acme(Rates.DEFAULT, 600), CALL, VECTOR, new OpeningPosition("A", "", "ACME", 10))
+                        .outcomes())
+                .containsOnly(DUPLICATE);
+        assertThat(desk.send(Instrument.option("CALL", Kind.CALL, ONE, "ACME", 120 * ONE)))
+                .isEqualTo(DUPLICATE);
+        assertThat(desk.send(acme(longRate(50), 600))).isEqualTo(SAVED);
+
+        assertThat(desk.listing("ACME").terms().liquidQuantity()).isEqualTo(1800);
+        assertThat(desk.listing("CALL").terms().strike()).isEqualTo(40 * ONE);
+        assertThat(desk.rig.margin("A").equity()).isEqualByComparingTo("1000");
+        // 30 shares at 33.33333333 are charged 16.66666667 each, as a charge per unit rounds up.
+        assertThat(desk.rig.margin("A").requirement()).isEqualByComparingTo("500.01");
+
+        desk.send(new Scenarios("CALL", Collections.nCopies(Scenarios.POINTS, 5 * ONE)));
+        assertThat(desk.listing("CALL").scenarios()).containsOnly(5 * ONE);
+        desk.send(VECTOR);
+        assertThat(desk.listing("CALL").scenarios()).containsOnly(ONE);
+    }
+
+    @Test
+    void anImmediateSplitSentAgainLaterIsADuplicate() {
+        hold("A", "ACME", 1);
+        assertThat(desk.send(Split.now("actions", 1, "ACME", 2, 1, 50 * SECOND)))
+                .isEqualTo(SAVED);
+        assertThat(desk.send(Split.now("actions", 2, "ACME", 2, 1, 50 * SECOND)))
+                .isEqualTo(SAVED);
+        desk.restart();
+
+        assertThat(desk.send(Split.now("actions", 1, "ACME", 2, 1, 70 * SECOND)))
+                .isEqualTo(DUPLICATE);
+        assertThat(desk.send(Split.now("actions", 1, "ACME", 3, 1, 50 * SECOND)))
+                .isEqualTo(CONFLICT);
+        assertThat(desk.send(new Split("actions", 1, "ACME", 2, 1, 60 * SECOND, 0)))
+                .isEqualTo(CONFLICT);
+        assertThat(desk.send(new Fill("actions", 1, "A", "", "ACME", 1, 1, 0))).isEqualTo(CONFLICT);
+        assertThat(desk.quantity("A", "ACME")).isEqualTo(4);
+    }
+
+    @Test
+    void aFillDatedWellAfterASplitToComeWaitsForItAndBringsNothingForward() {
+        hold("B", "ACME", 1);
+        desk.clock(10);
+        desk.send(split(2, 1, 50));
+        desk.fill("A", "ACME", 10, "51", 60);
+        assertThat(desk.rig.margin("A").incomplete()).isTrue();
+        assertThat(desk.quantity("B", "ACME")).isEqualTo(1);
+
+        desk.clock(50);
+        assertThat(desk.rig.margin("A").incomplete()).isFalse();
+        assertThat(desk.equity("A")).isEqualByComparingTo("-10");
+    }
+
+    @Test
+    void aLateSplitLeavesAloneTheTicksAndFillsThatWereInTheNewShares() {
+        hold("A", "ACME", 11);
+        desk.tick("ACME", "60", 55);
+        desk.fill("A", "ACME", 4, "60", 56);
+
+        desk.send(split(3, 2, 50));
+
+        assertThat(desk.quantity("A", "ACME")).isEqualTo(20);
+        assertThat(desk.cash("A")).isEqualByComparingTo("-210");
+        assertThat(desk.listing("ACME").mark()).isEqualTo(60 * ONE);
+    }
+
+    @Test
+    void aSplitThatCannotBeGotRightIsRefusedByName() {
+        desk.send(stock("BUSY", 1));
+        desk.clock(60);
+        desk.fill("A", "CALL", 1, "1", 55);
+        for (long first = 0; first <= RecentFills.KEPT; first += 1024) {
+            desk.rig.ledger.apply(Rig.bytes(Inputs.fills(LongStream.range(first, first + 1024)
+                    .mapToObj(number -> new Fill("busy", number, "B", "", "BUSY", 1, ONE, 56 * SECOND))
+                    .toList())));
+        }
+        desk.restart();
+
+        assertThat(desk.refusal(split(2, 1, 50))).contains("too late for shard 1", "1970-01-01T00:00:55Z");
+        assertThat(desk.send(split(2, 1, 56))).isEqualTo(SAVED);
+        assertThat(desk.refusal(split(3, 1, 40))).contains("a later split of ACME");
+        assertThat(desk.refusal(new Split("other", 1, "ACME", 2, 1, 56 * SECOND, 0)))
+                .contains("already splits");
+        assertThat(desk.refusal(Split.now("other", 1, "CALL", 2, 1, 1))).contains("not a stock");
+        assertThat(desk.refusal(Split.now("other", 1, "NONE", 2, 1, 1))).contains("NONE is not defined");
+    }
+
+    @Test
+    void thePriceDeskHearsTicksAsTheyCame() {
+        desk.tick("ACME", "90", 40);
+        desk.clock(60);
+        desk.send(split(1, 10, 50));
+        desk.restart();
+
+        assertThat(desk.rig.listed.getFirst().mark()).isEqualTo(90 * ONE);
+        assertThat(desk.listing("ACME").mark()).isEqualTo(900 * ONE);
+    }
+}
