@@ -26,6 +26,7 @@ import org.shortfall.model.Method;
  * A change of terms or marks first finishes any {@link Pass} that values accounts.
  */
 public final class Book {
+    /** The most fills that may be expected before a {@link #prefetch}. */
     public static final int PREFETCH_FILLS = 64;
 
     /** What reaching an account costs, and what building its exposure costs for each lot, in {@link Pass}'s units. */
