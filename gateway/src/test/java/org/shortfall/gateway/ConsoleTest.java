@@ -272,6 +272,19 @@ class ConsoleTest {
         browser.sees("#account-name", "many-1");
     }
 
+    @Test
+    void aRankingPutsOldFiguresBelowItsOwnButNotNewerOnes() {
+        browser.open(url("a1"));
+        Object order = browser.driver.executeScript("""
+                const watchlist = new (await import("./watchlist.js")).Watchlist();
+                const answer = (account, shortfall, position) => ({ account, shortfall, position, shard: 1 });
+                watchlist.replaceShard(1, [answer("eased", "90", 1), answer("worst", "80", 1)], null);
+                watchlist.enter(answer("new", "70", 3), null);
+                watchlist.applyRanking({ accounts: [answer("worst", "50", 2)], tags: [{ shard: 1, position: 2 }] }, null);
+                return watchlist.ranked("").map((entry) => entry.answer.account).join();""");
+        assertThat(order).isEqualTo("new,worst,eased");
+    }
+
     private static void watch(String filter) {
         browser.open(url("a1") + "/#token=read");
         browser.sees("#health", "Live");

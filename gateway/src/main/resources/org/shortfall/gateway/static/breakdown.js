@@ -22,8 +22,11 @@ export function drawBreakdown(poll, accountIsStale) {
   const detail = poll?.value;
   const stale = detail && asShown(detail, !accountIsStale).stale;
   const tag = detail ? `${detail.method} method · at position ${grouped(detail.position)}` : "Loading…";
-  byId("breakdown").classList.toggle("is-stale", Boolean(stale && (accountIsStale || poll.error)));
-  showFlags(byId("breakdown-flags"), { stale: stale && `Stale: read ${secondsSince(detail.askedAt)} ago` });
+  const hatched = Boolean(stale && (accountIsStale || poll.error));
+  for (const part of ["breakdown", "books"]) byId(part).classList.toggle("is-stale", hatched);
+  showFlags(byId("breakdown-flags"), {
+    stale: hatched || (stale && `Stale: read ${secondsSince(detail.askedAt)} ago`),
+  });
   setText(byId("breakdown-tag"), poll?.error?.message ?? tag);
   setText(byId("position-count"), detail ? describeCount(detail) : "");
   if (detail !== drawn) drawTables(detail ?? NOTHING);

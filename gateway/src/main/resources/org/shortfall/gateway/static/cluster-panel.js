@@ -38,7 +38,7 @@ export class ClusterPanel {
 
 function nodeRow({ site, name, url, problem, shards: [replica] }, replicas) {
   const where = [site, { text: name, title: url }];
-  if (!replica) return [...where, "", trouble("no answer"), "", "", { text: problem, look: "bad" }];
+  if (!replica) return [...where, "", trouble("no answer"), "", "", { text: problem, look: "bad clipped" }];
   const { shard, role, term, position, serving, verified, explanation } = replica;
   return [
     ...where,

@@ -22,8 +22,9 @@ export function timed(answer, askedAt) {
 
 /** For a figure that stays on screen, and so goes stale unless it is read again. */
 export function asShown(answer, connected) {
-  const outdated = !connected || msSince(answer.askedAt) > LONGEST_SHOWN_MS;
-  return outdated ? { ...answer, stale: true } : answer;
+  const shownMs = msSince(answer.askedAt);
+  const outdated = !connected || shownMs > LONGEST_SHOWN_MS;
+  return outdated ? { ...answer, stale: true, price_age_ms: answer.price_age_ms + shownMs } : answer;
 }
 
 /** Shows a badge for each flag that is set. A flag that is a string gives its badge's words. */

@@ -29,9 +29,8 @@ export class ListReader {
   /** Finds accounts out of view that have become some of the worst. */
   async rank() {
     const askedAt = now();
-    const { accounts } = await this.#api.read("v1/shortfalls", { limit: RANKED_ACCOUNTS });
-    for (const answer of accounts) this.#watchlist.update(answer, askedAt);
-    this.#watchlist.rankedAt = askedAt;
+    const worst = await this.#api.read("v1/shortfalls", { limit: RANKED_ACCOUNTS });
+    this.#watchlist.applyRanking(worst, askedAt);
   }
 
   /** Then plain reads keep the whole order right. */

@@ -30,7 +30,8 @@ const suspense = new SuspensePanel(api);
 function draw() {
   const health = stream.health();
   drawTopBar(health, cluster, watchlist, suspense.count);
-  for (const panel of [list, account, cluster, suspense]) panel.draw(health.state !== "lost");
+  for (const panel of [list, account, cluster]) panel.draw(health.state !== "lost");
+  suspense.draw(health.state === "live");
 }
 
 draw();
@@ -38,4 +39,4 @@ setInterval(draw, DRAW_INTERVAL_MS);
 selection.addEventListener("change", draw);
 document.addEventListener("visibilitychange", draw);
 byId("sign-out").addEventListener("click", () => signOut(""));
-byId("list").focus();
+byId("list").focus({ focusVisible: false });

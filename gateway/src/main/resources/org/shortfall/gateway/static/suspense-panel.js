@@ -24,8 +24,9 @@ export class SuspensePanel {
     return this.#suspense.value?.items ?? [];
   }
 
-  draw(connected) {
-    const stale = !connected || Boolean(this.#suspense.error);
+  /** The reply has no age of its own, and a site that is cut off still gives one, so it is as fresh as the page. */
+  draw(live) {
+    const stale = !live || Boolean(this.#suspense.error);
     showFlags(byId("suspense-flags"), { stale, incomplete: this.count && `${this.count} waiting` });
     fillTable(byId("suspense"), this.#items.map(itemRow));
     byId("suspense").hidden = !this.count;

@@ -12,6 +12,8 @@ export function drawTopBar(health, { nodes, ownNode: own }, watchlist, suspenseC
   setText(byId("health-reason"), health.reason);
   setText(byId("own-node"), own ? `Node ${own.name}, site ${own.site}` : location.host);
   setText(document.querySelector("title"), `${live ? grouped(watchlist.size) : health.word.toUpperCase()} · Shortfall`);
+  const ailing = nodes.filter(({ shards: [replica] }) => !replica?.serving).length;
+  setText(byId("node-trouble"), live && ailing ? `▲ ${ailing} of ${nodes.length} nodes not serving` : "");
   drawOtherNodes(live ? [] : nodes.filter((node) => node !== own));
   const overridden = watchlist.count("overridden");
   showFlags(byId("page-flags"), {

@@ -5,13 +5,14 @@ import { toCents } from "./decimal.js";
 /** One account's latest answer. */
 class Entry {
   answer = null;
-  shortfallCents = 0n;
+  /** Its shortfall, or less if a later ranking has shown that it must be less by now. */
+  rankCents = 0n;
 
   /** Ignores an answer older than the one it has. */
   update(answer) {
     if (this.answer && answer.position < this.answer.position) return;
     this.answer = answer;
-    this.shortfallCents = toCents(answer.shortfall);
+    this.rankCents = toCents(answer.shortfall);
   }
 }
 
@@ -50,6 +51,18 @@ export class Watchlist {
     if (answer.account === this.#open.account) this.#open.entry.update(dated);
   }
 
+  /** Takes a page of the worst. The old figure of an account that is not on it must not keep that account above them. */
+  applyRanking({ accounts, tags }, askedAt) {
+    const positions = new Map(tags.map(({ shard, position }) => [shard, position]));
+    const ceilingCents = toCents(accounts.at(-1)?.shortfall ?? "0") - 1n;
+    for (const entry of this.#entries.values()) {
+      const older = entry.answer.position < positions.get(entry.answer.shard);
+      if (older && entry.rankCents > ceilingCents) entry.rankCents = ceilingCents;
+    }
+    for (const answer of accounts) this.update(answer, askedAt);
+    this.rankedAt = askedAt;
+  }
+
   /** Follows one more account, in shortfall or not, so that its panel and its row never disagree. */
   open(account) {
     this.#open = { account, entry: new Entry() };
@@ -72,6 +85,6 @@ export class Watchlist {
 }
 
 function worstFirst(one, other) {
-  if (one.shortfallCents !== other.shortfallCents) return one.shortfallCents > other.shortfallCents ? -1 : 1;
+  if (one.rankCents !== other.rankCents) return one.rankCents > other.rankCents ? -1 : 1;
   return one.answer.account < other.answer.account ? -1 : 1;
 }
