@@ -40,4 +40,4 @@ A class-data archive for short commands took `get` from 0.9 s to 0.7 s but added
 
 Five sample files were saved again in 56 to 75 ways each. Two variants were silently misread, both in `accounts`, whose only
 required column is the name. A spreadsheet's `Total` row became an account holding everyone's cash; it is now refused when
-its cash is the sum of the rows above. A Markdown fence became an empty account; that was left, as no spreadsheet writes one.
+its cash is the sum of the rows above. A Markdown fence became an empty account, and is refused too.

@@ -18,6 +18,7 @@ import org.shortfall.cli.csv.InputFile;
 import org.shortfall.cli.csv.Spelling;
 import org.shortfall.client.Consistency;
 import org.shortfall.client.ShortfallClient;
+import org.shortfall.client.ShortfallPage;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
@@ -25,6 +26,7 @@ import org.shortfall.model.Kind;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Times;
 import org.shortfall.model.rows.RowKind;
+import org.shortfall.protocol.service.Catalogue;
 import org.shortfall.protocol.service.Query;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,6 +37,9 @@ import picocli.CommandLine.TypeConversionException;
 @Command(name = "load", description = "Load a CSV file. A bad file loads nothing; loading again doubles nothing.")
 @SuppressWarnings("NullAway.Init")
 final class LoadCommand extends Subcommand {
+    /** Reading a file this small once more is quicker than fetching every instrument. */
+    private static final long SMALL_FILE_BYTES = 256 << 10;
+
     private static final List<Predicate<Input>> ONE_ROUND = List.of(_ -> true);
 
     /** Currencies, then underlyings, then options, so that no instrument waits for a later row. */
@@ -60,6 +65,8 @@ final class LoadCommand extends Subcommand {
 
     @Option(names = "--time-zone", paramLabel = "ZONE", description = "For times with none, such as America/New_York.")
     private @Nullable ZoneId timeZone;
+
+    private long waitingRows;
 
     @Override
     void run() throws IOException {
@@ -96,31 +103,56 @@ final class LoadCommand extends Subcommand {
             try (Progress progress = new Progress("Checking", Progress.UNKNOWN_TOTAL)) {
                 Spelling spelling = new Spelling(decimalMark, dateOrder, timeZone);
                 file = new InputFile(source, kind, spelling, Times.toNs(Instant.now()));
-                check = FileCheck.of(file, kind == RowKind.ACCOUNTS ? List.of() : instrumentsOf(cluster), progress);
+                check = FileCheck.of(file, instrumentsFor(file, source, cluster), progress);
             } catch (InvalidInputException e) {
                 throw new InvalidInputException("nothing was loaded from " + path + ": " + e.getMessage());
             }
             requireNone(check.badRows(), "nothing was loaded from " + path + ", which has");
-            report(file, check, send(cluster, file, check.rows()));
+            report(file, send(cluster, file, check));
         }
     }
 
-    private static List<Instrument> instrumentsOf(ShortfallClient cluster) {
-        return cluster.query(1, new Query.Instruments(), Consistency.CONFIRMED)
-                .join()
-                .value()
-                .instruments();
+    private List<Instrument> instrumentsFor(InputFile file, Path source, ShortfallClient cluster) {
+        if (kind == RowKind.ACCOUNTS) {
+            return List.of();
+        }
+        Query<Catalogue> query = source.toFile().length() <= SMALL_FILE_BYTES
+                ? new Query.Terms(file.instrumentsNamed())
+                : new Query.Instruments();
+        return cluster.query(1, query, Consistency.CONFIRMED).join().value().instruments();
     }
 
-    private Upload send(ShortfallClient cluster, InputFile file, long rows) {
-        try (Progress progress = new Progress("Loading", rows)) {
-            Upload upload = new Upload(cluster, progress);
+    private Upload send(ShortfallClient cluster, InputFile file, FileCheck check) {
+        if (kind != RowKind.POSITIONS) {
+            return send(List.of(cluster), paceFor(cluster), file, check);
+        }
+        // One client's thread is slower than the parser, and opening positions may arrive in any order.
+        try (ShortfallClient second = client.connect()) {
+            return send(List.of(cluster, second), Pace.full(), file, check);
+        }
+    }
+
+    /** New terms revalue every holder, which must not hold up a cluster that is giving fresh answers. */
+    private Pace paceFor(ShortfallClient cluster) {
+        if (kind != RowKind.INSTRUMENTS && kind != RowKind.SCENARIOS) {
+            return Pace.full();
+        }
+        ShortfallPage list =
+                cluster.shortfalls(0, 0, Consistency.CONFIRMED).join().value();
+        boolean hasPrices = list.tags().stream().anyMatch(tag -> tag.epoch() > 0);
+        return hasPrices && !list.stale() ? Pace.yielding() : Pace.full();
+    }
+
+    private Upload send(List<ShortfallClient> clients, Pace pace, InputFile file, FileCheck check) {
+        try (Progress progress = new Progress("Loading", check.rows())) {
+            Upload upload = new Upload(clients, pace, progress);
             for (Predicate<Input> round : kind == RowKind.INSTRUMENTS ? INSTRUMENT_ROUNDS : ONE_ROUND) {
                 BadRows changed = new BadRows();
                 file.forEach(
                         (input, line) -> {
                             if (round.test(input)) {
                                 upload.add(input, line);
+                                waitingRows += check.waits(input) ? 1 : 0;
                             }
                         },
                         changed);
@@ -131,20 +163,26 @@ final class LoadCommand extends Subcommand {
         }
     }
 
-    private void report(InputFile file, FileCheck check, Upload upload) {
+    private void report(InputFile file, Upload upload) {
         out().printf(
                         Locale.ROOT,
                         "%s: %,d saved, %,d duplicate, %,d conflict, %,d refused%n",
                         kind,
-                        upload.count(Outcome.SAVED),
+                        upload.count(Outcome.SAVED) + upload.resentDuplicates(),
                         upload.count(Outcome.DUPLICATE),
                         upload.count(Outcome.CONFLICT),
                         upload.count(Outcome.REFUSED));
+        if (upload.resentDuplicates() > 0) {
+            err().printf(
+                            Locale.ROOT,
+                            "%,d of the saved rows had to be sent again, so they may not be new. None is doubled.%n",
+                            upload.resentDuplicates());
+        }
         if (!file.ignoredColumns().isEmpty()) {
             err().println(TextTable.printable("Columns not used: " + String.join(", ", file.ignoredColumns())));
         }
-        if (check.waitingRows() > 0) {
-            err().println("Rows that wait in suspense for an undefined instrument: " + check.waitingRows());
+        if (waitingRows > 0) {
+            err().println("Rows that wait in suspense for an undefined instrument: " + waitingRows);
         }
         requireNone(upload.unsaved(), path + " was loaded, except for");
     }

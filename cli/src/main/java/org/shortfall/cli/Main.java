@@ -4,6 +4,8 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Objects;
 import org.shortfall.model.rows.RowKind;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -18,8 +20,9 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         versionProvider = Main.Version.class,
         sortOptions = false,
-        usageHelpAutoWidth = true,
-        subcommands = {
+        usageHelpAutoWidth = true)
+public final class Main {
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
             InitCommand.class,
             NodeCommand.class,
@@ -40,9 +43,8 @@ import picocli.CommandLine.ScopeType;
             AttestCommand.class,
             BenchCommand.class,
             CheckCommand.class,
-            CommandLine.HelpCommand.class
-        })
-public final class Main {
+            CommandLine.HelpCommand.class);
+
     private Main() {}
 
     public static void main(String[] arguments) {
@@ -50,8 +52,9 @@ public final class Main {
     }
 
     static int run(PrintWriter out, PrintWriter err, String... arguments) {
-        int exitCode = new CommandLine(new Main())
-                .setOut(out)
+        CommandLine commands = new CommandLine(new Main());
+        subcommandsFor(arguments).forEach(commands::addSubcommand);
+        int exitCode = commands.setOut(out)
                 .setErr(err)
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
@@ -64,6 +67,17 @@ public final class Main {
             return Failures.EXIT_CODE;
         }
         return exitCode;
+    }
+
+    /** Preparing every subcommand would take a fifth of a short command's time. */
+    private static List<Class<?>> subcommandsFor(String... arguments) {
+        List<Class<?>> named = SUBCOMMANDS.stream()
+                .filter(type -> {
+                    Command command = Objects.requireNonNull(type.getAnnotation(Command.class));
+                    return arguments.length > 0 && command.name().equals(arguments[0]) && !command.helpCommand();
+                })
+                .toList();
+        return named.isEmpty() ? SUBCOMMANDS : named;
     }
 
     private static PrintWriter utf8(FileDescriptor descriptor) {

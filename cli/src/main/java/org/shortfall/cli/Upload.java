@@ -1,10 +1,7 @@
 package org.shortfall.cli;
 
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.Semaphore;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cli.csv.BadRows;
@@ -16,30 +13,34 @@ import org.shortfall.model.Input;
 import org.shortfall.model.Outcome;
 
 /** Sends rows in batches, with few enough in flight that live traffic never queues long, and counts the outcomes. */
+@SuppressWarnings("EnumOrdinal") // A map would box a count for each row.
 final class Upload {
-    private static final int BATCH_ROWS = 4096;
-    private static final int BATCHES_IN_FLIGHT = 32;
 
-    private final ShortfallClient client;
+    private final List<ShortfallClient> clients;
     private final LongConsumer progress;
-    private final Semaphore room = new Semaphore(BATCHES_IN_FLIGHT);
-    private Batch batch = new Batch();
+    private final Pace pace;
+    private Batch batch;
+    private int sentBatches;
     private long sentRows;
 
-    // Written on the client's thread, and read after awaitAll.
-    private final Map<Outcome, Long> outcomes = new EnumMap<>(Outcome.class);
+    // Written on the clients' threads under this lock, and read after awaitAll.
+    private final long[] outcomes = new long[Outcome.values().length];
     private final BadRows unsaved = new BadRows();
+    private long resentDuplicates;
     private volatile @Nullable ShortfallException failure;
 
-    Upload(ShortfallClient client, LongConsumer progress) {
-        this.client = client;
+    /** The clients take batches in turn, so with more than one the rows may arrive in any order. */
+    Upload(List<ShortfallClient> clients, Pace pace, LongConsumer progress) {
+        this.clients = clients;
+        this.pace = pace;
+        batch = new Batch();
         this.progress = progress;
     }
 
     void add(Input input, int line) {
         batch.lines[batch.inputs.size()] = line;
         batch.inputs.add(input);
-        if (batch.inputs.size() == BATCH_ROWS) {
+        if (batch.inputs.size() == pace.batchRows()) {
             send();
         }
     }
@@ -49,13 +50,17 @@ final class Upload {
         if (!batch.inputs.isEmpty()) {
             send();
         }
-        room.acquireUninterruptibly(BATCHES_IN_FLIGHT);
-        room.release(BATCHES_IN_FLIGHT);
+        pace.awaitAll();
         requireNoFailure();
     }
 
     long count(Outcome outcome) {
-        return outcomes.getOrDefault(outcome, 0L);
+        return outcomes[outcome.ordinal()];
+    }
+
+    /** Rows that are saved, by a first copy or by an earlier load. They are not among the {@link #count}s. */
+    long resentDuplicates() {
+        return resentDuplicates;
     }
 
     /** The rows that conflicted or were refused. */
@@ -64,12 +69,35 @@ final class Upload {
     }
 
     private void send() {
-        room.acquireUninterruptibly();
+        pace.awaitRoom();
         requireNoFailure();
-        client.submitAll(batch.inputs, false, batch);
+        batch.sentNs = System.nanoTime();
+        clients.get(sentBatches++ % clients.size()).submitAll(batch.inputs, false, batch);
         sentRows += batch.inputs.size();
         progress.accept(sentRows);
         batch = new Batch();
+    }
+
+    private synchronized void tally(Batch ended) {
+        for (int row = 0; row < ended.inputs.size(); row++) {
+            Ack ack = ended.acks[row];
+            if (ack != null) {
+                tally(ack, ended.lines[row]);
+            }
+        }
+    }
+
+    private void tally(Ack ack, int line) {
+        if (ack.outcome() == Outcome.DUPLICATE && ack.resent()) {
+            resentDuplicates++;
+            return;
+        }
+        outcomes[ack.outcome().ordinal()]++;
+        switch (ack.outcome()) {
+            case CONFLICT -> unsaved.add(line, "it was saved before with other content, which stands");
+            case REFUSED -> unsaved.add(line, ack.reason());
+            case SAVED, DUPLICATE -> {}
+        }
     }
 
     private void requireNoFailure() {
@@ -82,18 +110,15 @@ final class Upload {
     }
 
     private final class Batch implements Handler<Ack> {
-        final List<Input> inputs = new ArrayList<>(BATCH_ROWS);
-        final int[] lines = new int[BATCH_ROWS];
+        final List<Input> inputs = new ArrayList<>(pace.batchRows());
+        final int[] lines = new int[pace.batchRows()];
+        final @Nullable Ack[] acks = new Ack[lines.length];
+        long sentNs;
         private int answered;
 
         @Override
         public void onResult(int index, Ack ack) {
-            outcomes.merge(ack.outcome(), 1L, Long::sum);
-            switch (ack.outcome()) {
-                case CONFLICT -> unsaved.add(lines[index], "it was saved before with other content, which stands");
-                case REFUSED -> unsaved.add(lines[index], ack.reason());
-                case SAVED, DUPLICATE -> {}
-            }
+            acks[index] = ack;
             countAnswer();
         }
 
@@ -105,7 +130,8 @@ final class Upload {
 
         private void countAnswer() {
             if (++answered == inputs.size()) {
-                room.release();
+                tally(this);
+                pace.batchEnded(System.nanoTime() - sentNs);
             }
         }
     }

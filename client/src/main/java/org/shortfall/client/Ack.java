@@ -6,21 +6,27 @@ import org.shortfall.model.Outcome;
 import org.shortfall.model.Token;
 
 /**
- * What became of an input. An input that the client had to send again may be a {@link Outcome#DUPLICATE} of itself.
+ * What became of an input.
  *
  * @param reason why it was refused; otherwise empty
  * @param token covers the input, or the original that it repeats
+ * @param resent the client had to send the input again, so it may be a {@link Outcome#DUPLICATE} of itself
  * @param answer the account's answer with the input in it, if that was asked for and the account is known
  */
 public record Ack(
         Outcome outcome,
         String reason,
         Token token,
-        @Nullable Answer answer) {
+        @Nullable Answer answer,
+        boolean resent) {
+    public Ack(Outcome outcome, String reason, Token token, @Nullable Answer answer) {
+        this(outcome, reason, token, answer, false);
+    }
+
     /** Two shards' word on one input. It is new if it was new to either, and a refusal or conflict prevails. */
     Ack and(Ack other) {
         Ack graver = gravity(other.outcome) > gravity(outcome) ? other : this;
-        return new Ack(graver.outcome, graver.reason, token.merge(other.token), null);
+        return new Ack(graver.outcome, graver.reason, token.merge(other.token), null, resent || other.resent);
     }
 
     private static int gravity(Outcome outcome) {

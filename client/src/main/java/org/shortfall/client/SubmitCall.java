@@ -20,6 +20,7 @@ final class SubmitCall extends Call {
     private final boolean withAnswers;
     private final Waiters<Ack> waiters;
     private final long seenPosition;
+    private int copies;
 
     SubmitCall(
             Context context, Lane lane, SettledRanges settled, Body body, boolean withAnswers, Waiters<Ack> waiters) {
@@ -40,6 +41,7 @@ final class SubmitCall extends Call {
                 link.introduce(space, postings.size(), row -> postings.ref(space, row));
             }
         }
+        copies++;
         link.send(new Request.Submit(id, withAnswers, body));
     }
 
@@ -50,7 +52,8 @@ final class SubmitCall extends Call {
         long position = Math.max(receipt.position(), answers == null ? 0 : ReadCall.newestPosition(answers));
         context.saw(lane.shard(), position);
         settled.add(body, receipt.outcomes(), lane.dictionary());
-        Ack plain = new Ack(Outcome.SAVED, "", context.emptyToken().including(lane.shard(), position), null);
+        Ack plain =
+                new Ack(Outcome.SAVED, "", context.emptyToken().including(lane.shard(), position), null, copies > 1);
         long nowNs = System.nanoTime();
         // The answers were valued after the commit, so only their way back makes them older.
         long elapsedMs = toMs(Math.min(sinceSentNs(from), from.health().sinceNs(receipt.agedAtNs(), nowNs)));
@@ -64,10 +67,10 @@ final class SubmitCall extends Call {
         }
     }
 
-    private static Ack ack(Receipt receipt, int row, Token token, @Nullable Answer answer) {
+    private Ack ack(Receipt receipt, int row, Token token, @Nullable Answer answer) {
         Outcome outcome = receipt.outcomes()[row];
         String reason = outcome == Outcome.REFUSED ? receipt.refusals().getOrDefault(row, "") : "";
-        return new Ack(outcome, reason, answer == null ? token : token.including(answer.tag()), answer);
+        return new Ack(outcome, reason, answer == null ? token : token.including(answer.tag()), answer, copies > 1);
     }
 
     @Override

@@ -36,8 +36,12 @@ final class Dispatcher implements Effects {
         latestRowCounts = new int[changes.length];
     }
 
-    /** Ends the body. Returns whether its outcomes are final only once the partitions have taken their steps. */
+    /**
+     * Ends the body. Returns whether its receipt must wait for the partitions: they judge opening positions, and a change
+     * of terms can cost them so much that its sender should feel it.
+     */
     boolean send(Tag before, Tag after, Verdicts verdicts) {
+        boolean provisional = hasOpenings;
         if (!expiries.isEmpty()) {
             toEveryMarket(expiries::closeAll);
             expiries = new Settlements();
@@ -46,6 +50,7 @@ final class Dispatcher implements Effects {
             Changes share = changes[index];
             if (share != null) {
                 latestRowCounts[index] = share.rowCount();
+                provisional |= share.movesMarket();
                 partitions
                         .all()
                         .get(index)
@@ -54,7 +59,6 @@ final class Dispatcher implements Effects {
         }
         Arrays.fill(changes, null);
         input = -1;
-        boolean provisional = hasOpenings;
         hasOpenings = false;
         return provisional;
     }

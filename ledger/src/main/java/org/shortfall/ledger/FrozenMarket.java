@@ -8,13 +8,11 @@ import org.shortfall.margin.Market;
 /** Every instrument's terms and mark at one position. Any thread may read it. */
 public final class FrozenMarket implements Market {
     private final @Nullable Definition[] definitions;
-    private final long[] marks;
-    private final long[] timesNs;
+    private final LatestTicks ticks;
 
-    FrozenMarket(@Nullable Definition[] definitions, long[] marks, long[] timesNs) {
+    FrozenMarket(@Nullable Definition[] definitions, LatestTicks ticks) {
         this.definitions = definitions;
-        this.marks = marks;
-        this.timesNs = timesNs;
+        this.ticks = ticks;
     }
 
     public boolean isListed(int instrument) {
@@ -27,7 +25,7 @@ public final class FrozenMarket implements Market {
         StandIn standIn = definition.standIn();
         return new org.shortfall.margin.Listing(
                 definition.terms(),
-                standIn == null ? marks[instrument] : standIn.mark(),
+                standIn == null ? ticks.price(instrument) : standIn.mark(),
                 definition.scenarios(),
                 standIn != null && standIn.overridden());
     }
@@ -45,7 +43,7 @@ public final class FrozenMarket implements Market {
     }
 
     Listing entry(int instrument) {
-        return definition(instrument).listing(instrument, marks[instrument], timesNs[instrument]);
+        return definition(instrument).listing(instrument, ticks.price(instrument), ticks.timeNs(instrument));
     }
 
     Definition definition(int instrument) {

@@ -20,8 +20,8 @@ final class Instruments implements Section {
     private final Names feeds;
     private final Effects effects;
     private @Nullable Definition[] definitions = new Definition[0];
-    private long[] marks = new long[0];
-    private long[] timesNs = new long[0];
+    private final LatestTicks ticks = new LatestTicks();
+    private boolean definitionsShared;
     private int count;
     /** The same array, written again after each change so that other threads see it. */
     private volatile @Nullable Definition[] published = definitions;
@@ -89,11 +89,10 @@ final class Instruments implements Section {
         Definition old = find(id);
         Definition definition = Definition.of(given, old == null ? List.of() : old.scenarios(), names, feeds);
         put(id, old == null ? definition : definition.withStandIn(old.standIn()));
-        if (old == null || timesNs[id] == Listing.NEVER_TICKED || refusesPrice(id, marks[id])) {
-            marks[id] = given.price();
-            timesNs[id] = Listing.NEVER_TICKED;
+        if (old == null || ticks.timeNs(id) == Listing.NEVER_TICKED || refusesPrice(id, ticks.price(id))) {
+            ticks.set(id, given.price(), Listing.NEVER_TICKED);
         }
-        effects.listed(definition.listing(id, marks[id], timesNs[id]), definition.terms());
+        effects.listed(definition.listing(id, ticks.price(id), ticks.timeNs(id)), definition.terms());
         restoreStandIn(id);
     }
 
@@ -104,11 +103,11 @@ final class Instruments implements Section {
 
     private void put(int id, Definition definition) {
         if (id >= definitions.length) {
-            int capacity = id + id / 4 + 16;
-            definitions = Arrays.copyOf(definitions, capacity);
-            marks = Arrays.copyOf(marks, capacity);
-            timesNs = Arrays.copyOf(timesNs, capacity);
+            definitions = Arrays.copyOf(definitions, id + id / 4 + 16);
+        } else if (definitionsShared) {
+            definitions = definitions.clone();
         }
+        definitionsShared = false;
         count += definitions[id] == null ? 1 : 0;
         definitions[id] = definition;
         published = definitions;
@@ -117,12 +116,13 @@ final class Instruments implements Section {
     /** With none, the latest tick is the mark again. */
     void setStandIn(int id, @Nullable StandIn standIn) {
         put(id, get(id).withStandIn(standIn));
-        effects.repriced(id, standIn == null ? marks[id] : standIn.mark(), standIn != null && standIn.overridden());
+        effects.repriced(
+                id, standIn == null ? ticks.price(id) : standIn.mark(), standIn != null && standIn.overridden());
     }
 
     /** After a tick record was taken. */
     void announceTick(int id) {
-        effects.ticked(get(id).listing(id, marks[id], timesNs[id]));
+        effects.ticked(get(id).listing(id, ticks.price(id), ticks.timeNs(id)));
         restoreStandIn(id);
     }
 
@@ -136,33 +136,37 @@ final class Instruments implements Section {
 
     /** The opening price, until there is one. */
     Quote latestTick(int id) {
-        return Quote.seen(marks[id], timesNs[id]);
+        return Quote.seen(ticks.price(id), ticks.timeNs(id));
     }
 
     long latestPrice(int id) {
-        return marks[id];
+        return ticks.price(id);
     }
 
     void undateAfter(long limitNs) {
-        Arrays.setAll(timesNs, id -> timesNs[id] > limitNs ? 0 : timesNs[id]);
+        for (int id = 0; id < definitions.length; id++) {
+            if (isListed(id) && ticks.timeNs(id) > limitNs) {
+                ticks.set(id, ticks.price(id), 0);
+            }
+        }
     }
 
     boolean takeIfLatest(int id, long price, long timeNs) {
-        if (!Tick.supersedes(timeNs, price, timesNs[id], marks[id])) {
+        if (!Tick.supersedes(timeNs, price, ticks.timeNs(id), ticks.price(id))) {
             return false;
         }
-        marks[id] = price;
-        timesNs[id] = timeNs;
+        ticks.set(id, price, timeNs);
         return true;
     }
 
     /** Shares the arrays, so it holds only until the next input. */
     Market presentMarket() {
-        return new FrozenMarket(definitions, marks, timesNs);
+        return new FrozenMarket(definitions, ticks);
     }
 
     FrozenMarket frozenMarket() {
-        return new FrozenMarket(definitions.clone(), marks.clone(), timesNs.clone());
+        definitionsShared = true;
+        return new FrozenMarket(definitions, ticks.copy());
     }
 
     @Override
@@ -184,8 +188,7 @@ final class Instruments implements Section {
         long timeNs = item.i64();
         Definition definition = Definition.read(id, item, names, feeds);
         put(id, definition);
-        marks[id] = mark;
-        timesNs[id] = timeNs;
+        ticks.set(id, mark, timeNs);
         effects.listed(definition.listing(id, mark, timeNs), definition.terms());
         if (!definition.scenarios().isEmpty()) {
             effects.scenarios(id, definition.scenarios());

@@ -5,15 +5,15 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.reports.Spill;
 import org.shortfall.margin.Book;
+import org.shortfall.margin.Pass;
 import org.shortfall.model.ActionList;
 import org.shortfall.model.ApiToken;
 import org.shortfall.model.Instrument;
-import org.shortfall.model.Margin;
 import org.shortfall.model.Role;
 import org.shortfall.model.Tag;
 
@@ -47,7 +47,7 @@ public final class Ledger {
         front.execute(() -> publish(state.judge(body)));
     }
 
-    /** The same, with a receipt. One that has answers, or outcomes of opening positions, may be overtaken. */
+    /** The same, with a receipt. One that has answers, opening positions or changes of terms may be overtaken. */
     public void apply(ByteBuffer body, boolean withAnswers, Consumer<Receipt> done) {
         front.execute(() -> {
             Verdicts verdicts = state.judge(body);
@@ -174,19 +174,20 @@ public final class Ledger {
 
     /** Every account, at the position reached by the calls before this one. */
     public void census(Consumer<Census> done) {
-        list(_ -> true, Findings.BY_ID, done);
+        list(Book::valueEveryone, Findings.BY_ID, done);
     }
 
     /** The accounts in shortfall, worst first and then by name, at the position reached by the calls before this one. */
     public void shortfalls(Consumer<Census> done) {
-        list(Margin::inShortfall, Findings.WORST_FIRST, done);
+        list(Book::valueShortfalls, Findings.WORST_FIRST, done);
     }
 
-    private void list(Predicate<Margin> wanted, Comparator<Findings.Row> order, Consumer<Census> done) {
+    private void list(
+            BiFunction<Book, Book.Listener, Pass> start, Comparator<Findings.Row> order, Consumer<Census> done) {
         front.execute(() -> {
             Tag tag = applied;
             Consumer<Findings> listed = accounts -> done.accept(new Census(tag, accounts));
-            partitions.collect(names().accounts(), tag, Book::valueEveryone, wanted, order, listed);
+            partitions.collect(names().accounts(), tag, start, order, listed);
         });
     }
 
@@ -215,9 +216,8 @@ public final class Ledger {
         front.execute(() -> done.accept(state.actions.list()));
     }
 
-    public void catalogue(Consumer<List<Listing>> done) {
-        front.execute(
-                () -> done.accept(state.sections.instruments.frozenMarket().catalogue()));
+    public void market(Consumer<FrozenMarket> done) {
+        front.execute(() -> done.accept(state.frozenMarket()));
     }
 
     public void counts(Consumer<Counts> done) {

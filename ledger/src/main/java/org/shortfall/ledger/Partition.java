@@ -1,6 +1,8 @@
 package org.shortfall.ledger;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
@@ -11,7 +13,7 @@ import org.shortfall.model.Tag;
 
 /**
  * A share of the accounts, on its own executor. It takes steps in journal order. A step that moves the market waits
- * until the passes that value accounts have ended, and later steps wait with it; reads that need none of them go ahead.
+ * until no pass needs the marks as they are, and later steps wait with it; reads that need none of them go ahead.
  */
 final class Partition {
     /** {@code before} is the last tag for which the book is right until this step runs. */
@@ -22,8 +24,8 @@ final class Partition {
     private final int partitionCount;
     private final Book book = new Book();
     private final Queue<Step> waiting = new ArrayDeque<>();
+    private final List<Pass> passes = new ArrayList<>();
     private Tag received;
-    private int valuingPasses;
 
     Partition(Executor executor, int index, int partitionCount, Tag start) {
         this.executor = executor;
@@ -66,25 +68,25 @@ final class Partition {
         executor.execute(task);
     }
 
-    /** From within a step: runs a pass that values accounts, a slice at a time, holding the market still. */
+    /** From within a step: runs a pass that values accounts, a slice at a time. */
     void value(Pass pass, Runnable done) {
-        valuingPasses++;
+        passes.add(pass);
         executor.execute(() -> slice(pass, done));
     }
 
     private void slice(Pass pass, Runnable done) {
         if (pass.advance(Pass.SLICE)) {
-            valuingPasses--;
+            passes.remove(pass);
             done.run();
-            runSteps();
         } else {
             executor.execute(() -> slice(pass, done));
         }
+        runSteps();
     }
 
     private void runSteps() {
         for (Step step = waiting.peek(); step != null; step = waiting.peek()) {
-            if (step.movesMarket && valuingPasses > 0) {
+            if (step.movesMarket && passes.stream().anyMatch(Pass::usesMarks)) {
                 return;
             }
             waiting.remove().action.accept(book);

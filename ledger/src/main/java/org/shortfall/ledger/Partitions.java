@@ -8,13 +8,11 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.margin.Book;
 import org.shortfall.margin.Pass;
-import org.shortfall.model.Margin;
 import org.shortfall.model.Tag;
 
 /** Shares accounts out by id, asks the partitions together and joins their answers. It has no state of its own. */
@@ -93,7 +91,6 @@ final class Partitions {
             Names names,
             Tag now,
             BiFunction<Book, Book.Listener, Pass> start,
-            Predicate<Margin> wanted,
             Comparator<Findings.Row> order,
             Consumer<Findings> done) {
         List<List<Findings.Row>> found =
@@ -103,10 +100,8 @@ final class Partitions {
             Partition partition = all.get(index);
             List<Findings.Row> rows = found.get(index);
             Book.Listener listener = (local, value) -> {
-                if (wanted.test(value.margin())) {
-                    int id = partition.accountId(local);
-                    rows.add(new Findings.Row(id, Valuation.of(names.name(id), value, now)));
-                }
+                int id = partition.accountId(local);
+                rows.add(new Findings.Row(id, Valuation.of(names.name(id), value, now)));
             };
             partition.submit(now, now, false, book -> partition.value(start.apply(book, listener), arrive));
         }

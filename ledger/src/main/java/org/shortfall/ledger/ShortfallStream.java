@@ -10,7 +10,6 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.margin.Book;
-import org.shortfall.model.Margin;
 import org.shortfall.model.Tag;
 
 /**
@@ -68,12 +67,12 @@ final class ShortfallStream {
             unswept--;
             deliver(tag, crossed);
         });
-        partitions.collect(accounts, tag, Book::sweep, _ -> true, Findings.BY_ID, swept);
+        partitions.collect(accounts, tag, Book::sweep, Findings.BY_ID, swept);
         if (!awaitingEpoch.isEmpty()) {
             List<Consumer<Census>> waiting = awaitingEpoch;
             awaitingEpoch = new ArrayList<>();
             Consumer<Findings> listed = inTurn(list -> waiting.forEach(done -> done.accept(new Census(tag, list))));
-            partitions.collect(accounts, tag, Book::valueEveryone, Margin::inShortfall, Findings.WORST_FIRST, listed);
+            partitions.collect(accounts, tag, Book::valueShortfalls, Findings.WORST_FIRST, listed);
         }
     }
 

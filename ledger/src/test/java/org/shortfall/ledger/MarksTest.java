@@ -76,7 +76,7 @@ class MarksTest {
         rig.apply(new OpeningPosition("B", "", "BOND", 1));
 
         assertThat(rig.listed).map(Listing::feed).containsExactly(0, 1);
-        assertThat(rig.<List<Listing>>await(rig.ledger::catalogue)).isEqualTo(rig.listed);
+        assertThat(rig.<FrozenMarket>await(rig.ledger::market).catalogue()).isEqualTo(rig.listed);
         assertThat(rig.read("A").feeds()).isEqualTo(0b01);
         assertThat(rig.read("B").feeds()).isEqualTo(0b10);
     }

@@ -23,7 +23,7 @@ import org.shortfall.model.Method;
  * but before an account that depends on them is traded or valued.
  *
  * <p>Nothing is valued until it is asked for, so a replica catches up by applying changes and starting no sweep.
- * A change of terms or marks first finishes any {@link Pass} that values accounts.
+ * A change of terms or marks first does whatever part of a {@link Pass} depends on them.
  */
 public final class Book {
     /** The most fills that may be expected before a {@link #prefetch}. */
@@ -60,7 +60,7 @@ public final class Book {
             instruments.setMark(instrument, openingMark);
             engine.listed(instrument);
         } else if (!terms.equals(instruments.terms(instrument))) {
-            beforeMarketChange();
+            beforeTermsChange();
             engine.forgetThoseWithFamiliesSetAside();
             relist(instrument, () -> instruments.define(instrument, terms));
         }
@@ -73,7 +73,7 @@ public final class Book {
             return;
         }
         if (old.terms().kind().isOption() && !old.scenarios().isEmpty() && !gains.isEmpty()) {
-            beforeMarketChange();
+            beforeTermsChange();
             engine.replaceScenarios(instrument, gains);
         } else {
             relist(instrument, () -> instruments.setScenarios(instrument, gains));
@@ -87,13 +87,13 @@ public final class Book {
     }
 
     public void setMark(int instrument, long mark) {
-        beforeMarketChange();
+        passes.forEach(Pass::beforeMarksChange);
         move(instrument, mark);
     }
 
     /** Sets the first {@code count} marks, as for an epoch. The arrays are only read, and not kept. */
     public void setMarks(int[] changed, long[] marks, int count) {
-        beforeMarketChange();
+        passes.forEach(Pass::beforeMarksChange);
         for (int i = 0; i < count; i++) {
             move(changed[i], marks[i]);
         }
@@ -248,8 +248,9 @@ public final class Book {
      * first. Before its first sweep an account counts as not in shortfall, also after {@link #read}.
      */
     public Pass sweep(Listener crossed) {
-        beforeMarketChange();
-        return begin(engine.doubtfulAccounts(inShortfall::get), true, account -> {
+        passes.forEach(Pass::beforeMarksChange);
+        BitSet doubtful = engine.doubtfulAccounts(inShortfall::get);
+        return begin(doubtful, doubtful, true, account -> {
             int work = work(account);
             if (engine.mayHaveLeft(account, inShortfall.get(account))) {
                 Valuation valuation = value(account);
@@ -267,18 +268,23 @@ public final class Book {
         return inShortfall.get(account);
     }
 
-    /** Starts to value every account as of now. It has no effect on what sweeps report. */
+    /** Starts to value every account as of now, nearly all from a copy of the totals. Sweeps are not affected. */
     public Pass valueEveryone(Listener listener) {
-        return begin((BitSet) defined.clone(), true, account -> {
-            int work = work(account);
-            listener.valued(account, value(account));
-            return work;
+        return valueFromCopy((BitSet) defined.clone(), listener);
+    }
+
+    /** The same for the accounts that are in shortfall now. */
+    public Pass valueShortfalls(Listener listener) {
+        return valueFromCopy(engine.doubtfulAccounts(_ -> false), (account, valuation) -> {
+            if (valuation.margin().inShortfall()) {
+                listener.valued(account, valuation);
+            }
         });
     }
 
     /** Starts to visit every account before it next changes, as for a snapshot. Marks may change meanwhile. */
     public Pass visitEveryone(IntConsumer visitor) {
-        return begin((BitSet) defined.clone(), false, account -> {
+        return begin((BitSet) defined.clone(), new BitSet(), false, account -> {
             visitor.accept(account);
             return ACCOUNT_WORK + 3 * account(account).lots.size();
         });
@@ -291,19 +297,24 @@ public final class Book {
                         : BUILD_WORK * account(account).lots.size());
     }
 
-    private Pass begin(BitSet toVisit, boolean usesMarket, Pass.Visit visit) {
+    private Pass valueFromCopy(BitSet chosen, Listener listener) {
+        Engine.Copy copy = engine.copy();
+        return begin(chosen, copy.leftOut(chosen), true, account -> {
+            int work = work(account);
+            listener.valued(account, copy.value(account, account(account)));
+            return work;
+        });
+    }
+
+    private Pass begin(BitSet toVisit, BitSet usingMarks, boolean usesTerms, Pass.Visit visit) {
         passes.removeIf(Pass::isDone);
-        Pass pass = new Pass(toVisit, usesMarket, visit);
+        Pass pass = new Pass(toVisit, usingMarks, usesTerms, visit);
         passes.add(pass);
         return pass;
     }
 
-    private void beforeMarketChange() {
-        for (Pass pass : passes) {
-            if (pass.usesMarket()) {
-                pass.finish();
-            }
-        }
+    private void beforeTermsChange() {
+        passes.forEach(Pass::beforeTermsChange);
     }
 
     private AccountState toChange(int account) {
@@ -327,7 +338,7 @@ public final class Book {
     }
 
     private void relist(int instrument, Runnable change) {
-        beforeMarketChange();
+        beforeTermsChange();
         engine.relist(instrument, change);
     }
 

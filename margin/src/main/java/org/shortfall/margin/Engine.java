@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Method;
 
@@ -18,6 +19,7 @@ final class Engine {
     private final Instruments instruments;
     private final Totals totals = new Totals();
     private final ByInstrument index;
+    private final IntToLongFunction latestMarks;
     /** Accounts that a sweep cannot judge by one sleeve, as they have other currencies or are not followed. */
     private final BitSet irregular = new BitSet();
 
@@ -29,6 +31,7 @@ final class Engine {
     Engine(Instruments instruments) {
         this.instruments = instruments;
         index = new ByInstrument(instruments, totals);
+        latestMarks = instruments::mark;
     }
 
     boolean follows(int account) {
@@ -143,7 +146,36 @@ final class Engine {
             irregular.clear(account);
             noteIfIrregular(account, exposure);
         }
-        return exposure.value();
+        return exposure.value(totals, latestMarks);
+    }
+
+    Copy copy() {
+        index.applyMarks();
+        return new Copy();
+    }
+
+    /** The totals and exchange rates of one moment. It values an account until that changes, or any terms do. */
+    final class Copy {
+        private final Totals totalsThen = totals.copy();
+        private final IntToLongFunction ratesThen = instruments.copyOfCurrencyMarks();
+        private final BitSet leftOut = (BitSet) withSetAside.clone();
+
+        private Copy() {
+            irregular.stream().filter(account -> !follows(account)).forEach(leftOut::set);
+        }
+
+        /** Those of the accounts that the totals do not cover, and that must be valued before a mark moves. */
+        BitSet leftOut(BitSet accounts) {
+            BitSet both = (BitSet) leftOut.clone();
+            both.and(accounts);
+            return both;
+        }
+
+        Valuation value(int account, AccountState state) {
+            return leftOut.get(account)
+                    ? Engine.this.value(account, state)
+                    : followed(account).value(totalsThen, ratesThen);
+        }
     }
 
     /** Includes every account that is no longer on the side that it was, and few others. */

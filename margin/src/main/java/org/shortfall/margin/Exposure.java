@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 import org.agrona.collections.IntArrayList;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Margin;
@@ -121,12 +122,12 @@ final class Exposure {
         foreign.forEach(other -> totals.close(other.sleeve));
     }
 
-    /** At the applied marks, which must be the latest. */
-    Valuation value() {
-        if (!isPlain() || !totals.isNarrow(usdSleeve)) {
-            return valueInDecimals();
+    /** By these totals and the currencies' marks that go with them. Families set aside take the latest marks. */
+    Valuation value(Totals sums, IntToLongFunction rates) {
+        if (!isPlain() || !sums.isNarrow(usdSleeve)) {
+            return valueInDecimals(sums, rates);
         }
-        long[] cells = totals.cells();
+        long[] cells = sums.cells();
         Margin margin = new Margin(
                 BigDecimal.valueOf(Math.floorDiv(cells[Totals.equityCell(usdSleeve)], PER_CENT), 2),
                 BigDecimal.valueOf(Math.ceilDiv(cells[Totals.requirementCell(usdSleeve)], PER_CENT), 2),
@@ -159,14 +160,16 @@ final class Exposure {
         return (shortfall ? -excess : excess) <= 2 * PER_CENT + 1e-9 * size;
     }
 
-    private Valuation valueInDecimals() {
+    private Valuation valueInDecimals(Totals sums, IntToLongFunction rates) {
         SortedMap<Integer, Breakdown.Currency> currencies = new TreeMap<>();
-        currencies.put(Terms.USD, totalsOf(Terms.USD, usdSleeve));
+        currencies.put(Terms.USD, totalsOf(sums, Terms.USD, usdSleeve, Decimals.ONE));
         long feedMask = dependencies.feedMask();
         boolean overridden = dependencies.overridden();
         for (ForeignSleeve other : foreign) {
             if (other.positions > 0 || !state.cash(other.currency).isZero()) {
-                currencies.put(other.currency, totalsOf(other.currency, other.sleeve));
+                currencies.put(
+                        other.currency,
+                        totalsOf(sums, other.currency, other.sleeve, rates.applyAsLong(other.currency)));
                 feedMask |= 1L << instruments.terms(other.currency).feed();
                 overridden |= instruments.isOverridden(other.currency);
             }
@@ -181,13 +184,13 @@ final class Exposure {
         return new Valuation(Rules.margin(currencies.values(), state.incomplete, overridden), feedMask);
     }
 
-    private Breakdown.Currency totalsOf(int currency, int sleeve) {
+    private Breakdown.Currency totalsOf(Totals sums, int currency, int sleeve, long usdPerUnit) {
         return new Breakdown.Currency(
                 currency,
                 new BigDecimal(state.cash(currency).amount(), Decimals.PLACES),
-                new BigDecimal(totals.exact(Totals.equityCell(sleeve)), Decimals.PLACES),
-                new BigDecimal(totals.exact(Totals.requirementCell(sleeve)), Decimals.PLACES),
-                usdPerUnit(currency),
+                new BigDecimal(sums.exact(Totals.equityCell(sleeve)), Decimals.PLACES),
+                new BigDecimal(sums.exact(Totals.requirementCell(sleeve)), Decimals.PLACES),
+                usdPerUnit,
                 addOnRate(currency));
     }
 
@@ -252,6 +255,7 @@ final class Exposure {
                 return other;
             }
         }
+        instruments.usedAsCurrency(currency);
         foreign = new ArrayList<>(foreign);
         foreign.add(new ForeignSleeve(currency, totals.open(account)));
         return foreign.getLast();

@@ -2,8 +2,13 @@ package org.shortfall.margin;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.IntToLongFunction;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +17,7 @@ final class Instruments implements Market {
     private static final int END = -1;
 
     private final BitSet overridden = new BitSet();
+    private final Set<Integer> currencies = new HashSet<>();
     private @Nullable Terms[] terms = new Terms[0];
     private Vector[] vectors = new Vector[0];
     private long[] marks = new long[0];
@@ -49,6 +55,16 @@ final class Instruments implements Market {
 
     long mark(int instrument) {
         return marks[instrument];
+    }
+
+    void usedAsCurrency(int instrument) {
+        currencies.add(instrument);
+    }
+
+    IntToLongFunction copyOfCurrencyMarks() {
+        Map<Integer, Long> copy = new HashMap<>();
+        currencies.stream().filter(this::isDefined).forEach(currency -> copy.put(currency, marks[currency]));
+        return currency -> Objects.requireNonNull(copy.get(currency));
     }
 
     boolean isOverridden(int instrument) {

@@ -12,7 +12,9 @@ public final class Pass {
 
     private final BitSet remaining;
     private final Visit visit;
-    private final boolean usesMarket;
+    private final BitSet usingMarks;
+    private final boolean usesTerms;
+    private int nextUsingMarks;
     private int next;
 
     @FunctionalInterface
@@ -21,9 +23,11 @@ public final class Pass {
         int account(int account);
     }
 
-    Pass(BitSet accounts, boolean usesMarket, Visit visit) {
+    /** {@code usingMarks} are those of the accounts whose visits read the marks. They go first. */
+    Pass(BitSet accounts, BitSet usingMarks, boolean usesTerms, Visit visit) {
         this.remaining = accounts;
-        this.usesMarket = usesMarket;
+        this.usingMarks = usingMarks;
+        this.usesTerms = usesTerms;
         this.visit = visit;
     }
 
@@ -31,9 +35,7 @@ public final class Pass {
     public boolean advance(int work) {
         long done = 0;
         while (done < work && !isDone()) {
-            next = remaining.nextSetBit(next);
-            remaining.clear(next);
-            done += visit.account(next);
+            done += visitNext();
         }
         return isDone();
     }
@@ -47,20 +49,48 @@ public final class Pass {
     /** Leaves the remaining accounts unvisited. */
     public void cancel() {
         remaining.clear();
+        usingMarks.clear();
     }
 
     public boolean isDone() {
         return remaining.isEmpty();
     }
 
-    boolean usesMarket() {
-        return usesMarket;
+    /** While this holds, a change of marks must wait for more of the pass. */
+    public boolean usesMarks() {
+        return !usingMarks.isEmpty();
+    }
+
+    void beforeMarksChange() {
+        while (usesMarks()) {
+            visitNext();
+        }
+    }
+
+    void beforeTermsChange() {
+        if (usesTerms) {
+            finish();
+        }
     }
 
     void settle(int account) {
         if (remaining.get(account)) {
-            remaining.clear(account);
-            visit.account(account);
+            visit(account);
         }
+    }
+
+    private int visitNext() {
+        if (usesMarks()) {
+            nextUsingMarks = usingMarks.nextSetBit(nextUsingMarks);
+            return visit(nextUsingMarks);
+        }
+        next = remaining.nextSetBit(next);
+        return visit(next);
+    }
+
+    private int visit(int account) {
+        remaining.clear(account);
+        usingMarks.clear(account);
+        return visit.account(account);
     }
 }

@@ -59,6 +59,15 @@ final class Totals {
         unused.pushInt(sleeve);
     }
 
+    /** Only for reading totals. */
+    Totals copy() {
+        Totals copy = new Totals();
+        copy.cells = Arrays.copyOf(cells, 2 * sleeves);
+        copy.spilled.putAll(spilled);
+        copy.wideSleeves.or(wideSleeves);
+        return copy;
+    }
+
     int account(int sleeve) {
         return accounts[sleeve];
     }

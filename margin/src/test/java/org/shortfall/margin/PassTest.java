@@ -35,6 +35,19 @@ class PassTest {
     }
 
     @Test
+    void anEpochDoesNotWaitForAnExportOfAccountsThatAreFollowed() {
+        book.sweep((_, _) -> {}).finish();
+        Pass export = book.valueEveryone(this::note);
+        assertThat(export.usesMarks()).isFalse();
+        book.setMark(0, price("200"));
+        assertThat(book.value(1).margin().equity()).isEqualByComparingTo("130");
+        assertThat(equities).isEmpty();
+
+        export.finish();
+        assertThat(equities).isEqualTo(Map.of(0, "30.00", 1, "30.00", 2, "30.00"));
+    }
+
+    @Test
     void aSnapshotSeesEachAccountBeforeItChangesAndOutlastsAnEpoch() {
         byte[] before = book.write(2);
         Map<Integer, byte[]> written = new HashMap<>();

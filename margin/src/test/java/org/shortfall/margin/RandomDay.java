@@ -26,6 +26,9 @@ final class RandomDay {
     private final Map<Integer, Valuation> expectedCrossings = new HashMap<>();
     private final Map<Integer, Valuation> crossings = new HashMap<>();
     private Pass sweep = book.sweep(crossings::put);
+    private final Map<Integer, Valuation> expectedList = new HashMap<>();
+    private final Map<Integer, Valuation> listed = new HashMap<>();
+    private Pass list = book.valueEveryone(listed::put);
     private int crossingsSeen;
 
     /** {@code extremes} is the chance that any one number is drawn from the limits. */
@@ -51,6 +54,9 @@ final class RandomDay {
     int run(int steps) {
         for (int step = 0; step < steps; step++) {
             step(random.nextInt(accounts));
+            if (step % 50 == 49) {
+                restartList(step % 100 == 99);
+            }
         }
         finishSweep();
         IntStream.range(0, accounts).forEach(this::checkValue);
@@ -197,6 +203,19 @@ final class RandomDay {
             }
         }
         sweep = book.sweep(crossings::put);
+    }
+
+    /** Each list outlives many fills and epochs, and must still show the moment when it began. */
+    private void restartList(boolean onlyShortfalls) {
+        list.finish();
+        assertThat(listed).isEqualTo(expectedList);
+        listed.clear();
+        expectedList.clear();
+        IntStream.range(0, accounts).forEach(account -> expectedList.put(account, plain.value(account)));
+        expectedList
+                .values()
+                .removeIf(value -> onlyShortfalls && !value.margin().inShortfall());
+        list = onlyShortfalls ? book.valueShortfalls(listed::put) : book.valueEveryone(listed::put);
     }
 
     private void finishSweep() {

@@ -32,7 +32,8 @@ final class StageThreads implements AutoCloseable {
                         .mapToObj(i -> thread("book-" + i))
                         .toList(),
                 thread("prices"),
-                thread("queries"));
+                thread("queries"),
+                thread("history"));
     }
 
     void run(Runnable task) {

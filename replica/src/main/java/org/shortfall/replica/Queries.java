@@ -1,12 +1,15 @@
 package org.shortfall.replica;
 
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.Census;
+import org.shortfall.ledger.FrozenMarket;
 import org.shortfall.ledger.Ledger;
 import org.shortfall.ledger.Suspended;
 import org.shortfall.model.Answer;
@@ -19,7 +22,7 @@ import org.shortfall.protocol.service.Reply;
 import org.shortfall.protocol.service.SuspenseList;
 import org.shortfall.protocol.service.TokenList;
 
-/** Answers the rare calls. Whatever takes long runs on the queries' executor, a bounded number at a time. */
+/** Answers the rare calls. Whatever takes long runs on executors of its own, a bounded number at a time. */
 final class Queries {
     private static final int MOST_RUNNING = 64;
 
@@ -58,10 +61,11 @@ final class Queries {
                 ledger.copy(detail.account(), call.then(copy -> AccountDetails.of(detail, copy, call::answer)));
             case Query.WhatIf whatIf -> whatIf(whatIf, call);
             case Query.Actions _ -> ledger.actions(call.then(list -> list));
-            case Query.Instruments _ -> ledger.catalogue(call.then(Queries::catalogue));
+            case Query.Instruments _ -> ledger.market(call.then(Queries::catalogue));
+            case Query.Terms(List<String> instruments) -> call.finish(() -> terms(instruments, ledger));
             case Query.Suspense(int limit) -> ledger.suspense(Math.max(0, limit), call.then(Queries::suspense));
-            case Query.AsOf asOf -> call.finish(() -> past.asOf(asOf, ledger.applied()));
-            case Query.Why why -> call.finish(() -> past.why(why, ledger.applied()));
+            case Query.AsOf asOf -> call.replay(() -> past.asOf(asOf, ledger.applied()));
+            case Query.Why why -> call.replay(() -> past.why(why, ledger.applied()));
             case Query.Status _, Query.Attest _ -> throw new IllegalArgumentException(query + " reads no ledger");
         }
     }
@@ -71,13 +75,21 @@ final class Queries {
         if (position == null) {
             call.ledger.copy(query.account(), call.then(copy -> Forecasts.of(query, copy, call::answer)));
         } else {
-            call.finish(() -> past.whatIf(query, position, call.ledger.applied()));
+            call.replay(() -> past.whatIf(query, position, call.ledger.applied()));
         }
     }
 
-    private static Catalogue catalogue(List<org.shortfall.ledger.Listing> listings) {
-        return new Catalogue(
-                listings.stream().map(org.shortfall.ledger.Listing::terms).toList());
+    private static Catalogue catalogue(FrozenMarket market) {
+        return new Catalogue(market.catalogue().stream()
+                .map(org.shortfall.ledger.Listing::terms)
+                .toList());
+    }
+
+    private static Catalogue terms(List<String> instruments, Ledger ledger) {
+        return new Catalogue(instruments.stream()
+                .map(name -> ledger.terms(ledger.names().instruments().id(name)))
+                .filter(Objects::nonNull)
+                .toList());
     }
 
     private static SuspenseList suspense(List<Suspended> waiting) {
@@ -120,7 +132,15 @@ final class Queries {
         }
 
         void finish(Supplier<Object> work) {
-            stages.queries().execute(() -> {
+            finishOn(stages.queries(), work);
+        }
+
+        void replay(Supplier<Object> work) {
+            finishOn(stages.history(), work);
+        }
+
+        private void finishOn(Executor executor, Supplier<Object> work) {
+            executor.execute(() -> {
                 try {
                     reply.succeed(work.get());
                 } catch (QueryException e) {

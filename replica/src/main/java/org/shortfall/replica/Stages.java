@@ -7,7 +7,8 @@ import java.util.concurrent.Executor;
  * Where a replica's work runs. Each executor runs one task at a time, in order. A task that throws must end the replica.
  *
  * @param sequencer also the thread on which the replica is driven
- * @param queries for slow, rare work, such as recomputing an old answer
+ * @param queries for lists and breakdowns, which take milliseconds
+ * @param history for replaying the files, which takes seconds
  */
 public record Stages(
         Executor sequencer,
@@ -16,8 +17,9 @@ public record Stages(
         Executor front,
         List<Executor> partitions,
         Executor prices,
-        Executor queries) {
+        Executor queries,
+        Executor history) {
     Stages withSequencer(Executor other) {
-        return new Stages(other, journal, snapshots, front, partitions, prices, queries);
+        return new Stages(other, journal, snapshots, front, partitions, prices, queries, history);
     }
 }

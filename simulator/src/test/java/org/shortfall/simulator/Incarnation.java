@@ -42,7 +42,8 @@ final class Incarnation implements Clock {
         List<Executor> partitions = IntStream.range(0, (int) timeline.between(1, 3))
                 .mapToObj(_ -> computing())
                 .toList();
-        return new Stages(computing(), onDisk(), onDisk(), computing(), partitions, computing(), computing());
+        return new Stages(
+                computing(), onDisk(), onDisk(), computing(), partitions, computing(), computing(), computing());
     }
 
     boolean isAlive() {

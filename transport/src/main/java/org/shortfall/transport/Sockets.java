@@ -8,6 +8,8 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.DefaultChannelPromise;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -129,11 +131,14 @@ public final class Sockets {
         public void channelRead(ChannelHandlerContext context, Object connection) {
             NetworkLoop loop = loops.get(next);
             next = (next + 1) % loops.size();
-            loop.netty().register((Channel) connection).addListener((ChannelFutureListener) result -> {
+            // A listener that is added after the registration may run after the first read, which is then lost.
+            ChannelPromise registered = new DefaultChannelPromise((Channel) connection, loop.netty());
+            registered.addListener((ChannelFutureListener) result -> {
                 if (result.isSuccess()) {
                     accepted.accept(result.channel(), loop);
                 }
             });
+            var _ = loop.netty().register(registered);
         }
     }
 }

@@ -2,9 +2,11 @@ package org.shortfall.cli.csv;
 
 import java.math.BigDecimal;
 import java.util.Collection;
+import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 import org.shortfall.model.Account;
+import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.rows.RowKind;
@@ -19,7 +21,7 @@ public final class FileCheck {
     private BigDecimal cashSoFar = BigDecimal.ZERO;
     private final BadRows badRows = new BadRows();
     private long rows;
-    private long waitingRows;
+    private References references = new References(List.of());
 
     private FileCheck() {}
 
@@ -52,13 +54,13 @@ public final class FileCheck {
         return rows;
     }
 
-    /** How many rows name an instrument or a currency that is not defined yet. */
-    public long waitingRows() {
-        return waitingRows;
+    /** Whether the row names an instrument or a currency that is not defined yet. */
+    public boolean waits(Input input) {
+        return references.waits(input);
     }
 
     private void run(InputFile file, Collection<Instrument> defined, LongConsumer progress, int keyPasses) {
-        References references = new References(defined);
+        references = new References(defined);
         if (file.kind() == RowKind.INSTRUMENTS) {
             file.forEach((input, _) -> references.define((Instrument) input), new BadRows());
         }
@@ -69,9 +71,8 @@ public final class FileCheck {
                     firstShare.add(input);
                     references.check(input);
                     if (input instanceof Account account) {
-                        requireNotATotal(account);
+                        requireAnAccount(account);
                     }
-                    waitingRows += references.waits(input) ? 1 : 0;
                 },
                 badRows);
         firstShare.report(file, badRows);
@@ -82,8 +83,11 @@ public final class FileCheck {
         }
     }
 
-    /** In any other kind of file, a spreadsheet's row of totals lacks some required cell. */
-    private void requireNotATotal(Account account) {
+    /** In any other kind of file, a row of totals or a fence lacks some required cell. */
+    private void requireAnAccount(Account account) {
+        if (account.account().startsWith("```")) {
+            throw new InvalidInputException("'" + account.account() + "' is a Markdown fence: remove it");
+        }
         if (rows > 1
                 && account.cash().compareTo(cashSoFar) == 0
                 && TOTAL.matcher(account.account()).matches()) {

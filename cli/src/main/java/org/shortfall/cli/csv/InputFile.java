@@ -3,11 +3,15 @@ package org.shortfall.cli.csv;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.Stream;
 import org.shortfall.model.Input;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.rows.RowKind;
@@ -48,6 +52,25 @@ public final class InputFile {
                 }
             }
         }
+    }
+
+    /** Whatever the rows give as an instrument, an underlying or a currency. It reads the whole file. */
+    public List<String> instrumentsNamed() {
+        List<Integer> places = Stream.of("instrument", "underlying", "currency")
+                .map(header.columns()::get)
+                .filter(Objects::nonNull)
+                .toList();
+        Set<String> names = new LinkedHashSet<>();
+        try (CsvRecords records = new CsvRecords(path, header.separator())) {
+            for (List<String> cells; (cells = records.next()) != null; ) {
+                for (int place : places) {
+                    names.add(place < cells.size() ? cells.get(place) : "");
+                }
+            }
+        } catch (CsvRecords.Malformed _) {
+            // The check names the line, and reads no further either.
+        }
+        return List.copyOf(names);
     }
 
     Path path() {

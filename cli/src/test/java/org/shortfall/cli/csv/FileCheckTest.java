@@ -104,6 +104,22 @@ class FileCheckTest {
     }
 
     @Test
+    void markdownFenceIsNotAnAccount() throws IOException {
+        assertThat(problems(ACCOUNTS, "```csv\naccount,cash\nA,1\n```\n"))
+                .singleElement()
+                .asString()
+                .contains("fence");
+    }
+
+    @Test
+    void aFileNamesTheInstrumentsThatItsCheckNeeds() throws IOException {
+        assertThat(file(INSTRUMENTS, "instrument,kind,price,underlying,currency\nC,call,1,S,EUR\nT,stock,1\n")
+                        .instrumentsNamed())
+                .contains("C", "S", "EUR", "T")
+                .doesNotContain("call");
+    }
+
+    @Test
     void rowOfTotalsIsNotAnAccount() throws IOException {
         assertThat(problems(ACCOUNTS, "account,cash\nA,1\nB,2\nTotal,3\n")).hasSize(1);
         assertThat(problems(ACCOUNTS, "account,cash\nA,1\nB,2\nTOTAL,7\n")).isEmpty();

@@ -100,6 +100,14 @@ public sealed interface Query<R> {
         }
     }
 
+    /** The current terms of those of these instruments that are defined. */
+    record Terms(List<String> instruments) implements Query<Catalogue> {
+        @Override
+        public Class<Catalogue> resultType() {
+            return Catalogue.class;
+        }
+    }
+
     /** The operator vouches that this node's disk is current, so that it may vote before its peers have checked it. */
     record Attest(String operator, String reason) implements Command<NodeStatus> {
         @Override
