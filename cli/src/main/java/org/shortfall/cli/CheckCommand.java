@@ -2,6 +2,7 @@ package org.shortfall.cli;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -76,7 +77,7 @@ final class CheckCommand extends Subcommand {
                 names = "--faults",
                 paramLabel = "KIND",
                 split = ",",
-                description = "Draw only from these. Default: all of ${COMPLETION-CANDIDATES}.")
+                description = "Draw only from these, and each at least once. Default: all of ${COMPLETION-CANDIDATES}.")
         List<Fault> faults = new ArrayList<>();
 
         @Option(
@@ -115,6 +116,10 @@ final class CheckCommand extends Subcommand {
             throw new InvalidInputException(
                     "--shards, --scale, --faults, --scratch and --logs don't go with --cluster");
         }
+        if (outFile != null) {
+            // Fails now, and not after a long run, if it can't be written.
+            Files.writeString(outFile, "");
+        }
         CheckReport report = given == null
                 ? onOwnCluster(options, Objects.requireNonNullElse(own, new OwnCluster()))
                 : onGivenCluster(options, given);
@@ -135,7 +140,7 @@ final class CheckCommand extends Subcommand {
                 true,
                 WanProfile.KESTREL);
         List<Fault> faults = own.faults.isEmpty() ? List.of(Fault.values()) : own.faults;
-        return new LocalCheck(options, new BookShape(own.scale, seed, false), faults, err()::println)
+        return new LocalCheck(options, new BookShape(own.scale, seed, false), faults, own.faults.size(), err()::println)
                 .run(cluster, own.logs);
     }
 

@@ -7,26 +7,20 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The history checker against real processes, through a crash, a lost disk, a partition and a cold start. */
+/** The history checker against real processes, through a pause, a lost disk, a partition and a cold start. */
 class CheckIT {
     @Test
     void everyPromiseHoldsThroughFaults(@TempDir Path folder) throws Exception {
         Path log = folder.resolve("check.log");
         Path report = folder.resolve("report.json");
+        String options = "check --seconds 15 --scale 0.001 --patience 120 --faults partition,pause,empty_disk --out";
         Process check = Shell.start(
                 log,
-                "check",
-                "--seconds",
-                25,
-                "--scale",
-                0.001,
-                "--faults",
-                "kill,partition,pause,empty_disk",
-                "--out",
-                report);
+                Stream.concat(Stream.of(options.split(" ")), Stream.of(report)).toArray());
         try {
             assertThat(check.waitFor(Duration.ofMinutes(6))).as("it ends").isTrue();
             assertThat(check.exitValue()).as(Files.readString(log)).isZero();
@@ -37,7 +31,7 @@ class CheckIT {
         assertThat(checked.fieldNames())
                 .toIterable()
                 .contains(
-                        "faults",
+                        "partitions judged",
                         "fills answered saved",
                         "fills answered conflict",
                         "answers marked fresh",

@@ -40,8 +40,10 @@ import org.shortfall.harness.workload.Workload;
  * The checker on a cluster of its own, under the benchmark's load and random faults.
  *
  * @param faults they are drawn in rounds, each of which has every kind once
+ * @param leastFaults this many are struck even if the time is up
  */
-public record LocalCheck(Checker.Options options, BookShape load, List<Fault> faults, Consumer<String> progress) {
+public record LocalCheck(
+        Checker.Options options, BookShape load, List<Fault> faults, int leastFaults, Consumer<String> progress) {
     private static final long SNAPSHOT_EVERY_BYTES = 256 << 10;
 
     /** The command for nodes that take a snapshot every few seconds, even under a light load. */
@@ -98,7 +100,7 @@ public record LocalCheck(Checker.Options options, BookShape load, List<Fault> fa
         Scene scene = checker.scene();
         long endNs = scene.nowNs() + options.seconds() * SECOND;
         List<Fault> round = new ArrayList<>();
-        while (scene.nowNs() < endNs) {
+        for (int struck = 0; struck < leastFaults || scene.nowNs() < endNs; struck++) {
             scene.sleep(random.nextLong(200 * MS, 1_500 * MS));
             if (round.isEmpty()) {
                 round.addAll(faults);

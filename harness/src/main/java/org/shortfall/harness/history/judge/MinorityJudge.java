@@ -29,8 +29,11 @@ public final class MinorityJudge {
     }
 
     public synchronized void judge(Partition partition) {
-        findings.count("partitions judged");
-        callsAt(partition.site()).tailMap(partition.fromWallNs() / SLOT_NS, false).values().stream()
+        long fromSlot = partition.fromWallNs() / SLOT_NS;
+        boolean wasWatched = callsAt(partition.site()).floorKey(fromSlot) != null
+                && callsAt(partition.site()).higherKey(fromSlot) != null;
+        findings.count(wasWatched ? "partitions judged" : "partitions outside the run");
+        callsAt(partition.site()).tailMap(fromSlot, false).values().stream()
                 .filter(endNs -> endNs < partition.toWallNs())
                 .findFirst()
                 .ifPresent(endNs -> findings.add(
