@@ -35,8 +35,8 @@ final class QuickStart {
             CompletableFuture<Answer> breach = new CompletableFuture<>();
             client.subscribe(event -> {
                 switch (event) {
-                    case StreamEvent.Listed listed -> listed.accounts().forEach(breach::complete);
-                    case StreamEvent.Changed changed -> changed.accounts().forEach(breach::complete);
+                    case StreamEvent.Listed listed -> watch(listed.accounts(), breach);
+                    case StreamEvent.Changed changed -> watch(changed.accounts(), breach);
                     case StreamEvent.Ended ended -> breach.completeExceptionally(ended.cause());
                     default -> {}
                 }
@@ -47,5 +47,9 @@ final class QuickStart {
             feed.completeTo(nowNs);
             System.out.println("after the tick, shortfall " + breach.join().margin().shortfall());
         }
+    }
+
+    private static void watch(List<Answer> answers, CompletableFuture<Answer> breach) {
+        answers.stream().filter(answer -> answer.account().equals("KESTREL")).forEach(breach::complete);
     }
 }

@@ -40,6 +40,7 @@ public final class Main {
             ExportCommand.class,
             RecomputeCommand.class,
             TokenCommand.class,
+            RenewCommand.class,
             AttestCommand.class,
             BenchCommand.class,
             CheckCommand.class,

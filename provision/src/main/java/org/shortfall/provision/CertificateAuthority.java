@@ -3,15 +3,19 @@ package org.shortfall.provision;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.SecureRandom;
+import java.security.Signature;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.UUID;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
@@ -20,9 +24,12 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
@@ -30,9 +37,11 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
+import org.shortfall.model.InvalidInputException;
 
 /** One cluster's private authority. Keys are P-256, which browsers and curl accept too. */
 final class CertificateAuthority {
+    private static final String SIGNATURE = "SHA256withECDSA";
     private static final Duration LIFETIME = Duration.ofDays(3650);
     private static final Duration CLOCK_ALLOWANCE = Duration.ofDays(2);
 
@@ -43,8 +52,25 @@ final class CertificateAuthority {
     private final KeyPair keys;
 
     CertificateAuthority(UUID clusterId) throws GeneralSecurityException {
+        this(clusterId, newKeys());
+    }
+
+    private CertificateAuthority(UUID clusterId, KeyPair keys) {
         name = new X500Name("CN=Shortfall cluster " + clusterId);
-        keys = newKeys();
+        this.keys = keys;
+    }
+
+    /** The authority that made the folder. What it signs now is trusted by holders of its old certificate, and back. */
+    static CertificateAuthority of(ClusterFolder folder) throws IOException, GeneralSecurityException {
+        JcaPEMKeyConverter converter = new JcaPEMKeyConverter();
+        X509CertificateHolder own = readPem(folder.caCertificate(), X509CertificateHolder.class);
+        KeyPair keys = new KeyPair(
+                converter.getPublicKey(own.getSubjectPublicKeyInfo()),
+                converter.getPrivateKey(readPem(folder.caKey(), PrivateKeyInfo.class)));
+        if (!belongTogether(keys)) {
+            throw new InvalidInputException(folder.caKey() + " is not the key of " + folder.caCertificate());
+        }
+        return new CertificateAuthority(folder.config().id(), keys);
     }
 
     Credentials own() throws GeneralSecurityException, IOException {
@@ -92,7 +118,7 @@ final class CertificateAuthority {
             throws GeneralSecurityException, IOException {
         try {
             return new Credentials(
-                    pem(draft.build(new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate()))),
+                    pem(draft.build(new JcaContentSignerBuilder(SIGNATURE).build(keys.getPrivate()))),
                     pem(new JcaPKCS8Generator(subjectKeys.getPrivate(), null)));
         } catch (OperatorCreationException e) {
             throw new GeneralSecurityException(e);
@@ -103,6 +129,24 @@ final class CertificateAuthority {
         KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
         generator.initialize(new ECGenParameterSpec("secp256r1"));
         return generator.generateKeyPair();
+    }
+
+    private static boolean belongTogether(KeyPair keys) throws GeneralSecurityException {
+        Signature signature = Signature.getInstance(SIGNATURE);
+        signature.initSign(keys.getPrivate());
+        byte[] signed = signature.sign();
+        signature.initVerify(keys.getPublic());
+        return signature.verify(signed);
+    }
+
+    private static <T> T readPem(Path file, Class<T> type) throws IOException {
+        try (PEMParser parser = new PEMParser(Files.newBufferedReader(file))) {
+            Object found = parser.readObject();
+            if (!type.isInstance(found)) {
+                throw new InvalidInputException(file + " does not hold what `shortfall init` wrote there");
+            }
+            return type.cast(found);
+        }
     }
 
     private static String pem(Object value) throws IOException {

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.util.stream.Stream;
@@ -25,7 +27,7 @@ public final class Provisioner {
             Files.createDirectories(path);
             writeSecret(folder.adminTokenFile(), IssueToken.newSecret() + "\n");
             if (config.tls()) {
-                writeCertificates(folder);
+                writeCertificates(folder, new CertificateAuthority(config.id()));
             }
         } catch (IOException e) {
             throw new UncheckedIOException("can't create a cluster in " + path + ": " + e, e);
@@ -33,6 +35,20 @@ public final class Provisioner {
             throw new IllegalStateException("can't make the cluster's certificates: " + e, e);
         }
         return ClusterFolder.save(path, config);
+    }
+
+    /** Gives each node a new key and certificate, for its present host, and the authority a new term on its old key. */
+    public static void renewCertificates(ClusterFolder folder) {
+        if (!folder.config().tls()) {
+            throw new InvalidInputException("this cluster is on loopback, and has no certificates");
+        }
+        try {
+            writeCertificates(folder, CertificateAuthority.of(folder));
+        } catch (IOException e) {
+            throw new UncheckedIOException("can't renew the certificates", e);
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("can't renew the certificates: " + e, e);
+        }
     }
 
     private static void requireEmpty(Path path) throws IOException {
@@ -49,9 +65,8 @@ public final class Provisioner {
         }
     }
 
-    private static void writeCertificates(ClusterFolder folder) throws IOException, GeneralSecurityException {
-        CertificateAuthority authority =
-                new CertificateAuthority(folder.config().id());
+    private static void writeCertificates(ClusterFolder folder, CertificateAuthority authority)
+            throws IOException, GeneralSecurityException {
         write(authority.own(), folder.caCertificate(), folder.caKey());
         for (NodeConfig node : folder.config().nodes()) {
             write(authority.issue(node), folder.certificate(node), folder.privateKey(node));
@@ -65,8 +80,14 @@ public final class Provisioner {
         writeSecret(key, credentials.keyPem());
     }
 
+    /** In one step, so that a failure never costs the key that was there. */
     private static void writeSecret(Path file, String text) throws IOException {
-        Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        Files.writeString(file, text);
+        Path draft = Files.createTempFile(
+                file.toAbsolutePath().getParent(),
+                "secret",
+                ".new",
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        Files.writeString(draft, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     }
 }

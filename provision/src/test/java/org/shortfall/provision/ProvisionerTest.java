@@ -79,6 +79,25 @@ class ProvisionerTest {
         }
     }
 
+    @Test
+    void renewalNeedsTheRightKeyAndKeepsOldAndNewCertificatesTrusted() throws Exception {
+        ClusterFolder folder = Provisioner.create(temp.resolve("real"), read(TOPOLOGY));
+        Path a1 = folder.certificate(folder.config().node("a1"));
+        X509Certificate oldAuthority = certificate(folder.caCertificate());
+        X509Certificate oldNode = certificate(a1);
+
+        Provisioner.renewCertificates(folder);
+        assertThat(certificate(a1).getPublicKey()).isNotEqualTo(oldNode.getPublicKey());
+        assertThat(certificate(a1).getIssuerX500Principal()).isEqualTo(oldAuthority.getSubjectX500Principal());
+        certificate(a1).verify(oldAuthority.getPublicKey());
+        oldNode.verify(certificate(folder.caCertificate()).getPublicKey());
+
+        Files.write(
+                folder.caKey(),
+                Files.readAllBytes(folder.privateKey(folder.config().node("a1"))));
+        assertThatThrownBy(() -> Provisioner.renewCertificates(folder)).hasMessageContaining("is not the key of");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             "c", host = "c1.example" | "a", host = "a3", shard = 1, name = "x" | site a holds a majority of shard 1

@@ -1,0 +1,76 @@
+package org.shortfall.cli;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.shortfall.model.Clock;
+
+/** The simulator runs a replica's real code from a seed. That holds only while the code is given its threads and time. */
+class ArchitectureTest {
+    private static final JavaClasses SIMULATED = new ClassFileImporter()
+            .importPackages(Stream.of(
+                            "model",
+                            "margin",
+                            "consensus",
+                            "storage",
+                            "protocol",
+                            "prices",
+                            "ledger",
+                            "audit",
+                            "replica")
+                    .map(module -> "org.shortfall." + module)
+                    .toList());
+
+    @Test
+    void aReplicaMakesNoThreadAndNeverWaits() {
+        forbid(
+                "java.lang.Thread\\..*",
+                "java.lang.Object\\.wait\\(.*",
+                "java.util.Timer\\..*",
+                "java.util.concurrent.(Executors|ForkJoinPool|\\w*ThreadPoolExecutor|locks.LockSupport)\\..*",
+                "java.util.concurrent.TimeUnit\\.sleep\\(.*",
+                "java.util.concurrent\\..*\\.(acquire|await|join|take|\\w+Async)\\(.*",
+                "java.util.concurrent\\.\\w*Future\\.get\\(.*");
+    }
+
+    @Test
+    void aReplicaIsGivenItsClock() {
+        forbid(
+                "java.lang.System\\.(nanoTime|currentTimeMillis)\\(.*",
+                "java.time\\..*\\.(now|system\\w*)\\(.*",
+                "org.shortfall.model.Clock\\.SYSTEM");
+    }
+
+    @Test
+    void aReplicaIsGivenItsRandomness() {
+        forbid(
+                "java.lang.Math\\.random\\(\\)",
+                "java.util.(Splittable)?Random\\.<init>\\(\\)",
+                "java.util.UUID\\.randomUUID\\(\\)",
+                "java.util.concurrent.ThreadLocalRandom\\..*");
+    }
+
+    @Test
+    void aReplicaOpensNoSocket() {
+        forbid("(java.net|io.netty)\\..*", "java.nio.channels.\\w*(Socket|Datagram)Channel\\..*");
+    }
+
+    /** {@link Clock} itself holds the one real clock. */
+    private static void forbid(String... targets) {
+        String any = String.join("|", targets);
+        noClasses()
+                .that()
+                .haveNameNotMatching(Clock.class.getName() + "(\\$.*)?")
+                .should()
+                .accessTargetWhere(DescribedPredicate.describe(
+                        any,
+                        (JavaAccess<?> access) ->
+                                access.getTarget().getFullName().matches(any)))
+                .check(SIMULATED);
+    }
+}

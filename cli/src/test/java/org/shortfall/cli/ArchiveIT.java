@@ -1,0 +1,84 @@
+package org.shortfall.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.cli.Shell.output;
+
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.shortfall.client.ClientOptions;
+import org.shortfall.client.ShortfallClient;
+import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.model.Account;
+import org.shortfall.model.Answer;
+import org.shortfall.model.CashMovement;
+import org.shortfall.model.Method;
+import org.shortfall.node.Node;
+import org.shortfall.provision.Topologies;
+
+/** An answer outlives the journal segment that it came from, if the segment was archived. */
+@Timeout(180)
+class ArchiveIT {
+    private static final String SNAPSHOT_EVERY = "shortfall.snapshotEveryBytes";
+    private static final List<Account> BULK = IntStream.range(0, 5_000)
+            .mapToObj(number -> new Account("%0128d".formatted(number), Method.RULES, BigDecimal.ZERO))
+            .toList();
+
+    @Test
+    void aDroppedPositionIsRecomputedFromTheArchive(@TempDir Path temp) throws Exception {
+        Path cluster = temp.resolve("cluster");
+        Path data = cluster.resolve("data/a1");
+        Path archive = temp.resolve("archive/a1");
+        output("init", cluster, "--local", "--base-port", Topologies.freeBasePort());
+        Path config = cluster.resolve(ClusterFolder.CONFIG_FILE);
+        Files.writeString(config, "history_mib = 0\n" + Files.readString(config));
+        Files.writeString(config, "[archive]\nfolder = '" + archive.getParent() + "'\n", StandardOpenOption.APPEND);
+
+        ClusterFolder folder = ClusterFolder.open(cluster);
+        List<Node> nodes = startWithFrequentSnapshots(folder);
+        long early;
+        try (ShortfallClient client = ShortfallClient.open(ClientOptions.of(folder, "a", folder.adminToken()))) {
+            client.submit(new Account("EARLY", Method.RULES, BigDecimal.valueOf(100)))
+                    .join();
+            early = deposit(client, 1, 23).tag().position();
+            deposit(client, 2, 1000);
+            while (Files.exists(data.resolve("journal-000000000001"))) {
+                client.submitAll(BULK).join();
+            }
+            assertThat(output("get", "EARLY", "--at", early, "--site", "a", "--cluster", cluster))
+                    .contains("123.00")
+                    .doesNotContain("1,123.00");
+        } finally {
+            nodes.parallelStream().forEach(Node::close);
+        }
+
+        assertThat(Shell.run("recompute", data, "--position", early).exitCode()).isOne();
+        assertThat(output("recompute", data, "--archive", archive, "--position", early))
+                .contains("EARLY,123.00,");
+        assertThat(output("recompute", archive, "--position", early)).contains("EARLY,123.00,");
+        assertThat(output("recompute", data)).contains("EARLY,1123.00,");
+    }
+
+    private static List<Node> startWithFrequentSnapshots(ClusterFolder folder) {
+        System.setProperty(SNAPSHOT_EVERY, Integer.toString(4 << 20));
+        try {
+            return folder.config().nodes().stream()
+                    .map(node -> Node.start(folder, node.name()))
+                    .toList();
+        } finally {
+            System.clearProperty(SNAPSHOT_EVERY);
+        }
+    }
+
+    private static Answer deposit(ShortfallClient client, long sequence, long amount) {
+        return client.submitAndRead(new CashMovement("bank", sequence, "EARLY", BigDecimal.valueOf(amount), "USD"))
+                .join()
+                .answer();
+    }
+}
