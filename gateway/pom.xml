@@ -10,6 +10,10 @@
   <description>HTTP and the web console</description>
   <dependencies>
     <dependency>
+      <groupId>com.ethlo.time</groupId>
+      <artifactId>itu</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.shortfall</groupId>
       <artifactId>shortfall-client</artifactId>
       <version>${project.version}</version>

@@ -11,6 +11,7 @@ import java.util.function.LongConsumer;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.AccountCopy;
 import org.shortfall.ledger.BookEffects;
@@ -39,6 +40,8 @@ import org.shortfall.protocol.Epoch;
 final class Reconstruction implements Effects {
     /** Cash that came or went other than by a trade. */
     record Payment(int currency, BigDecimal amount) {}
+
+    private static final int STRIPES = 64;
 
     private final ShardState state;
     private final Predicate<String> chosen;
@@ -131,12 +134,15 @@ final class Reconstruction implements Effects {
             }
         }
         Tag tag = state.tag();
-        return new Census(
-                tag,
-                copies.parallelStream()
-                        .map(copy -> Valuation.of(
-                                copy.getKey(), Reference.value(copy.getValue().holdings(), market), tag))
-                        .toList());
+        Valuation[] values = new Valuation[copies.size()];
+        // Large accounts are often defined together, so a core takes every so many accounts, not a run of them.
+        IntStream.range(0, STRIPES).parallel().forEach(stripe -> {
+            for (int i = stripe; i < values.length; i += STRIPES) {
+                Holdings holdings = copies.get(i).getValue().holdings();
+                values[i] = Valuation.of(copies.get(i).getKey(), Reference.value(holdings, market), tag);
+            }
+        });
+        return new Census(tag, List.of(values));
     }
 
     private boolean keeps(int account) {

@@ -1,8 +1,9 @@
 package org.shortfall.gateway;
 
+import com.ethlo.time.ITU;
 import java.math.BigDecimal;
+import java.time.DateTimeException;
 import java.time.LocalDate;
-import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -72,8 +73,8 @@ record JsonRow(Map<String, String> texts, long nowNs) implements Fields {
 
     long timeNs(String column) {
         try {
-            return Times.toNs(OffsetDateTime.parse(required(column)).toInstant());
-        } catch (DateTimeParseException e) {
+            return Times.toNs(ITU.parseDateTime(required(column)).toInstant());
+        } catch (DateTimeException e) {
             throw new InvalidInputException(
                     column + " '" + required(column) + "' is not an RFC 3339 time such as 2027-03-19T14:30:00.25Z");
         }

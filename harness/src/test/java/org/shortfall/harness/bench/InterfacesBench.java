@@ -43,7 +43,7 @@ import org.shortfall.model.OpeningPosition;
  */
 final class InterfacesBench {
     private static final int SUBSCRIBERS = 4;
-    private static final long STEP_NS = 2_000_000_000L;
+    private static final long STEP_NS = 1_000_000_000L;
 
     private final HttpClient http =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
