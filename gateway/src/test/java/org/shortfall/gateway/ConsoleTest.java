@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.Dimension;
 import org.openqa.selenium.Keys;
 import org.shortfall.model.Role;
 
@@ -219,6 +220,31 @@ class ConsoleTest {
             browser.sees("#health", "Live");
             browser.sees(ROWS + " .who", "quiet-2");
         }
+    }
+
+    @Test
+    void aHiddenTabSaysThatItIsPausedAndCatchesUpWhenShown() throws Exception {
+        watch("hidden-");
+        Dimension size = browser.driver.manage().window().getSize();
+        browser.driver.manage().window().minimize();
+        HttpCluster.await(() -> "PAUSED · Shortfall".equals(browser.driver.getTitle()));
+        post("accounts", "{'account':'hidden-1','cash':'-1'}");
+        browser.driver.manage().window().setSize(size);
+        browser.sees("#health", "Live");
+        browser.sees(ROWS + " .who", "hidden-1");
+    }
+
+    @Test
+    void anOverriddenPriceIsFlaggedUntilItIsReleased() throws Exception {
+        post("instruments", "{'instrument':'ODD','kind':'stock','price':'10'}");
+        account("odd-holder", "-1000", "ODD", 100);
+        watch("odd-");
+        browser.find(ROWS).click();
+        post("overrides", "{'instrument':'ODD','price':'8','operator':'kim','reason':'bad print'}");
+        browser.sees("#account-outcome", "400.00");
+        browser.sees(".flag.overridden", "OVERRIDDEN: 1 LISTED", "OVERRIDDEN", "OVERRIDDEN");
+        post("releases", "{'instrument':'ODD','operator':'kim','reason':'the feed is right again'}");
+        browser.sees(".flag.overridden");
     }
 
     @Test

@@ -36,6 +36,7 @@ export class Stream {
 
   /** The state is "live", "stale" or "lost". */
   health() {
+    if (document.hidden) return { state: "lost", word: "Paused", reason: "Every figure is stale: this tab is hidden." };
     if (!this.#beatAt) {
       return { state: this.#problem ? "lost" : "stale", word: "Connecting", reason: this.#problem };
     }

@@ -1,0 +1,66 @@
+# Keeping the console live without slowing the node
+
+## Problem
+
+A desk keeps the console open all day, and on the worst day 40,000 accounts are in shortfall. That is when the node has
+least to spare. The stream says who is in shortfall, but gives an account's figures only at the epoch where it crossed.
+
+## Options
+
+The cost of each kind of call, by `curl`, on a three-node loopback cluster with 40,001 accounts of one position each, all in
+shortfall. The machine was shared, with a load average near 115. Only the last option was built.
+
+| To refresh the screen | A call took | Bytes | Sweeps of every account |
+|---|---|---|---|
+| The whole list, every second | 131–223 ms (7 calls) | 8.8 MB | One a second, for each screen |
+| The worst 500, every second | 32–117 ms (7 calls) | 111 KB | The same |
+| The stream, plus a plain read of each row in view | 2–5 ms (6 calls) | 244 | One at the start, then one in 30 s |
+
+A seventh plain read hung for 60 s. At the time, a race in accepting connections could drop their first bytes.
+
+With that list the page made 33–37 calls a second, kept the browser's main thread 13–14% busy, held 14–25 MiB, and had no
+task longer than 50 ms (three samples of 5 s, headless Chromium at 1440 by 800).
+
+The price is order. An account out of view that gets much worse rises only at the next ranking, so the page says how long
+ago that was.
+
+## What follows from mixing old and new figures
+
+- **No total.** A sum over figures of many ages is true of no moment, so the page shows a count, which the stream keeps exact.
+- **A ranking is also a ceiling.** The first version only copied in the worst 500. After a rally, the old, larger figure of
+  every other account would then have outranked them. An account that is missing from a ranking, and whose figure is older,
+  now sorts below the ranking's last row.
+- **Rows hold still below row 50.** There neighbours differ by cents, so each fresh figure would send its row out of view and
+  bring in an old one, without end.
+
+## Stale, on a screen
+
+An answer is fresh for 250 ms, and nobody can read a figure that changes four times a second. So the 250 ms is judged once,
+when the answer arrives, with the call's time added. After that a figure turns stale if it misses two rereads, or at once if
+the stream is lost. Every mark is worked out at drawing time from ages, so nothing has to arrive for one to appear.
+
+After a sleep, heartbeats that waited in a buffer would pass for new ones. The page drops the connection when either of its
+clocks jumps, and resumes from the last event.
+
+## What looking at it changed
+
+| Seen in a screenshot | Change |
+|---|---|
+| A row said 20 million short while its open panel, read a moment apart, said 18 million in excess | Both show one answer, the newest |
+| A what-if's last digits were cut off; a badge covered a large figure | Columns grow to fit figures, and names give way |
+| One slow breakdown hatched half the screen while the account's answer was fresh | It says its age, and is hatched only if the account is stale |
+| A cut-off site said "No input is waiting", unmarked | Suspense is as stale as the page |
+| A node's explanation, in a narrow column, pushed the other nodes out of view | That panel takes the spare width |
+| Two blank rows at row 20,000, as rows were 24.05 pixels high | Rows are whole pixels |
+
+## Smaller choices
+
+- **Selenium, not Playwright**, for the test. Playwright for Java brings its own Node.js for several platforms, and Maven
+  fetches test dependencies even for the first build that `bin/shortfall` does.
+- **Another node gets the token by a window message.** A link with `#token=` would be simpler, but stays in the browser's
+  history.
+
+## Not covered
+
+Heartbeats carry no time. A link that is slow but never silent for half a second could delay the list's membership
+unnoticed, until the node cuts the subscriber off. Figures are not affected, as each read is timed.
