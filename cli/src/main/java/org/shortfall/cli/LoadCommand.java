@@ -8,8 +8,12 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cli.csv.BadRows;
@@ -24,6 +28,7 @@ import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Outcome;
+import org.shortfall.model.Split;
 import org.shortfall.model.Times;
 import org.shortfall.model.rows.RowKind;
 import org.shortfall.protocol.service.Catalogue;
@@ -148,7 +153,8 @@ final class LoadCommand extends Subcommand {
             Upload upload = new Upload(clients, pace, progress);
             for (Predicate<Input> round : kind == RowKind.INSTRUMENTS ? INSTRUMENT_ROUNDS : ONE_ROUND) {
                 BadRows changed = new BadRows();
-                file.forEach(
+                forEachInSendingOrder(
+                        file,
                         (input, line) -> {
                             if (round.test(input)) {
                                 upload.add(input, line);
@@ -161,6 +167,19 @@ final class LoadCommand extends Subcommand {
             }
             return upload;
         }
+    }
+
+    /** Splits go earliest first, as a shard refuses one once a later split of the same stock has taken effect. */
+    private void forEachInSendingOrder(InputFile file, ObjIntConsumer<Input> action, BadRows bad) {
+        if (kind != RowKind.SPLITS) {
+            file.forEach(action, bad);
+            return;
+        }
+        Map<Integer, Split> byLine = new TreeMap<>();
+        file.forEach((input, line) -> byLine.put(line, (Split) input), bad);
+        byLine.entrySet().stream()
+                .sorted(Map.Entry.comparingByValue(Comparator.comparingLong(Split::effectiveNs)))
+                .forEach(row -> action.accept(row.getValue(), row.getKey()));
     }
 
     private void report(InputFile file, Upload upload) {

@@ -96,9 +96,15 @@ class ExampleIT {
         assertThat(load("splits", splits)).startsWith("splits: 2 saved");
         assertThat(load("splits", splits)).startsWith("splits: 0 saved, 2 duplicate");
         KINDS.stream().filter(kind -> !kind.equals("prices")).forEach(this::load);
-        assertThat(figures("LONG")).isEqualTo("12500.00 5625.00");
+        // 3,500 shares at 6.42857142 are charged 1.60714286 each.
+        assertThat(figures("LONG")).isEqualTo("12500.00 5625.01");
         // At -15% the 150 shares lose 750, and 150 units of the put gain 3.73333333 each.
         assertThat(figures("HEDGED")).isEqualTo("2200.00 190.01");
+
+        load(
+                "splits",
+                "source,sequence,instrument,new_shares,old_shares,effective\nold,2,PENNY,1,5,2021-01-04T14:30:00Z\nold,1,PENNY,1,2,2020-01-06T14:30:00Z");
+        assertThat(figures("PENNY")).isEqualTo("100000.00 25000.00");
 
         load("expiries", "instrument,price\nCL,-20");
         assertThat(figures("OIL")).isEqualTo("-20000.00 0.00");

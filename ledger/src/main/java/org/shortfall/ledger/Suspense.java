@@ -139,16 +139,21 @@ final class Suspense implements Section {
     List<Suspended> oldest(int limit, IntPredicate isListed) {
         return byPosition.values().stream()
                 .limit(limit)
-                .map(waiting -> new Suspended(waiting.position, waiting.input, describe(waiting.need, isListed)))
+                .map(waiting -> new Suspended(waiting.position, waiting.input, describe(waiting, isListed)))
                 .toList();
     }
 
-    private String describe(Need need, IntPredicate isListed) {
+    private String describe(Waiting waiting, IntPredicate isListed) {
+        Need need = waiting.need;
         if (need.report() != null) {
             return need.report().toString();
         }
         String name = need.space().label() + " " + names.of(need.space()).name(need.id());
-        return need.space() == NameSpace.INSTRUMENT && isListed.test(need.id()) ? "other terms for " + name : name;
+        if (need.space() != NameSpace.INSTRUMENT || !isListed.test(need.id())) {
+            return name;
+        }
+        return (waiting.input instanceof Trade trade && trade.price() >= 0 ? "the split of " : "other terms for ")
+                + name;
     }
 
     @Override

@@ -18,9 +18,15 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.shortfall.ledger.reports.Spill;
 import org.shortfall.model.Account;
+import org.shortfall.model.Expiry;
 import org.shortfall.model.Input;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.Kind;
 import org.shortfall.model.Method;
+import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.Split;
 import org.shortfall.model.Tag;
+import org.shortfall.model.Tick;
 import org.shortfall.protocol.Epoch;
 import org.shortfall.protocol.Marks;
 import org.shortfall.protocol.Postings;
@@ -62,6 +68,7 @@ public final class LedgerBench {
             apply(List.of(Rig.bytes(Epoch.of(2, Marks.NONE))), false);
         });
         for (int round = 0; round < 3; round++) {
+            splitAndExpire(round);
             List<ByteBuffer> fills = fills();
             time("fills", FILLS, () -> apply(fills, false));
             time("repeats (the front alone)", FILLS, () -> apply(fills, false));
@@ -71,6 +78,38 @@ public final class LedgerBench {
             time("census", ACCOUNTS, () -> await(ledger::census));
             snapshotAndRestore();
         }
+    }
+
+    /** A stock that few hold, then one that a quarter of the accounts hold, with 200 options that 100 hold each. */
+    private void splitAndExpire(int round) {
+        String stock = "S" + round;
+        List<Input> holdings = new ArrayList<>();
+        List<Input> expiries = new ArrayList<>();
+        for (int n = 0; n < ACCOUNTS / 4; n++) {
+            holdings.add(new OpeningPosition("A" + n, "wide", stock, 101));
+        }
+        for (int strike = 1; strike <= 200; strike++) {
+            String option = stock + "C" + strike;
+            holdings.add(Instrument.option(option, Kind.CALL, ONE, stock, strike * ONE));
+            expiries.add(new Expiry(option, ONE));
+            random.ints(100, 0, ACCOUNTS).forEach(n -> holdings.add(new OpeningPosition("A" + n, "", option, -3)));
+        }
+        time("holdings to split", holdings.size(), () -> applyAndSweep(holdings));
+        time("split, few holders", 1, () -> applyAndSweep(List.of(Split.now("few", round, "S1" + round, 3, 2, 9))));
+        time("split, 50,000 lots", 1, () -> applyAndSweep(List.of(Split.now("many", round, stock, 3, 2, 9))));
+        time("first tick after it", 1, () -> applyAndSweep(List.of(new Tick(stock, 33 * ONE, 10))));
+        time("200 expiries", 1, () -> applyAndSweep(expiries));
+    }
+
+    private void applyAndSweep(List<Input> inputs) {
+        List<ByteBuffer> bodies = new ArrayList<>();
+        inputs.stream()
+                .gather(Gatherers.windowFixed(ROWS))
+                .forEach(part -> bodies.add(Rig.bytes(new Records(random.nextLong(), part))));
+        // The second epoch waits for the sweep after the first.
+        bodies.add(Rig.bytes(Epoch.of(2, Marks.NONE)));
+        bodies.add(Rig.bytes(Epoch.of(2, Marks.NONE)));
+        apply(bodies, false);
     }
 
     private void snapshotAndRestore() {

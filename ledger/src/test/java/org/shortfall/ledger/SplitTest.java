@@ -18,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.model.Fill;
+import org.shortfall.model.FillBust;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
 import org.shortfall.model.OpeningPosition;
@@ -173,6 +174,7 @@ class SplitTest {
         desk.send(split(2, 1, 50));
         desk.fill("A", "ACME", 10, "51", 60);
         assertThat(desk.rig.margin("A").incomplete()).isTrue();
+        assertThat(desk.rig.suspense()).map(Suspended::waitsFor).containsExactly("the split of instrument ACME");
         assertThat(desk.quantity("B", "ACME")).isEqualTo(1);
 
         desk.clock(50);
@@ -191,6 +193,20 @@ class SplitTest {
         assertThat(desk.quantity("A", "ACME")).isEqualTo(20);
         assertThat(desk.cash("A")).isEqualByComparingTo("-210");
         assertThat(desk.listing("ACME").mark()).isEqualTo(60 * ONE);
+    }
+
+    @Test
+    void aBustTakesBackWhatItsFillHadBecome() {
+        hold("A", "ACME", 105);
+        Fill fill = new Fill("venue", 1, "A", "", "ACME", 7, 101 * ONE, 40 * SECOND);
+        desk.send(fill);
+        desk.send(Split.now("actions", 1, "ACME", 1, 10, 50 * SECOND));
+        assertThat(desk.quantity("A", "ACME")).isEqualTo(11);
+
+        assertThat(desk.send(new FillBust("venue", 2, fill))).isEqualTo(SAVED);
+
+        assertThat(desk.quantity("A", "ACME")).isEqualTo(10);
+        assertThat(desk.cash("A")).isEqualByComparingTo("500");
     }
 
     @Test

@@ -14,6 +14,9 @@ import java.math.BigInteger;
 public record Payout(Conversion conversion, long price, boolean coversRounding) {
 
     BigDecimal on(BigInteger held) {
+        if (held.signum() == 0) {
+            return BigDecimal.ZERO;
+        }
         return coversRounding ? conversion.valueLost(held, price) : conversion.cashInLieu(held, price);
     }
 }

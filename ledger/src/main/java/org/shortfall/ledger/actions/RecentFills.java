@@ -13,7 +13,7 @@ import org.shortfall.protocol.ByteWriter;
 
 /**
  * The latest fills, so that a split which arrives after its effective time can tell which of them were already in the
- * new shares. Of older fills it keeps only each instrument's latest time. Rows never change once they are written.
+ * new shares. Of older fills it keeps only each instrument's latest time.
  */
 public final class RecentFills implements Section {
     public static final int KEPT = 1 << 19;
@@ -29,6 +29,10 @@ public final class RecentFills implements Section {
     private final Deque<long[]> fullPages = new ArrayDeque<>();
     private long[] page = new long[WIDTH * PAGE_FILLS];
     private int end;
+
+    /** This many of the oldest pages may still be read by a snapshot. */
+    private int frozenPages;
+
     private long[] forgottenUntilNs = new long[0];
 
     public record Trade(int account, int book, int instrument, long quantity, long price, long timeNs) {}
@@ -43,24 +47,31 @@ public final class RecentFills implements Section {
         rows[end + TIME] = timeNs;
         end += WIDTH;
         if (end == rows.length) {
-            turnPage();
-            if (fullPages.size() > KEPT / PAGE_FILLS) {
-                forget(fullPages.removeFirst(), nowNs + CREDIBLE_LEAD_NS);
-            }
+            turnPage(
+                    fullPages.size() < KEPT / PAGE_FILLS
+                            ? new long[rows.length]
+                            : forgetOldest(nowNs + CREDIBLE_LEAD_NS));
         }
     }
 
-    private void turnPage() {
+    private void turnPage(long[] next) {
         fullPages.add(page);
-        page = new long[page.length];
+        page = next;
         end = 0;
     }
 
-    private void forget(long[] rows, long limitNs) {
+    /** Returns a page to write on. Pages live long enough to be promoted, so new ones would burden the collector. */
+    private long[] forgetOldest(long limitNs) {
+        long[] rows = fullPages.removeFirst();
         for (int at = 0; at < rows.length; at += WIDTH) {
             int instrument = (int) rows[at + INSTRUMENT];
             noteForgotten(instrument, Math.min(rows[at + TIME], limitNs));
         }
+        if (frozenPages == 0) {
+            return rows;
+        }
+        frozenPages--;
+        return new long[rows.length];
     }
 
     private void noteForgotten(int instrument, long timeNs) {
@@ -103,6 +114,7 @@ public final class RecentFills implements Section {
     /** An item is a page of fills or an instrument's forgotten time, and its first byte says which. */
     @Override
     public Items freeze() {
+        frozenPages = fullPages.size();
         List<long[]> pages = pages();
         long[] forgotten = forgottenUntilNs.clone();
         return new Items(pages.size() + forgotten.length, (out, index) -> {
@@ -145,7 +157,7 @@ public final class RecentFills implements Section {
         }
         end = column.length * WIDTH;
         if (end == page.length) {
-            turnPage();
+            turnPage(new long[page.length]);
         }
     }
 }

@@ -1,0 +1,52 @@
+package org.shortfall.ledger.actions;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.shortfall.ledger.snapshot.Items;
+import org.shortfall.protocol.ByteReader;
+import org.shortfall.protocol.ByteWriter;
+
+class RecentFillsTest {
+    private final RecentFills fills = new RecentFills();
+    private long timeNs;
+
+    private void add(int count) {
+        for (int i = 0; i < count; i++) {
+            timeNs++;
+            fills.add(i, 1, i % 1000, -i, 7L * i, timeNs, timeNs);
+        }
+    }
+
+    @Test
+    void aSnapshotIsNotChangedByTheFillsThatPushItsOwnOut() {
+        add(RecentFills.KEPT + 5000);
+        List<RecentFills.Trade> kept = fills.since(0, instrument -> instrument == 3);
+        long forgottenNs = fills.forgottenUntilNs(3);
+        Items frozen = fills.freeze();
+
+        add(2 * RecentFills.KEPT + 5000);
+        RecentFills restored = new RecentFills();
+        for (int index = 0; index < frozen.count(); index++) {
+            ByteWriter item = new ByteWriter();
+            frozen.writer().accept(item, index);
+            if (item.size() > 0) {
+                restored.restore(new ByteReader(item.toArray()));
+            }
+        }
+
+        assertThat(restored.since(0, instrument -> instrument == 3)).isEqualTo(kept);
+        assertThat(restored.forgottenUntilNs(3))
+                .isEqualTo(forgottenNs)
+                .isEqualTo(kept.getFirst().timeNs() - 1000);
+    }
+
+    @Test
+    void aMisdatedFillBlocksSplitsOnlyBriefly() {
+        fills.add(0, 0, 5000, 1, 1, Long.MAX_VALUE, 0);
+        add(RecentFills.KEPT + 5000);
+
+        assertThat(fills.forgottenUntilNs(5000)).isLessThan(61_000_000_000L);
+    }
+}
