@@ -23,6 +23,7 @@
     <module>client</module>
     <module>node</module>
     <module>gateway</module>
+    <module>fix</module>
     <module>simulator</module>
     <module>harness</module>
     <module>cli</module>

@@ -21,6 +21,18 @@
     </dependency>
     <dependency>
       <groupId>org.shortfall</groupId>
+      <artifactId>shortfall-fix</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.shortfall</groupId>
+      <artifactId>shortfall-fix</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.shortfall</groupId>
       <artifactId>shortfall-harness</artifactId>
       <version>${project.version}</version>
     </dependency>

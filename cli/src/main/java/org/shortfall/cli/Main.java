@@ -41,6 +41,7 @@ public final class Main {
             RecomputeCommand.class,
             TokenCommand.class,
             RenewCommand.class,
+            FixSessionCommand.class,
             AttestCommand.class,
             BenchCommand.class,
             CheckCommand.class,

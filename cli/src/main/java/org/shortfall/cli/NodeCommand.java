@@ -2,6 +2,7 @@ package org.shortfall.cli;
 
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.fix.FixGateway;
 import org.shortfall.gateway.Gateway;
 import org.shortfall.node.Node;
 import picocli.CommandLine.Command;
@@ -27,7 +28,9 @@ final class NodeCommand extends Subcommand {
     void run() throws InterruptedException {
         ClusterFolder folder = cluster.open();
         try (Node node = Node.start(folder, name);
-                Gateway _ = Gateway.start(folder, folder.config().node(name), node.access())) {
+                FixGateway fix = FixGateway.start(folder, folder.config().node(name), node.access());
+                Gateway http = Gateway.start(folder, folder.config().node(name), node.access())) {
+            http.includeMetrics(fix.metrics());
             runUntilStopped(node);
         }
     }

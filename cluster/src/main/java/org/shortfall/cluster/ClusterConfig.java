@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Limits;
@@ -25,7 +26,8 @@ public record ClusterConfig(
         @Nullable Integer historyMib,
         @Nullable Integer feedClockErrorMs,
         @Nullable Archive archive,
-        SlotTable slots) {
+        SlotTable slots,
+        List<FixSession> fixSessions) {
 
     public static final int REPLICAS = 3;
 
@@ -39,6 +41,8 @@ public record ClusterConfig(
         sites = sites == null ? List.of() : List.copyOf(sites);
         nodes = nodes == null ? List.of() : List.copyOf(nodes);
         routes = routes == null ? List.of() : List.copyOf(routes);
+        fixSessions = fixSessions == null ? List.of() : List.copyOf(fixSessions);
+        FixSession.requireDistinct(fixSessions);
         new TopologyRules(sites, nodes).check(tls, routes, slots);
     }
 
@@ -107,11 +111,19 @@ public record ClusterConfig(
     }
 
     public ClusterConfig withRoutes(List<Route> newRoutes) {
-        return new ClusterConfig(id, tls, sites, nodes, newRoutes, historyMib, feedClockErrorMs, archive, slots);
+        return new ClusterConfig(
+                id, tls, sites, nodes, newRoutes, historyMib, feedClockErrorMs, archive, slots, fixSessions);
     }
 
     public ClusterConfig withArchive(Archive newArchive) {
-        return new ClusterConfig(id, tls, sites, nodes, routes, historyMib, feedClockErrorMs, newArchive, slots);
+        return new ClusterConfig(
+                id, tls, sites, nodes, routes, historyMib, feedClockErrorMs, newArchive, slots, fixSessions);
+    }
+
+    public ClusterConfig withFixSession(FixSession session) {
+        List<FixSession> more =
+                Stream.concat(fixSessions.stream(), Stream.of(session)).toList();
+        return new ClusterConfig(id, tls, sites, nodes, routes, historyMib, feedClockErrorMs, archive, slots, more);
     }
 
     private Optional<Route> route(String fromSite, NodeConfig node) {

@@ -28,7 +28,8 @@ class ClusterFolderTest {
             512,
             25,
             new Archive("archive"),
-            SlotTable.even(1));
+            SlotTable.even(1),
+            List.of());
 
     @TempDir
     Path folder;

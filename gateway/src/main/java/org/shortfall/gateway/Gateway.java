@@ -5,6 +5,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
+import io.prometheus.metrics.model.registry.Collector;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,6 +83,11 @@ public final class Gateway implements AutoCloseable {
         anySite.close();
         ownSite.close();
         loops.forEach(NetworkLoop::close);
+    }
+
+    /** Serves these too at {@code /metrics}. */
+    public void includeMetrics(List<Collector> collectors) {
+        metrics.include(collectors);
     }
 
     List<Route> routes() {

@@ -4,12 +4,14 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.registry.Collector;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import org.shortfall.model.Answer;
@@ -33,6 +35,12 @@ final class Metrics {
             .withoutExemplars()
             .build();
 
+    private final List<Collector> others = new CopyOnWriteArrayList<>();
+
+    void include(List<Collector> collectors) {
+        others.addAll(collectors);
+    }
+
     void responded(HttpResponseStatus status) {
         responses.labelValues(status.codeAsText().toString()).inc();
     }
@@ -49,6 +57,7 @@ final class Metrics {
         PrometheusRegistry registry = new PrometheusRegistry();
         registry.register(responses);
         registry.register(cutOff);
+        others.forEach(registry::register);
         addNode(status, registry);
         addFeeds(new Series<>(registry, "feed", status.feeds(), FeedStatus::feed));
         addPeers(new Series<>(registry, "peer", status.peers(), NodeStatus.Peer::name));

@@ -49,7 +49,7 @@ public final class Topologies {
             }
         }
         return new ClusterConfig(
-                UUID.randomUUID(), tls, sites, nodes, List.of(), null, null, null, SlotTable.even(shards));
+                UUID.randomUUID(), tls, sites, nodes, List.of(), null, null, null, SlotTable.even(shards), List.of());
     }
 
     /** The cluster that a topology file describes. It always uses TLS. */

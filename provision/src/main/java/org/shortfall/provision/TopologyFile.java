@@ -9,6 +9,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.Archive;
 import org.shortfall.cluster.ClusterConfig;
+import org.shortfall.cluster.FixSession;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.cluster.Route;
 import org.shortfall.cluster.Site;
@@ -23,7 +24,8 @@ record TopologyFile(
         @Nullable List<Route> routes,
         @Nullable Integer historyMib,
         @Nullable Integer feedClockErrorMs,
-        @Nullable Archive archive) {
+        @Nullable Archive archive,
+        @Nullable List<FixSession> fixSessions) {
 
     private static final int FORMAT_VERSION = 1;
 
@@ -86,7 +88,8 @@ record TopologyFile(
                 historyMib,
                 feedClockErrorMs,
                 archive,
-                SlotTable.even(shards));
+                SlotTable.even(shards),
+                requireNonNullElse(fixSessions, List.of()));
     }
 
     /** The sites in order of first mention; the first two are preferred. */

@@ -2,14 +2,17 @@ package org.shortfall.transport;
 
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.util.concurrent.Executor;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +38,11 @@ public final class Tls {
     /** For the HTTP gateway of a cluster that uses TLS. It also admits TLS 1.2, for older HTTP clients. */
     public static SslContext forGateway(ClusterFolder folder, NodeConfig node) {
         return build(server(folder, node).protocols(TLS_13, "TLSv1.2"));
+    }
+
+    /** For the FIX gateway of a cluster that uses TLS, whose engine takes only the JDK's own. */
+    public static SSLContext forFix(ClusterFolder folder, NodeConfig node) {
+        return ((JdkSslContext) build(server(folder, node).sslProvider(SslProvider.JDK))).context();
     }
 
     static Tls forClientPort(ClusterFolder folder, NodeConfig node) {

@@ -20,7 +20,16 @@ public final class FloorCluster {
         return new ClusterFolder(
                 cluster.path(),
                 new ClusterConfig(
-                        config.id(), config.tls(), config.sites(), nodes, List.of(), null, null, null, config.slots()));
+                        config.id(),
+                        config.tls(),
+                        config.sites(),
+                        nodes,
+                        List.of(),
+                        null,
+                        null,
+                        null,
+                        config.slots(),
+                        List.of()));
     }
 
     private static NodeConfig shifted(NodeConfig node) {

@@ -1,0 +1,161 @@
+package org.shortfall.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.cluster.FixSession;
+import org.shortfall.fix.Counterparty;
+import org.shortfall.fix.Messages;
+import org.shortfall.provision.Topologies;
+
+/** Drop copies, busts and corrections on real processes, set up as the manual says. ACME is at 50. */
+class DropCopyIT {
+    private static final int FILLS = 3000;
+    private static final Map<String, Process> nodes = new HashMap<>();
+
+    @TempDir
+    static Path folder;
+
+    private static Path path;
+    private static ClusterFolder cluster;
+    private static String token;
+
+    @BeforeAll
+    static void start() throws Exception {
+        path = folder.resolve("cluster");
+        Shell.output("init", path, "--local", "--base-port", Topologies.freeBasePort());
+        output("fix-session", "old", "--sender", "OLD", "--fix-version", "4.2");
+        output("fix-session", "new", "--sender", "NEW");
+        cluster = ClusterFolder.open(path);
+        for (String node : List.of("a1", "b1", "c1")) {
+            startNode(node);
+        }
+        Shell.await(
+                "the cluster", () -> Shell.run("suspense", "--cluster", path).exitCode() == 0);
+        load("instruments", "instrument,kind,price\nACME,stock,50");
+        load("accounts", "account\nKILLED\nTWICE\nFILES");
+        token = output("token", "issue", "venue", "--roles", "fills").strip();
+    }
+
+    @AfterAll
+    static void stop() {
+        nodes.values().forEach(node -> node.destroyForcibly().onExit().join());
+    }
+
+    @Test
+    void killingTheGatewaysNodeInMidStreamLosesAndDoublesNothing() throws Exception {
+        FixSession session = cluster.config().fixSessions().getFirst();
+        Messages buy = Messages.buying("4.2", "KILLED", "ACME");
+        try (Counterparty venue = Counterparty.logOn(cluster, "a1", session, token)) {
+            for (int i = 0; i < FILLS; i++) {
+                venue.send(buy.fill("E" + i, 1, "49"));
+                if (i == FILLS / 3) {
+                    venue.awaitSaved();
+                } else if (i == 2 * FILLS / 3) {
+                    nodes.get("a1").destroyForcibly().onExit().join();
+                }
+            }
+            venue.send(buy.bust("B", "E0"));
+            startNode("a1");
+            venue.awaitSaved();
+            assertThat(venue.logons()).isGreaterThan(1);
+            assertThat(venue.rejects()).isEmpty();
+        }
+        assertAccount("KILLED", "2999.00,37487.50");
+    }
+
+    @Test
+    void theSameCopyAtTwoSitesIsBookedOnce() throws Exception {
+        FixSession session = cluster.config().fixSessions().getLast();
+        Messages buy = Messages.buying("4.4", "TWICE", "ACME");
+        try (Counterparty near = Counterparty.logOn(cluster, "b1", session, token);
+                Counterparty far = Counterparty.logOn(cluster, "c1", session, token)) {
+            far.send(buy.bust("B", "E0"), buy.correction("C", "E1", 11, "48"));
+            for (int i = 0; i < FILLS; i++) {
+                near.send(buy.fill("E" + i, 1, "49"));
+                far.send(buy.fill("E" + (FILLS - 1 - i), 1, "49"));
+            }
+            near.send(buy.bust("B", "E0"), buy.correction("C", "E1", 11, "48"));
+            near.awaitSaved();
+            far.awaitSaved();
+        }
+        assertAccount("TWICE", "3020.00,37612.50");
+        for (String node : List.of("b1", "c1")) {
+            assertThat(counted(node, "saved") + counted(node, "duplicate")).isEqualTo(FILLS + 2);
+        }
+    }
+
+    @Test
+    void filesCarryBothKindsOfBustAndCorrection() throws Exception {
+        String text = "source,trade_date,account,side,exec_id,";
+        String restated = "source,sequence,fill_sequence,account,instrument,quantity,price,fill_time";
+        for (int round = 0; round < 2; round++) {
+            load("execution-busts", text + "ref_exec_id\ns,2026-03-02,FILES,buy,B,T1");
+            load("busts", restated + "\nn,3,1,FILES,ACME,1000,1,2026-03-02T15:00:00Z");
+            load(
+                    "executions",
+                    text
+                            + "instrument,quantity,price\ns,2026-03-02,FILES,buy,T1,ACME,1000,1\ns,2026-03-02,FILES,sell,T1,ACME,5,50");
+            load(
+                    "fills",
+                    "source,sequence,account,instrument,quantity,price\nn,1,FILES,ACME,1000,1\nn,2,FILES,ACME,9,50");
+            load("execution-corrections", text + "ref_exec_id,quantity,price\ns,2026-03-02,FILES,sell,C,T1,4,52");
+            load("corrections", restated + ",new_quantity,new_price\nn,4,2,FILES,ACME,9,50,2026-03-02T15:00:00Z,10,49");
+        }
+        assertAccount("FILES", "18.00,75.00");
+    }
+
+    private static void assertAccount(String account, String equityAndRequirement) throws Exception {
+        String row = account + "," + equityAndRequirement + ",";
+        assertThat(output("export")).contains(row);
+        Shell.await(
+                "the files to give " + row,
+                () -> Shell.run("recompute", path.resolve("data/b1")).out().contains(row));
+    }
+
+    private static double counted(String node, String result) throws Exception {
+        HttpRequest request = HttpRequest.newBuilder(
+                        URI.create(cluster.config().url(cluster.config().node(node)) + "/metrics"))
+                .header("Authorization", "Bearer " + cluster.adminToken())
+                .build();
+        String series = "shortfall_fix_messages_total{result=\"" + result + "\",sender=\"NEW\"} ";
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            return http.send(request, HttpResponse.BodyHandlers.ofString())
+                    .body()
+                    .lines()
+                    .filter(line -> line.startsWith(series))
+                    .mapToDouble(line -> Double.parseDouble(line.substring(series.length())))
+                    .sum();
+        }
+    }
+
+    private static void startNode(String node) throws IOException {
+        long self = ProcessHandle.current().pid();
+        nodes.put(
+                node, Shell.start(folder.resolve(node + ".log"), "node", node, "--cluster", path, "--stop-with", self));
+    }
+
+    private static void load(String kind, String csv) throws IOException {
+        output("load", kind, Files.writeString(folder.resolve(kind + ".csv"), csv + "\n"));
+    }
+
+    private static String output(Object... arguments) {
+        return Shell.output(Stream.concat(Stream.of(arguments), Stream.of("--cluster", path))
+                .toArray());
+    }
+}

@@ -1,0 +1,74 @@
+package org.shortfall.cluster;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.time.ZoneId;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Limits;
+
+/**
+ * A FIX drop copy that every node accepts on its FIX port.
+ *
+ * @param source part of each fill's identity. Sessions that carry copies of the same fills must share it
+ * @param senderCompId the counterparty's
+ * @param targetCompId the cluster's
+ * @param account for reports without tag 1
+ * @param instrumentTag the tag that names the instrument, if not Symbol
+ * @param bookTag the tag that names the book, if any
+ * @param timeZone in which TransactTime gives the trade date of a report without tag 75, if not UTC
+ * @param dictionary the counterparty's own QuickFIX dictionary, as a path from the cluster's folder
+ */
+public record FixSession(
+        String source,
+        String fixVersion,
+        String senderCompId,
+        String targetCompId,
+        @Nullable String account,
+        @Nullable Integer instrumentTag,
+        @Nullable Integer bookTag,
+        @Nullable String timeZone,
+        @Nullable String dictionary) {
+    public static final String DEFAULT_VERSION = "4.4";
+    public static final String DEFAULT_TARGET = "SHORTFALL";
+
+    public FixSession {
+        Checks.require(source != null, "a FIX session has no source");
+        String label = "FIX session " + Limits.name("a FIX session's source", source);
+        fixVersion = requireNonNullElse(fixVersion, DEFAULT_VERSION);
+        targetCompId = requireNonNullElse(targetCompId, DEFAULT_TARGET);
+        Checks.require(
+                Set.of("4.2", "4.4").contains(fixVersion), label + " has version " + fixVersion + ", not 4.2 or 4.4");
+        checkCompId(label + "'s sender_comp_id", senderCompId);
+        checkCompId(label + "'s target_comp_id", targetCompId);
+        if (account != null) {
+            Limits.name(label + "'s account", account);
+        }
+        Checks.require(instrumentTag == null || instrumentTag > 0, label + "'s instrument_tag is not a tag");
+        Checks.require(bookTag == null || bookTag > 0, label + "'s book_tag is not a tag");
+        Checks.require(
+                timeZone == null || ZoneId.getAvailableZoneIds().contains(timeZone),
+                label + "'s time_zone '" + timeZone + "' is not a zone such as America/New_York");
+    }
+
+    public static FixSession of(String source, String fixVersion, String senderCompId) {
+        return new FixSession(source, fixVersion, senderCompId, DEFAULT_TARGET, null, null, null, null, null);
+    }
+
+    static void requireDistinct(List<FixSession> sessions) {
+        Set<String> seen = new HashSet<>();
+        for (FixSession session : sessions) {
+            String label = "the FIX session from " + session.senderCompId + " to " + session.targetCompId;
+            Checks.require(seen.add(label), label + " is listed twice");
+        }
+    }
+
+    /** A CompID also names the session's files. */
+    private static void checkCompId(String what, @Nullable String compId) {
+        Checks.require(
+                compId != null && compId.matches("[A-Za-z0-9._-]{1,64}"),
+                what + " must be 1 to 64 letters, digits, dots, hyphens or underscores");
+    }
+}

@@ -1,0 +1,147 @@
+package org.shortfall.fix;
+
+import java.util.Set;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
+import org.apache.mina.core.buffer.IoBuffer;
+import org.apache.mina.core.filterchain.IoFilterAdapter;
+import org.apache.mina.core.filterchain.IoFilterChain;
+import org.apache.mina.core.filterchain.IoFilterChainBuilder;
+import org.apache.mina.core.session.IdleStatus;
+import org.apache.mina.core.session.IoSession;
+import org.apache.mina.filter.ssl.SslFilter;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.cluster.Access;
+import org.shortfall.model.Grant;
+import org.shortfall.model.Role;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quickfix.MessageUtils;
+import quickfix.SessionID;
+import quickfix.field.Password;
+import quickfix.field.RawData;
+
+/**
+ * Guards the FIX port, ahead of the engine. The engine's own hook for credentials runs too late: by then a Logon with a
+ * wrong password has reset the session's numbers, or used one up.
+ */
+final class Doorkeeper implements IoFilterChainBuilder {
+    private static final Logger LOG = LoggerFactory.getLogger(Doorkeeper.class);
+    private static final int MOST_CONNECTIONS = 256;
+    private static final int MOST_MESSAGE_BYTES = 256 * 1024;
+    private static final int LOGON_PATIENCE_S = 10;
+
+    private final Set<SessionID> sessions;
+    private final Access access;
+    private final Counts counts;
+    private final @Nullable SslFilter tls;
+
+    Doorkeeper(Set<SessionID> sessions, Access access, Counts counts, @Nullable SSLContext context) {
+        this.sessions = sessions;
+        this.access = access;
+        this.counts = counts;
+        tls = context == null ? null : new SslFilter(context);
+        if (tls != null) {
+            // The engine needs MINA 2.1, whose filter predates TLS 1.3.
+            tls.setEnabledProtocols(new String[] {"TLSv1.2"});
+        }
+    }
+
+    /** The chain holds the engine's decoder already. */
+    @Override
+    public void buildFilterChain(IoFilterChain chain) {
+        Visit visit = new Visit();
+        chain.addFirst("size", visit.new SizeLimit());
+        chain.addLast("logon", visit);
+        if (tls != null) {
+            chain.addFirst("tls", tls);
+        }
+    }
+
+    /** One connection. It sees whole messages. */
+    private final class Visit extends IoFilterAdapter {
+        private @Nullable Supplier<Grant> grant;
+        private int undecodedBytes;
+
+        @Override
+        public void sessionOpened(NextFilter next, IoSession connection) {
+            connection.getConfig().setReaderIdleTime(LOGON_PATIENCE_S);
+            next.sessionOpened(connection);
+            if (connection.getService().getManagedSessionCount() > MOST_CONNECTIONS) {
+                turnAway(connection, "the port has " + MOST_CONNECTIONS + " connections");
+            }
+        }
+
+        @Override
+        public void sessionIdle(NextFilter next, IoSession connection, IdleStatus status) {
+            if (grant == null) {
+                turnAway(connection, "it did not log on");
+            }
+        }
+
+        @Override
+        public void messageReceived(NextFilter next, IoSession connection, Object message) {
+            undecodedBytes = 0;
+            if (connection.isClosing()) {
+                return;
+            }
+            String refusal = grant == null ? refusalOfLogon((String) message) : refusalOfRevoked(grant.get());
+            if (refusal == null) {
+                next.messageReceived(connection, message);
+            } else {
+                turnAway(connection, refusal);
+            }
+        }
+
+        private @Nullable String refusalOfLogon(String message) {
+            if (!MessageUtils.isLogon(message)) {
+                return "its first message is not a Logon";
+            }
+            SessionID session = MessageUtils.getReverseSessionID(message);
+            if (!sessions.contains(
+                    new SessionID(session.getBeginString(), session.getSenderCompID(), session.getTargetCompID()))) {
+                return "there is no %s session from %s to %s"
+                        .formatted(session.getBeginString(), session.getTargetCompID(), session.getSenderCompID());
+            }
+            String password = MessageUtils.getStringField(message, Password.FIELD);
+            password = password == null ? MessageUtils.getStringField(message, RawData.FIELD) : password;
+            if (password == null) {
+                return session.getTargetCompID() + " gave no API token in tag 554 or 96";
+            }
+            Supplier<Grant> claimed = access.grantOf(password);
+            Grant.Refusal refusal = claimed.get().refusalOf(Role.FILLS);
+            grant = refusal == null ? claimed : null;
+            return refusal == null ? null : session.getTargetCompID() + " may not log on: " + refusal.message();
+        }
+
+        /** A session outlasts an election, during which the node can't be sure of any token. */
+        private static @Nullable String refusalOfRevoked(Grant now) {
+            Grant.Refusal refusal = now.refusalOf(Role.FILLS);
+            return refusal == null || refusal.cause() == Grant.Cause.UNDECIDED ? null : refusal.message();
+        }
+
+        /** The decoder would buffer whatever length a message claims. */
+        private final class SizeLimit extends IoFilterAdapter {
+            @Override
+            public void messageReceived(NextFilter next, IoSession connection, Object message) {
+                undecodedBytes += message instanceof IoBuffer bytes ? bytes.remaining() : 0;
+                if (undecodedBytes > MOST_MESSAGE_BYTES) {
+                    turnAway(connection, "a message is longer than " + MOST_MESSAGE_BYTES + " bytes");
+                } else {
+                    next.messageReceived(connection, message);
+                }
+            }
+        }
+    }
+
+    private void turnAway(IoSession connection, String reason) {
+        if (!connection.isClosing()) {
+            counts.addTurnedAway();
+            LOG.warn(
+                    "Closing the FIX connection from {}: {}",
+                    connection.getRemoteAddress(),
+                    SessionLog.printable(reason));
+            connection.closeNow();
+        }
+    }
+}

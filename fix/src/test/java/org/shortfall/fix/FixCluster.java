@@ -1,0 +1,88 @@
+package org.shortfall.fix;
+
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.shortfall.client.ClientOptions;
+import org.shortfall.client.Consistency;
+import org.shortfall.client.ShortfallClient;
+import org.shortfall.cluster.ClusterConfig;
+import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.cluster.FixSession;
+import org.shortfall.cluster.NodeConfig;
+import org.shortfall.model.Account;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.Margin;
+import org.shortfall.model.Method;
+import org.shortfall.node.Node;
+import org.shortfall.provision.Provisioner;
+import org.shortfall.provision.Topologies;
+
+/** Real nodes in this process, where ACME is at 50. The engine allows a process one of each session, so a1 has them. */
+final class FixCluster implements AutoCloseable {
+    final ClusterFolder folder;
+    final ShortfallClient client;
+    final Map<String, Node> nodes = new HashMap<>();
+    FixGateway gateway;
+
+    FixCluster(Path path, boolean tls, List<FixSession> sessions) {
+        ClusterConfig config = Topologies.local(1, Topologies.freeBasePort(), tls);
+        for (FixSession session : sessions) {
+            config = config.withFixSession(session);
+        }
+        Provisioner.create(path, config);
+        folder = ClusterFolder.open(path);
+        for (NodeConfig node : config.nodes()) {
+            Node.initialise(folder, node);
+            nodes.put(node.name(), Node.start(folder, node.name()));
+        }
+        client = ShortfallClient.open(
+                ClientOptions.of(folder, "b", folder.adminToken()).withTimeout(Duration.ofMinutes(1)));
+        client.submit(Instrument.stock("ACME", 50 * Decimals.ONE)).join();
+        startGateway();
+    }
+
+    void startGateway() {
+        gateway = FixGateway.start(
+                folder, folder.config().node("a1"), nodes.get("a1").access());
+    }
+
+    /** Opens an account with no cash. */
+    Messages buyer(FixSession session, String account) {
+        client.submit(new Account(account, Method.RULES, BigDecimal.ZERO)).join();
+        return Messages.buying(session.fixVersion(), account, "ACME");
+    }
+
+    Counterparty logOn(FixSession session) throws Exception {
+        return Counterparty.logOn(folder, "a1", session, folder.adminToken());
+    }
+
+    Margin margin(String account) {
+        return client.read(account, Consistency.CONFIRMED)
+                .join()
+                .value()
+                .orElseThrow()
+                .margin();
+    }
+
+    static void await(BooleanSupplier condition) throws InterruptedException {
+        for (int polls = 0; !condition.getAsBoolean(); polls++) {
+            if (polls == 3000) {
+                throw new AssertionError("waited a minute in vain");
+            }
+            Thread.sleep(20);
+        }
+    }
+
+    @Override
+    public void close() {
+        gateway.close();
+        client.close();
+        nodes.values().forEach(Node::close);
+    }
+}
