@@ -1,5 +1,8 @@
 package org.shortfall.client;
 
+import org.shortfall.model.Clock;
+import org.shortfall.model.Spacing;
+
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -25,6 +28,8 @@ final class Dispatcher {
     private static final long IDLE_AFTER_NS = MILLISECONDS.toNanos(250);
     private static final long SETTLE_EVERY_NS = SECONDS.toNanos(1);
 
+    /** Less than a commit between sites takes, so a caller that waits for each acknowledgement is not held. */
+    private static final long INPUT_SPACING_NS = MILLISECONDS.toNanos(1);
     /** A later tick means that this process was held up, which says nothing about a node's silence. */
     private static final long MAX_LISTENED_NS = 2 * BUSY_TICK_NS;
 
@@ -39,16 +44,19 @@ final class Dispatcher {
     private final List<Lane> lanes = new ArrayList<>();
     private final List<Batcher> batchers = new ArrayList<>();
     private final SettledRanges settled;
+    private final Spacing spacing;
     private final Set<Standing> standing = new LinkedHashSet<>();
     private Future<?> nextTick = CompletableFuture.completedFuture(null);
     private boolean idle = true;
     private boolean closed;
+    private boolean hasInputs;
     private long tickedNs = System.nanoTime();
     private long busyNs = tickedNs;
     private long settledNs = tickedNs;
 
     Dispatcher(Context context) {
         this.context = context;
+        spacing = new Spacing(Clock.SYSTEM, context.loop()::after, this::sendBatches);
         settled = new SettledRanges(context.cluster().shardCount());
         for (int shard = 1; shard <= context.cluster().shardCount(); shard++) {
             lanes.add(new Lane(context, shard));
@@ -88,6 +96,7 @@ final class Dispatcher {
                 }
             }
         }
+        hasInputs |= !inputs.isEmpty();
         batchers.forEach(Batcher::endOfCaller);
     }
 
@@ -99,7 +108,7 @@ final class Dispatcher {
 
     /** Sends the open batches, and watches the links closely from now on. */
     void flush() {
-        batchers.forEach(Batcher::sendAll);
+        spacing.request();
         busyNs = System.nanoTime();
         if (idle && !closed) {
             nextTick.cancel(false);
@@ -107,8 +116,15 @@ final class Dispatcher {
         }
     }
 
+    private long sendBatches() {
+        batchers.forEach(Batcher::sendAll);
+        long holdNs = hasInputs ? INPUT_SPACING_NS : 0;
+        hasInputs = false;
+        return holdNs;
+    }
+
     void close() {
-        flush();
+        sendBatches();
         closed = true;
         nextTick.cancel(false);
         List.copyOf(standing).forEach(Standing::onClientClosed);

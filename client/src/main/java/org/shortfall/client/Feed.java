@@ -30,7 +30,7 @@ final class Feed implements FeedPublisher, Dispatcher.Standing {
         this.dispatcher = dispatcher;
         this.inbox = inbox;
         this.flushIntervalNs = flushIntervalNs;
-        flushedNs = System.nanoTime() - flushIntervalNs;
+        flushedNs = System.nanoTime() - 2 * flushIntervalNs;
         targets = dispatcher.lanes().stream()
                 .map(lane -> new FeedTarget(name, table, lane))
                 .toList();
@@ -98,8 +98,14 @@ final class Feed implements FeedPublisher, Dispatcher.Standing {
         }
         if (!flushDue) {
             flushDue = true;
-            var _ = context.loop().schedule(this::flush, flushedNs + flushIntervalNs - System.nanoTime());
+            context.loop().after(untilFlushNs(System.nanoTime()), this::flush);
         }
+    }
+
+    /** Busy feeds all flush at the same moments, so that their messages share a packet. */
+    private long untilFlushNs(long nowNs) {
+        boolean wasQuiet = nowNs - flushedNs >= 2 * flushIntervalNs;
+        return wasQuiet ? 0 : flushIntervalNs - Math.floorMod(nowNs, flushIntervalNs);
     }
 
     private void flush() {

@@ -1,5 +1,7 @@
 package org.shortfall.node;
 
+import org.shortfall.transport.NetworkLoop;
+
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
@@ -25,13 +27,15 @@ final class PeerLinks implements Surroundings, PeerMesh.Listener {
 
     private final String node;
     private final Path auditFile;
+    private final NetworkLoop loop;
     private final StageThreads threads;
     private final Consumer<String> onDiverged;
     private final long[] bytesSent = new long[ClusterConfig.REPLICAS];
     private @Nullable PeerMesh mesh;
     private @Nullable Replica replica;
 
-    PeerLinks(String node, Path auditFile, StageThreads threads, Consumer<String> onDiverged) {
+    PeerLinks(String node, Path auditFile, NetworkLoop loop, StageThreads threads, Consumer<String> onDiverged) {
+this.loop = loop;
         this.node = node;
         this.auditFile = auditFile;
         this.threads = threads;
@@ -54,6 +58,11 @@ final class PeerLinks implements Surroundings, PeerMesh.Listener {
         }
         bytesSent[member] += message.length;
         return true;
+    }
+
+    @Override
+    public void after(long delayNs, Runnable task) {
+        loop.after(delayNs, () -> threads.run(task));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.shortfall.node;
 
+
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -49,7 +50,7 @@ final class RunningReplica implements AutoCloseable {
             Sizing sizing = Sizing.of(cluster.config(), node);
             Stages stages = threads.start(loop, sizing.partitions());
             PeerLinks links =
-                    new PeerLinks(node.name(), cluster.path().resolve(node.name() + ".audit.log"), threads, onDiverged);
+                    new PeerLinks(node.name(), cluster.path().resolve(node.name() + ".audit.log"), loop, threads, onDiverged);
             Supplier<Audit> files = () -> Audit.of(
                     cluster.dataFolder(node), cluster.archiveFolder(node).orElse(null));
             replica = CompletableFuture.supplyAsync(
@@ -101,7 +102,7 @@ final class RunningReplica implements AutoCloseable {
 
     private void tick() {
         long waitNs = replica.tick() - System.nanoTime();
-        var _ = loop.schedule(() -> threads.run(this::tick), Math.max(waitNs, BUSY_TICK_NS));
+        loop.after(Math.max(waitNs, BUSY_TICK_NS), () -> threads.run(this::tick));
     }
 
     Grant grantOf(String tokenHash) {

@@ -21,6 +21,8 @@ final class EpochCutter {
     private final Timekeeper time;
     private final EpochPacer pacer;
     private final PriceDesk.Output output;
+    private final Rosters rosters;
+    private final FeedTurns turns = new FeedTurns();
     private final Watermarks proposed;
     private final Watermarks journaled;
     private final Marks.Builder marks = new Marks.Builder(1_024);
@@ -35,7 +37,8 @@ final class EpochCutter {
         pacer = desk.pacer;
         output = desk.output;
         journaled = desk.journaled;
-        proposed = new Watermarks(desk.catalogue.rosters, time);
+        rosters = desk.catalogue.rosters;
+        proposed = new Watermarks(rosters, time);
         datesLastPlausibleAtNs = nowNs;
         table.uncutAllUnshown();
         pacer.beginTerm(nowNs);
@@ -49,18 +52,19 @@ final class EpochCutter {
     void cut(List<Watermark> vouched, boolean hasFutureMark, boolean wanted, long nowNs) {
         if (hasFutureMark || undating) {
             undateIfClockIsProved(vouched, nowNs);
-            cutMarks(List.of(), wanted, nowNs);
+            cutMarks(FeedTurns.ALL_FEEDS, List.of(), wanted, nowNs);
             return;
         }
         datesLastPlausibleAtNs = nowNs;
+        long feeds = chooseFeeds(vouched, nowNs);
         List<Watermark> advanced = new ArrayList<>();
         for (Watermark watermark : vouched) {
-            if (proposed.offer(watermark, nowNs)) {
+            if (includes(feeds, watermark.feed()) && proposed.offer(watermark, nowNs)) {
                 advanced.removeIf(earlier -> earlier.feed() == watermark.feed());
                 advanced.add(watermark);
             }
         }
-        cutMarks(advanced, wanted, nowNs);
+        cutMarks(feeds, advanced, wanted, nowNs);
     }
 
     void undated() {
@@ -68,9 +72,33 @@ final class EpochCutter {
         proposed.clear();
     }
 
-    private void cutMarks(List<Watermark> watermarks, boolean wanted, long nowNs) {
+    private long chooseFeeds(List<Watermark> vouched, long nowNs) {
+        long feedsWithNews = 0;
+        for (Watermark watermark : vouched) {
+            feedsWithNews |= proposed.isImprovedBy(watermark, nowNs) ? 1L << watermark.feed() : 0;
+        }
         BitSet uncut = table.uncut;
         for (int id = uncut.nextSetBit(0); id >= 0; id = uncut.nextSetBit(id + 1)) {
+            feedsWithNews |= 1L << rosters.feedOf(id);
+        }
+        // A new leader's prices are already old, so no feed can wait for its turn.
+        long feeds = turns.next(feedsWithNews, pacer.isFirstOfTerm() ? 0 : uncut.cardinality());
+        pacer.divideInto(turns.turns());
+        return feeds;
+    }
+
+    /** An instrument that this desk has yet to hear of may be on any feed. */
+    private static boolean includes(long feeds, int feed) {
+        return feed == Rosters.NO_FEED || (feeds >>> feed & 1) != 0;
+    }
+
+    private void cutMarks(long feeds, List<Watermark> watermarks, boolean wanted, long nowNs) {
+        BitSet uncut = table.uncut;
+        for (int id = uncut.nextSetBit(0); id >= 0; id = uncut.nextSetBit(id + 1)) {
+            if (!includes(feeds, rosters.feedOf(id))) {
+                continue;
+            }
+            uncut.clear(id);
             if (table.isShown(id)) {
                 continue;
             }
@@ -79,7 +107,6 @@ final class EpochCutter {
             }
             marks.add(id, table.price(id), table.timeNs(id));
         }
-        uncut.clear();
         if (wanted || marks.size() > 0 || !watermarks.isEmpty()) {
             propose(Epoch.KEEP_DATES, watermarks, nowNs);
         }

@@ -6,6 +6,8 @@ import java.util.function.IntSupplier;
 /** Says when the leader may cut. Epochs lengthen while sweeps or commits lag, so that conflation absorbs the load. */
 final class EpochPacer {
     static final long SHORTEST_NS = 5 * Durations.MS;
+    /** Half of all positions move in any round this long, so a shorter one would cost as much, and more often. */
+    private static final long SHORTEST_TURN_NS = 3 * Durations.MS;
     static final long LONGEST_NS = 50 * Durations.MS;
 
     /** Well above the 10 or so that are in flight when every commit crosses the far link. */
@@ -19,6 +21,7 @@ final class EpochPacer {
     private final IntSupplier unsweptEpochs;
     private final ArrayDeque<Long> uncommittedCutsNs = new ArrayDeque<>();
     private long intervalNs = SHORTEST_NS;
+    private int turns = 1;
     private long cutAtNs;
     private boolean firstOfTerm;
 
@@ -30,6 +33,15 @@ final class EpochPacer {
         return intervalNs;
     }
 
+    boolean isFirstOfTerm() {
+        return firstOfTerm;
+    }
+
+    /** The feeds take this many turns, each with an epoch of its own, in one interval. */
+    void divideInto(int newTurns) {
+        turns = newTurns;
+    }
+
     void beginTerm(long nowNs) {
         uncommittedCutsNs.clear();
         intervalNs = SHORTEST_NS;
@@ -39,7 +51,7 @@ final class EpochPacer {
 
     boolean mayCut(long nowNs) {
         return firstOfTerm
-                || (nowNs - cutAtNs >= intervalNs
+                || (nowNs - cutAtNs >= intervalNs / turns
                         && uncommittedCutsNs.size() < MAX_UNCOMMITTED_EPOCHS
                         && unsweptEpochs.getAsInt() < MAX_UNSWEPT_EPOCHS);
     }
@@ -52,9 +64,9 @@ final class EpochPacer {
             return;
         }
         // One unswept epoch is the last one, still in progress. Two are a queue.
-        boolean lagging = unsweptEpochs.getAsInt() > 1 || uncommittedCutsNs.size() > CONGESTED_EPOCHS;
+        boolean lagging = unsweptEpochs.getAsInt() > (turns + 1) / 2 || uncommittedCutsNs.size() > CONGESTED_EPOCHS;
         long wantedNs = lagging ? intervalNs + intervalNs / 4 : intervalNs - intervalNs / 8;
-        intervalNs = Math.clamp(wantedNs, SHORTEST_NS, LONGEST_NS);
+        intervalNs = Math.clamp(wantedNs, Math.max(SHORTEST_NS, turns * SHORTEST_TURN_NS), LONGEST_NS);
         cutAtNs = nowNs;
     }
 

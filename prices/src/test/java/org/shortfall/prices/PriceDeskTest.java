@@ -134,6 +134,30 @@ class PriceDeskTest {
     }
 
     @Test
+    void busyFeedsTakeTurnsEachWholeAndWithItsOwnWatermark() {
+        int each = FeedTurns.BUSY_MARKS;
+        for (int id = 2; id < 2 + 2 * each; id++) {
+            shard.define(id, FakeFeed.stock("S" + id, "feed" + (1 + id % 2)), 1 + id % 2);
+        }
+        shard.time.runMs(100);
+        shard.journal("a fill, whose epoch starts the interval");
+        shard.time.runMs(1);
+        for (int feed = 1; feed <= 2; feed++) {
+            int first = 1 + feed;
+            Ticks ticks = ticks(IntStream.range(0, each).mapToObj(i -> new Tick("S" + (first + 2 * i), 2, now())).toArray(Tick[]::new));
+            leader.publish(FeedMessage.whole("feed" + feed, 1, true, now(), ticks));
+        }
+        shard.time.runMs(30);
+        List<Epoch> turns = shard.epochs().reversed().subList(0, 2);
+        assertThat(turns).allSatisfy(epoch -> {
+            assertThat(epoch.marks().size()).isEqualTo(each);
+            assertThat(epoch.watermarks()).singleElement().matches(watermark ->
+                    IntStream.range(0, each).allMatch(row -> 1 + epoch.marks().instrument(row) % 2 == watermark.feed()));
+        });
+        assertThat(List.of(leader.ageMs(1), leader.ageMs(2))).allMatch(ageMs -> ageMs < 60);
+    }
+
+    @Test
     void aDefinitionAfterHeldTicksOverflowedCallsForAnImage() {
         imageOf(FeedIntake.MAX_HELD_TICKS + 10);
         shard.time.runMs(20);

@@ -1,5 +1,8 @@
 package org.shortfall.replica;
 
+import org.shortfall.model.Clock;
+import org.shortfall.model.Spacing;
+
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,14 +14,18 @@ import org.shortfall.protocol.Parcel;
 /** The leader's queue of parcels, packed into entries in the order in which they came. */
 final class Intake {
     private static final int ENTRY_BYTES = 256 << 10;
+    // Each entry costs about ten packets and three fsyncs, whatever its size.
+    private static final long ENTRY_SPACING_NS = 750_000;
     private static final long MOST_WAITING_BYTES = 4 * Submissions.MOST_PENDING_BYTES;
 
     private final Sequencer sequencer;
     private final Deque<Parcel> waiting = new ArrayDeque<>();
+    private final Spacing spacing;
     private long waitingBytes;
 
-    Intake(Sequencer sequencer) {
+    Intake(Sequencer sequencer, Clock clock, Spacing.Timer timer) {
         this.sequencer = sequencer;
+        spacing = new Spacing(clock, timer, this::proposeNow);
     }
 
     /** A parcel that is dropped here is sent again by its origin, or by its client. */
@@ -46,6 +53,12 @@ final class Intake {
     }
 
     void propose() {
+        if (!waiting.isEmpty() && sequencer.canPropose()) {
+            spacing.request();
+        }
+    }
+
+    private long proposeNow() {
         while (!waiting.isEmpty() && sequencer.canPropose()) {
             List<Parcel> parcels = new ArrayList<>();
             long stopAtBytes = waitingBytes - ENTRY_BYTES;
@@ -58,5 +71,6 @@ final class Intake {
                 throw new IllegalStateException("the sequencer refused an entry that it had room for");
             }
         }
+        return ENTRY_SPACING_NS;
     }
 }

@@ -1,5 +1,6 @@
 package org.shortfall.replica;
 
+
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -90,7 +91,7 @@ public final class Replica {
                 clock.monotonicNs());
 
         long boot = random.nextLong() | 1;
-        intake = new Intake(sequencer);
+        intake = new Intake(sequencer, clock, surroundings::after);
         submissions = new Submissions(boot, self, intake, surroundings);
         desk = new PriceDesk(
                 new PriceDesk.Options(self, Settings.VOTERS, boot, settings.feedClockErrorNs()),

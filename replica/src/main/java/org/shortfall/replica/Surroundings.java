@@ -1,5 +1,6 @@
 package org.shortfall.replica;
 
+
 import java.util.Map;
 
 /** What a replica needs from the process around it. Called on the sequencer's thread. */
@@ -11,6 +12,9 @@ public interface Surroundings {
      * @return false if there was no room for it
      */
     boolean send(int member, byte[] message, boolean urgent);
+
+    /** Runs a task on the sequencer's thread, after a delay. */
+    void after(long delayNs, Runnable task);
 
     /** Message bytes taken for this member since the process started. */
     long bytesSent(int member);

@@ -1,5 +1,7 @@
 package org.shortfall.simulator;
 
+import java.util.concurrent.Executor;
+
 import static org.shortfall.simulator.Timeline.MS;
 
 import java.util.List;
@@ -178,6 +180,12 @@ final class Machine implements Surroundings {
     public boolean send(int member, byte[] message, boolean urgent) {
         network.send(site, member, message, urgent);
         return true;
+    }
+
+    @Override
+    public void after(long delayNs, Runnable task) {
+        Executor thread = stages.sequencer();
+        timeline.after(delayNs, () -> thread.execute(task));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.shortfall.transport;
 
+
 import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -35,6 +36,11 @@ public final class NetworkLoop implements Executor, AutoCloseable {
 
     public Future<?> schedule(Runnable task, long delayNs) {
         return loop.schedule(() -> runGuarded(task), delayNs, TimeUnit.NANOSECONDS);
+    }
+
+    /** Schedules a task that nobody will cancel. */
+    public void after(long delayNs, Runnable task) {
+        var _ = schedule(task, delayNs);
     }
 
     /** Repeats a task until the result is cancelled. Turns missed in a pause are not made up. */

@@ -1,5 +1,8 @@
 package org.shortfall.transport;
 
+import org.shortfall.model.Clock;
+import org.shortfall.model.Spacing;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -24,6 +27,8 @@ final class SocketBundle {
     /** Keeps a burst on many lanes from holding the loop for long. */
     private static final int READS_PER_TURN = 2;
 
+    private static final long SHORT_ROUND_TRIP_NS = 15_000_000;
+    private static final long MAX_HOLD_NS = 1_500_000;
     private static final long ORIGIN_NS = System.nanoTime();
 
     interface Owner {
@@ -39,6 +44,7 @@ final class SocketBundle {
     private final NetworkLoop loop;
     private final Owner owner;
     private final @Nullable Channel[] channels;
+    private final Spacing spacing;
     private boolean refused;
     private boolean pollQueued;
     private boolean closed;
@@ -50,6 +56,7 @@ final class SocketBundle {
         this.bundle = new Bundle(shape, sink);
         this.loop = loop;
         this.owner = owner;
+        spacing = new Spacing(Clock.SYSTEM, loop::after, this::pollAndHold);
         channels = new Channel[shape.lanes()];
     }
 
@@ -125,9 +132,15 @@ final class SocketBundle {
             pollQueued = true;
             loop.execute(() -> {
                 pollQueued = false;
-                poll();
+                spacing.request();
             });
         }
+    }
+
+    /** On a long link a millisecond more is not felt, and saves most of the packets. */
+    private long pollAndHold() {
+        poll();
+        return Math.min(MAX_HOLD_NS, Math.max(0, roundTripNs() - SHORT_ROUND_TRIP_NS) / 8);
     }
 
     private void poll() {
