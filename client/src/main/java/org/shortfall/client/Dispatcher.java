@@ -1,8 +1,5 @@
 package org.shortfall.client;
 
-import org.shortfall.model.Clock;
-import org.shortfall.model.Spacing;
-
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -14,8 +11,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.shortfall.model.Answer;
+import org.shortfall.model.Clock;
 import org.shortfall.model.Input;
 import org.shortfall.model.SettledRange;
+import org.shortfall.model.Spacing;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,6 +1,7 @@
 package org.shortfall.model;
 
 import java.util.function.LongSupplier;
+
 /**
  * Keeps sends some way apart, so that what arrives in between shares a packet. The first after a quiet spell waits for
  * nothing. Confined to one thread.

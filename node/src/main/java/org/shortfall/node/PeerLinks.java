@@ -1,7 +1,5 @@
 package org.shortfall.node;
 
-import org.shortfall.transport.NetworkLoop;
-
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
@@ -17,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.replica.Replica;
 import org.shortfall.replica.Surroundings;
+import org.shortfall.transport.NetworkLoop;
 import org.shortfall.transport.PeerMesh;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,7 +34,7 @@ final class PeerLinks implements Surroundings, PeerMesh.Listener {
     private @Nullable Replica replica;
 
     PeerLinks(String node, Path auditFile, NetworkLoop loop, StageThreads threads, Consumer<String> onDiverged) {
-this.loop = loop;
+        this.loop = loop;
         this.node = node;
         this.auditFile = auditFile;
         this.threads = threads;

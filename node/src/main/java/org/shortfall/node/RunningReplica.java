@@ -1,6 +1,5 @@
 package org.shortfall.node;
 
-
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -49,8 +48,8 @@ final class RunningReplica implements AutoCloseable {
             threads = new StageThreads(node.name(), onFailure);
             Sizing sizing = Sizing.of(cluster.config(), node);
             Stages stages = threads.start(loop, sizing.partitions());
-            PeerLinks links =
-                    new PeerLinks(node.name(), cluster.path().resolve(node.name() + ".audit.log"), loop, threads, onDiverged);
+            PeerLinks links = new PeerLinks(
+                    node.name(), cluster.path().resolve(node.name() + ".audit.log"), loop, threads, onDiverged);
             Supplier<Audit> files = () -> Audit.of(
                     cluster.dataFolder(node), cluster.archiveFolder(node).orElse(null));
             replica = CompletableFuture.supplyAsync(

@@ -8,6 +8,7 @@ final class EpochPacer {
     static final long SHORTEST_NS = 5 * Durations.MS;
     /** Half of all positions move in any round this long, so a shorter one would cost as much, and more often. */
     private static final long SHORTEST_TURN_NS = 3 * Durations.MS;
+
     static final long LONGEST_NS = 50 * Durations.MS;
 
     /** Well above the 10 or so that are in flight when every commit crosses the far link. */
@@ -18,10 +19,17 @@ final class EpochPacer {
     /** Each epoch must be swept, and inputs queue behind them, so more would only add to the wait. */
     static final int MAX_UNSWEPT_EPOCHS = 4;
 
+    /** Fills have the rest of the time. Epochs that took all that they could would keep a queue of fills standing. */
+    private static final double WANTED_BUSY_SHARE = 0.5;
+
+    private static final double STEP = 0.4;
+
     private final IntSupplier unsweptEpochs;
     private final ArrayDeque<Long> uncommittedCutsNs = new ArrayDeque<>();
     private long intervalNs = SHORTEST_NS;
     private int turns = 1;
+    private long samples;
+    private long busySamples;
     private long cutAtNs;
     private boolean firstOfTerm;
 
@@ -49,7 +57,10 @@ final class EpochPacer {
         firstOfTerm = true;
     }
 
+    /** Call every millisecond or so: each call also samples whether the ledger is at work on an epoch. */
     boolean mayCut(long nowNs) {
+        samples++;
+        busySamples += unsweptEpochs.getAsInt() > 0 ? 1 : 0;
         return firstOfTerm
                 || (nowNs - cutAtNs >= intervalNs / turns
                         && uncommittedCutsNs.size() < MAX_UNCOMMITTED_EPOCHS
@@ -63,9 +74,11 @@ final class EpochPacer {
         if (nowNs == cutAtNs) {
             return;
         }
-        // One unswept epoch is the last one, still in progress. Two are a queue.
-        boolean lagging = unsweptEpochs.getAsInt() > (turns + 1) / 2 || uncommittedCutsNs.size() > CONGESTED_EPOCHS;
-        long wantedNs = lagging ? intervalNs + intervalNs / 4 : intervalNs - intervalNs / 8;
+        double busyShare =
+                uncommittedCutsNs.size() > CONGESTED_EPOCHS ? 1 : (double) busySamples / Math.max(1, samples);
+        long wantedNs = (long) (intervalNs * (1 + STEP * (busyShare - WANTED_BUSY_SHARE) / turns));
+        samples = 0;
+        busySamples = 0;
         intervalNs = Math.clamp(wantedNs, Math.max(SHORTEST_NS, turns * SHORTEST_TURN_NS), LONGEST_NS);
         cutAtNs = nowNs;
     }

@@ -144,15 +144,19 @@ class PriceDeskTest {
         shard.time.runMs(1);
         for (int feed = 1; feed <= 2; feed++) {
             int first = 1 + feed;
-            Ticks ticks = ticks(IntStream.range(0, each).mapToObj(i -> new Tick("S" + (first + 2 * i), 2, now())).toArray(Tick[]::new));
+            Ticks ticks = ticks(IntStream.range(0, each)
+                    .mapToObj(i -> new Tick("S" + (first + 2 * i), 2, now()))
+                    .toArray(Tick[]::new));
             leader.publish(FeedMessage.whole("feed" + feed, 1, true, now(), ticks));
         }
         shard.time.runMs(30);
         List<Epoch> turns = shard.epochs().reversed().subList(0, 2);
         assertThat(turns).allSatisfy(epoch -> {
             assertThat(epoch.marks().size()).isEqualTo(each);
-            assertThat(epoch.watermarks()).singleElement().matches(watermark ->
-                    IntStream.range(0, each).allMatch(row -> 1 + epoch.marks().instrument(row) % 2 == watermark.feed()));
+            assertThat(epoch.watermarks())
+                    .singleElement()
+                    .matches(watermark -> IntStream.range(0, each)
+                            .allMatch(row -> 1 + epoch.marks().instrument(row) % 2 == watermark.feed()));
         });
         assertThat(List.of(leader.ageMs(1), leader.ageMs(2))).allMatch(ageMs -> ageMs < 60);
     }

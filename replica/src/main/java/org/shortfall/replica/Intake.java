@@ -1,14 +1,13 @@
 package org.shortfall.replica;
 
-import org.shortfall.model.Clock;
-import org.shortfall.model.Spacing;
-
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import org.shortfall.consensus.Sequencer;
+import org.shortfall.model.Clock;
+import org.shortfall.model.Spacing;
 import org.shortfall.protocol.Parcel;
 
 /** The leader's queue of parcels, packed into entries in the order in which they came. */

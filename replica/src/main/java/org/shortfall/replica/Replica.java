@@ -1,6 +1,5 @@
 package org.shortfall.replica;
 
-
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.Executor;

@@ -1,6 +1,5 @@
 package org.shortfall.replica;
 
-
 import java.util.Map;
 
 /** What a replica needs from the process around it. Called on the sequencer's thread. */

@@ -1,11 +1,10 @@
 package org.shortfall.simulator;
 
-import java.util.concurrent.Executor;
-
 import static org.shortfall.simulator.Timeline.MS;
 
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.shortfall.audit.Audit;
 import org.shortfall.consensus.Settings;

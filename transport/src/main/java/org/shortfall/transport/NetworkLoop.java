@@ -1,6 +1,5 @@
 package org.shortfall.transport;
 
-
 import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;

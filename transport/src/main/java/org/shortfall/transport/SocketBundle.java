@@ -1,8 +1,5 @@
 package org.shortfall.transport;
 
-import org.shortfall.model.Clock;
-import org.shortfall.model.Spacing;
-
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -15,6 +12,8 @@ import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Clock;
+import org.shortfall.model.Spacing;
 import org.shortfall.transport.bundle.Bundle;
 import org.shortfall.transport.bundle.Shape;
 import org.shortfall.transport.bundle.Wire;
