@@ -18,8 +18,8 @@ shortfall. The machine was shared, with a load average near 115. Only the last o
 
 A seventh plain read hung for 60 s. At the time, a race in accepting connections could drop their first bytes.
 
-With that list the page made 33–37 calls a second, kept the browser's main thread 13–14% busy, held 14–25 MiB, and had no
-task longer than 50 ms (three samples of 5 s, headless Chromium at 1440 by 800).
+With that list the page made about 35 calls a second, kept the browser's main thread 11–12% busy, held 12–22 MiB, and had no
+task longer than 50 ms (three samples of 5 s, headless Chromium at 1440 by 800, load average near 45).
 
 The price is order. An account out of view that gets much worse rises only at the next ranking, so the page says how long
 ago that was.
@@ -51,6 +51,7 @@ clocks jumps, and resumes from the last event.
 | One slow breakdown hatched half the screen while the account's answer was fresh | It says its age, and is hatched only if the account is stale |
 | A cut-off site said "No input is waiting", unmarked | Suspense is as stale as the page |
 | A node's explanation, in a narrow column, pushed the other nodes out of view | That panel takes the spare width |
+| Rows stood out of order, some at 0.00, as figures changed between two sorts half a second apart | Every drawing sorts |
 | Two blank rows at row 20,000, as rows were 24.05 pixels high | Rows are whole pixels |
 
 ## Smaller choices

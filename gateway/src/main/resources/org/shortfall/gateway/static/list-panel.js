@@ -4,9 +4,8 @@ import { grouped } from "./decimal.js";
 import { byId, setText } from "./dom.js";
 import { ListReader } from "./list-reader.js";
 import { ListRows } from "./list-rows.js";
-import { msSince, now, secondsSince } from "./time.js";
+import { secondsSince } from "./time.js";
 
-const SORT_INTERVAL_MS = 500;
 /** Rows just out of view are read too, so that they are fresh when they move into it. */
 const SPARE_ROWS = 10;
 /** Far down a long list, neighbours differ by cents: each fresh figure would send its row out of view. */
@@ -21,7 +20,6 @@ export class ListPanel {
   #search = byId("search").elements.account;
   #entries = [];
   #inView = [];
-  #sortedAt = null;
   #rankProblem = "";
 
   constructor(api, watchlist, selection, redraw) {
@@ -44,7 +42,7 @@ export class ListPanel {
 
   draw(connected) {
     const held = this.#rows.first > HELD_BELOW_ROW;
-    if (!held && msSince(this.#sortedAt) > SORT_INTERVAL_MS) this.#sort();
+    if (!held) this.#sort();
     if (this.#selection.account === null && this.#entries.length > 0) {
       this.#selection.open(this.#entries[0].answer.account);
     }
@@ -58,7 +56,6 @@ export class ListPanel {
 
   #sort() {
     this.#entries = this.#watchlist.ranked(this.#search.value);
-    this.#sortedAt = now();
   }
 
   #backToTop() {

@@ -13,7 +13,7 @@ import { offerThemes } from "./theme.js";
 import { drawTopBar } from "./top-bar.js";
 import { Watchlist } from "./watchlist.js";
 
-const DRAW_INTERVAL_MS = 200;
+const DRAW_INTERVAL_MS = 250;
 
 offerThemes();
 const api = new Api(await signIn(), (reason) => signOut(`The node refused: ${reason}.`));

@@ -26,13 +26,16 @@ public final class Demo {
     private static final long LONGEST_DARK_NS = 10 * Schedule.NS_PER_S;
     private static final long FRAME_NS = 250_000_000;
 
+    /** A benchmark's probes cross every second, and nobody could read a list that did so. */
+    private static final int PROBE_SLOWDOWN = 30;
+
     private final Workload workload;
     private final Screen screen;
     private final Consumer<String> onConsoleUrl;
 
     /** @param onConsoleUrl takes a URL that signs in to the console, once the book is loaded */
     public Demo(BookShape book, Screen screen, Consumer<String> onConsoleUrl) {
-        this.workload = new Workload(book);
+        this.workload = new Workload(book, PROBE_SLOWDOWN);
         this.screen = screen;
         this.onConsoleUrl = onConsoleUrl;
     }

@@ -17,7 +17,7 @@ public final class Probes {
     private final long[] halfPeriodsNs;
     private final long[] firstStepsNs;
 
-    Probes(BookShape shape, Instruments instruments) {
+    Probes(BookShape shape, Instruments instruments, int slowdown) {
         this.instruments = instruments;
         int count = shape.probes();
         Dice dice = shape.dice("probes");
@@ -29,9 +29,11 @@ public final class Probes {
         halfPeriodsNs = IntStream.range(0, count)
                 .mapToLong(
                         probe -> Math.round((probe == 0 ? 0.25 : 1) * dice.between(probe, 900_000, 1_100_000)) * 1_000)
+                .map(ns -> ns * slowdown)
                 .toArray();
         firstStepsNs = IntStream.range(0, count)
                 .mapToLong(probe -> Math.round(dice.between(-1 - probe, 200_000, 2_000_000)) * 1_000)
+                .map(ns -> ns * slowdown)
                 .toArray();
     }
 

@@ -14,10 +14,15 @@ public final class Workload {
     private final double totalTickWeight;
 
     public Workload(BookShape shape) {
+        this(shape, 1);
+    }
+
+    /** @param probeSlowdown how many times less often than for a benchmark the {@link Probes} cross */
+    public Workload(BookShape shape, int probeSlowdown) {
         this.shape = shape;
         instruments = new Instruments(shape);
         accounts = new Accounts(shape);
-        probes = new Probes(shape, instruments);
+        probes = new Probes(shape, instruments, probeSlowdown);
         positions = new Positions(shape, instruments, accounts, probes);
         double[] weights = IntStream.range(0, instruments.probes.first())
                 .mapToDouble(instruments::tickWeight)
