@@ -26,8 +26,12 @@ final class Dispatcher implements Effects {
     private final IntArrayList markedInstruments = new IntArrayList();
     private final LongArrayList marks = new LongArrayList();
     private Settlements expiries = new Settlements();
+    private @Nullable EpochMarks epochMarks;
     private int input = -1;
     private boolean hasOpenings;
+
+    @SuppressWarnings("ArrayRecordComponent")
+    private record EpochMarks(int[] instruments, long[] prices) {}
 
     Dispatcher(Partitions partitions, LedgerListener listener) {
         this.partitions = partitions;
@@ -40,7 +44,7 @@ final class Dispatcher implements Effects {
      * Ends the body. Returns whether its receipt must wait for the partitions: they judge opening positions, and a change
      * of terms can cost them so much that its sender should feel it.
      */
-    boolean send(Tag before, Tag after, Verdicts verdicts) {
+    boolean send(Tag before, Tag after, Verdicts verdicts, boolean willSweep) {
         boolean provisional = hasOpenings;
         if (!expiries.isEmpty()) {
             toEveryMarket(expiries::closeAll);
@@ -49,15 +53,18 @@ final class Dispatcher implements Effects {
         for (int index = 0; index < changes.length; index++) {
             Changes share = changes[index];
             if (share != null) {
-                latestRowCounts[index] = share.rowCount();
                 provisional |= share.movesMarket();
-                partitions
-                        .all()
-                        .get(index)
-                        .submit(before, after, share.movesMarket(), book -> share.applyTo(book, verdicts));
+                Partition partition = partitions.all().get(index);
+                if (willSweep && epochMarks != null && share.rowCount() == 1) {
+                    partition.reprice(before, after, epochMarks.instruments(), epochMarks.prices());
+                } else {
+                    latestRowCounts[index] = share.rowCount();
+                    partition.submit(before, after, share.movesMarket(), book -> share.applyTo(book, verdicts));
+                }
             }
         }
         Arrays.fill(changes, null);
+        epochMarks = null;
         input = -1;
         hasOpenings = false;
         return provisional;
@@ -129,6 +136,7 @@ final class Dispatcher implements Effects {
         long[] prices = marks.toLongArray();
         markedInstruments.clear();
         marks.clear();
+        epochMarks = new EpochMarks(instruments, prices);
         toEveryMarket(book -> book.setMarks(instruments, prices, instruments.length));
     }
 

@@ -68,7 +68,7 @@ public final class Ledger {
     private boolean publish(Verdicts verdicts) {
         Tag before = applied;
         Tag after = state.tag();
-        boolean provisional = dispatcher.send(before, after, verdicts);
+        boolean provisional = dispatcher.send(before, after, verdicts, !catchingUp);
         if (after.epoch() != before.epoch()) {
             if (catchingUp) {
                 stream.skip();
@@ -241,7 +241,7 @@ public final class Ledger {
     public void restore(byte[] chunk, Runnable taken) {
         front.execute(() -> {
             state.restore(chunk);
-            dispatcher.send(applied, applied, new Verdicts(0));
+            dispatcher.send(applied, applied, new Verdicts(0), false);
             partitions.whenApplied(applied, taken);
         });
     }

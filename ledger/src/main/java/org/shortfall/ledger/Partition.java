@@ -2,30 +2,42 @@ package org.shortfall.ledger;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.shortfall.margin.Book;
 import org.shortfall.margin.Pass;
 import org.shortfall.model.Tag;
 
 /**
- * A share of the accounts, on its own executor. It takes steps in journal order. A step that moves the market waits
- * until no pass needs the marks as they are, and later steps wait with it; reads that need none of them go ahead.
+ * A share of the accounts, on its own executor. It takes steps in journal order, each as a task of its own, so a read
+ * waits only for the steps that it needs. A step that moves the market waits until no pass needs the marks as they are,
+ * and later steps wait with it.
  */
 final class Partition {
-    /** {@code before} is the last tag for which the book is right until this step runs. */
-    private record Step(Tag before, boolean movesMarket, Consumer<Book> action) {}
+    /**
+     * @param before the last tag for which the book is right until this step has ended
+     * @param advance does some of it, and says whether that was all
+     */
+    private record Step(Tag before, boolean movesMarket, BooleanSupplier advance) {}
+
+    private record Read(Tag sent, long atLeastPosition, BiConsumer<Book, Tag> reader) {}
 
     private final Executor executor;
     private final int index;
     private final int partitionCount;
     private final Book book = new Book();
     private final Queue<Step> waiting = new ArrayDeque<>();
+    private final Queue<Read> reads = new PriorityQueue<>(Comparator.comparingLong(Read::atLeastPosition));
     private final List<Pass> passes = new ArrayList<>();
+    private final Runnable work = this::work;
     private Tag received;
+    private boolean workScheduled;
 
     Partition(Executor executor, int index, int partitionCount, Tag start) {
         this.executor = executor;
@@ -41,26 +53,45 @@ final class Partition {
 
     /** From the front: a step that takes the book from one tag to another. Bodies that don't touch it send none. */
     void submit(Tag before, Tag after, boolean movesMarket, Consumer<Book> action) {
+        submit(after, new Step(before, movesMarket, () -> {
+            action.accept(book);
+            return true;
+        }));
+    }
+
+    /** From the front: a step that only sets marks. Reads at the tag before it go between its slices. */
+    void reprice(Tag before, Tag after, int[] instruments, long[] marks) {
+        submit(after, new Step(before, true, () -> book.reprice(instruments, marks, Book.MARKS_IN_SLICE)));
+    }
+
+    private void submit(Tag after, Step step) {
         executor.execute(() -> {
             received = after;
-            waiting.add(new Step(before, movesMarket, action));
-            runSteps();
+            waiting.add(step);
+            scheduleWork();
         });
     }
 
     /** From any thread. The front had sent every step up to {@code sent} before this call. */
     void read(Tag sent, long atLeastPosition, BiConsumer<Book, Tag> reader) {
         executor.execute(() -> {
-            Tag latest = sent.position() > received.position() ? sent : received;
-            Step next = waiting.peek();
-            if (next == null) {
-                reader.accept(book, latest);
-            } else if (next.before.position() >= atLeastPosition) {
-                reader.accept(book, next.before);
-            } else {
-                waiting.add(new Step(latest, false, _ -> reader.accept(book, latest)));
+            Read read = new Read(sent, atLeastPosition, reader);
+            if (!answer(read)) {
+                reads.add(read);
             }
         });
+    }
+
+    private boolean answer(Read read) {
+        Step next = waiting.peek();
+        if (next == null) {
+            read.reader.accept(book, read.sent.position() > received.position() ? read.sent : received);
+        } else if (next.before.position() >= read.atLeastPosition) {
+            read.reader.accept(book, next.before);
+        } else {
+            return false;
+        }
+        return true;
     }
 
     /** From any thread, between steps, whether or not any are waiting. */
@@ -81,15 +112,29 @@ final class Partition {
         } else {
             executor.execute(() -> slice(pass, done));
         }
-        runSteps();
+        scheduleWork();
     }
 
-    private void runSteps() {
-        for (Step step = waiting.peek(); step != null; step = waiting.peek()) {
-            if (step.movesMarket && passes.stream().anyMatch(Pass::usesMarks)) {
-                return;
-            }
-            waiting.remove().action.accept(book);
+    private void scheduleWork() {
+        if (!workScheduled && canWork()) {
+            workScheduled = true;
+            executor.execute(work);
         }
+    }
+
+    private boolean canWork() {
+        Step next = waiting.peek();
+        return next != null && !(next.movesMarket && passes.stream().anyMatch(Pass::usesMarks));
+    }
+
+    private void work() {
+        workScheduled = false;
+        if (waiting.element().advance.getAsBoolean()) {
+            waiting.remove();
+            while (!reads.isEmpty() && answer(reads.element())) {
+                reads.remove();
+            }
+        }
+        scheduleWork();
     }
 }

@@ -5,11 +5,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import org.shortfall.ledger.snapshot.Chunk;
 import org.shortfall.ledger.snapshot.ChunkWriter;
 import org.shortfall.ledger.snapshot.FrozenSections;
 import org.shortfall.ledger.snapshot.Part;
 import org.shortfall.margin.Book;
+import org.shortfall.margin.FrozenAccount;
 import org.shortfall.margin.Pass;
 import org.shortfall.model.Tag;
 import org.shortfall.protocol.ByteWriter;
@@ -17,7 +19,8 @@ import org.shortfall.protocol.ByteWriter;
 /**
  * Writes one snapshot while the shard carries on: first the front's frozen sections, then the partitions' accounts. The
  * front hands out every slice of the work, and only while the sink keeps up. An account that is about to change is
- * written out of turn and held, so a stalled sink costs at most one copy of the accounts.
+ * frozen out of turn, so a stalled sink costs at most one copy of the accounts. Accounts are encoded from the start,
+ * since a frozen one makes its fills copy pages, and their chunks are held until the sections are written.
  */
 final class SnapshotJob {
     private static final int MOST_UNWRITTEN_CHUNKS = 16;
@@ -31,6 +34,7 @@ final class SnapshotJob {
     private final Tag tag;
     private final FrozenSections sections;
     private final Queue<Chunk> ready = new ArrayDeque<>();
+    private final Queue<Chunk> held = new ArrayDeque<>();
     private final Queue<Share> idle = new ArrayDeque<>();
     private int unfinishedShares;
     private int unwrittenChunks;
@@ -58,6 +62,10 @@ final class SnapshotJob {
     }
 
     private void proceed() {
+        if (sections.isWritten()) {
+            ready.addAll(held);
+            held.clear();
+        }
         while (unwrittenChunks < MOST_UNWRITTEN_CHUNKS && !ready.isEmpty()) {
             Chunk chunk = ready.remove();
             hash += chunk.hash();
@@ -66,12 +74,11 @@ final class SnapshotJob {
         if (unwrittenChunks >= MOST_UNWRITTEN_CHUNKS || finished) {
             return;
         }
+        idle.forEach(share -> share.partition.execute(share::slice));
+        idle.clear();
         if (!sections.isWritten()) {
             queueSliceOfSections();
-        } else if (unfinishedShares > 0) {
-            idle.forEach(share -> share.partition.execute(share::slice));
-            idle.clear();
-        } else {
+        } else if (unfinishedShares == 0) {
             finished = true;
             write(Chunk.last(hash));
             sink.finish(tag, hash);
@@ -102,7 +109,7 @@ final class SnapshotJob {
     }
 
     private void sliced(Share share, List<Chunk> chunks, boolean isLast) {
-        ready.addAll(chunks);
+        held.addAll(chunks);
         if (isLast) {
             unfinishedShares--;
         } else {
@@ -111,24 +118,36 @@ final class SnapshotJob {
         proceed();
     }
 
-    /** One partition's accounts. It runs on that partition's executor. */
+    private record Frozen(int id, FrozenAccount account) {}
+
+    /** One partition's accounts. A slice is frozen on the partition's executor, and then encoded on the sink's. */
     private final class Share {
         private final Partition partition;
+        private final Pass pass;
+        private List<Frozen> frozen = new ArrayList<>();
+
         private final List<Chunk> chunks = new ArrayList<>();
         private final ChunkWriter writer = new ChunkWriter(Part.HOLDINGS, chunks::add);
-        private final Pass pass;
+        private final Function<FrozenAccount, byte[]> encoder = FrozenAccount.writer();
+        private final ByteWriter item = new ByteWriter();
 
         Share(Partition partition, Book book) {
             this.partition = partition;
-            ByteWriter item = new ByteWriter();
-            pass = book.visitEveryone(local -> {
-                byte[] holdings = book.write(local);
-                writer.add(item.clear().varint(partition.accountId(local)).raw(holdings, 0, holdings.length));
-            });
+            pass = book.visitEveryone(local -> frozen.add(new Frozen(partition.accountId(local), book.freeze(local))));
         }
 
         void slice() {
             boolean isLast = pass.advance(Pass.SLICE);
+            List<Frozen> slice = frozen;
+            frozen = new ArrayList<>();
+            sink.offload(() -> encode(slice, isLast));
+        }
+
+        private void encode(List<Frozen> slice, boolean isLast) {
+            for (Frozen one : slice) {
+                byte[] holdings = encoder.apply(one.account());
+                writer.add(item.clear().varint(one.id()).raw(holdings, 0, holdings.length));
+            }
             if (isLast) {
                 writer.flush();
             }

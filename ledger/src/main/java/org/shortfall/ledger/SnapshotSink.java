@@ -10,6 +10,11 @@ public interface SnapshotSink {
     /** The ledger slows the snapshot, never the shard, while a few chunks still owe {@code written} (any thread). */
     void write(byte[] chunk, Runnable written);
 
+    /** Runs encoding work, from any thread. A sink for a live shard moves it to where it delays no input. */
+    default void offload(Runnable work) {
+        work.run();
+    }
+
     /** Follows the last chunk. Replicas in the same state have the same hash, however they came to it. */
     void finish(Tag tag, long stateHash);
 }

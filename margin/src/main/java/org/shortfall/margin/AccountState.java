@@ -11,7 +11,7 @@ import org.shortfall.model.Method;
 
 /** The replicated facts of one account. Nothing here depends on terms or marks. */
 final class AccountState {
-    final Lots lots = new Lots();
+    final Lots lots;
     final PastLots pastLots = new PastLots();
     Method method;
     boolean incomplete;
@@ -20,7 +20,22 @@ final class AccountState {
     private final SortedMap<Integer, Balance> foreign = new TreeMap<>();
 
     AccountState(Method method) {
+        this(method, new Lots());
+    }
+
+    private AccountState(Method method, Lots lots) {
         this.method = method;
+        this.lots = lots;
+    }
+
+    /** See {@link Lots#freeze}. */
+    AccountState freeze() {
+        AccountState copy = new AccountState(method, lots.freeze());
+        copy.incomplete = incomplete;
+        copy.usd.set(usd);
+        foreign.forEach((currency, balance) -> copy.cash(currency).set(balance));
+        pastLots.all().forEach(copy.pastLots::put);
+        return copy;
     }
 
     Balance cash(int currency) {

@@ -22,6 +22,11 @@ final class Balance {
         spilled = fits ? BigInteger.ZERO : total;
     }
 
+    void set(Balance other) {
+        narrow = other.narrow;
+        spilled = other.spilled;
+    }
+
     long touch() {
         return narrow;
     }

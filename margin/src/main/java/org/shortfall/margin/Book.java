@@ -28,6 +28,8 @@ import org.shortfall.model.Method;
 public final class Book {
     /** The most fills that may be expected before a {@link #prefetch}. */
     public static final int PREFETCH_FILLS = 64;
+    /** About 100 microseconds of {@link #reprice}. */
+    public static final int MARKS_IN_SLICE = 192;
 
     /** What reaching an account costs, and what building its exposure costs for each lot, in {@link Pass}'s units. */
     private static final int ACCOUNT_WORK = 100;
@@ -97,6 +99,18 @@ public final class Book {
         for (int i = 0; i < count; i++) {
             move(changed[i], marks[i]);
         }
+    }
+
+    /**
+     * Sets an epoch's marks and brings every account up to them, about {@code most} at a time. Call it with the same
+     * arrays until it returns true. Until then the book shows the old marks, and may be read but not changed.
+     */
+    public boolean reprice(int[] changed, long[] marks, int most) {
+        if (!engine.isRepricing()) {
+            passes.forEach(Pass::beforeMarksChange);
+            Arrays.stream(changed).forEach(this::requireDefined);
+        }
+        return engine.reprice(changed, marks, most);
     }
 
     /** A live view, for {@link Reference} on this book's thread. */
@@ -229,6 +243,11 @@ public final class Book {
         return codec.write(account(account));
     }
 
+    /** Far quicker than {@link #write}, whose work it leaves to another thread. */
+    public FrozenAccount freeze(int account) {
+        return new FrozenAccount(account(account));
+    }
+
     /** Defines a new account from what {@link #write} gave, and leaves {@code bytes} just after it. */
     public void read(int account, ByteBuffer bytes) {
         if (hasAccount(account)) {
@@ -329,10 +348,14 @@ public final class Book {
         engine.cashMoved(account, currency, amount);
     }
 
-    private void move(int instrument, long mark) {
+    private void requireDefined(int instrument) {
         if (!instruments.isDefined(instrument)) {
             throw new IllegalArgumentException("instrument " + instrument + " is not defined");
         }
+    }
+
+    private void move(int instrument, long mark) {
+        requireDefined(instrument);
         instruments.setMark(instrument, mark);
         engine.markMoved(instrument);
     }

@@ -122,10 +122,22 @@ final class ByInstrument {
             }
             fetch(count);
             for (int i = 0; i < count; i++) {
-                apply(batch[i]);
+                apply(batch[i], instruments.mark(batch[i]));
             }
         }
         moved.clear();
+    }
+
+    /** Brings the totals to a run of marks that are about to become the latest. */
+    void applyAhead(int[] changed, long[] marks, int from, int to) {
+        for (int first = from; first < to; first += BATCH) {
+            int count = Math.min(BATCH, to - first);
+            System.arraycopy(changed, first, batch, 0, count);
+            fetch(count);
+            for (int i = 0; i < count; i++) {
+                apply(batch[i], marks[first + i]);
+            }
+        }
     }
 
     /**
@@ -163,9 +175,8 @@ final class ByInstrument {
         return listed + 1;
     }
 
-    private void apply(int instrument) {
+    private void apply(int instrument, long mark) {
         long oldMark = appliedMarks[instrument];
-        long mark = instruments.mark(instrument);
         if (mark == oldMark) {
             return;
         }

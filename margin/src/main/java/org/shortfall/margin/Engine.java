@@ -18,13 +18,16 @@ import org.shortfall.model.Method;
 final class Engine {
     private final Instruments instruments;
     private final Totals totals = new Totals();
+    private final Totals beforeRepricing = new Totals();
     private final ByInstrument index;
     private final IntToLongFunction latestMarks;
     /** Accounts that a sweep cannot judge by one sleeve, as they have other currencies or are not followed. */
     private final BitSet irregular = new BitSet();
 
+    private final BitSet unfollowed = new BitSet();
     private final BitSet withSetAside = new BitSet();
     private @Nullable Exposure[] exposures = new Exposure[0];
+    private int repriced;
 
     private record Held(int account, boolean byPortfolio, int instrument, long quantity) {}
 
@@ -48,6 +51,7 @@ final class Engine {
             exposure.close();
         }
         exposures[account] = null;
+        unfollowed.set(account);
         irregular.set(account);
     }
 
@@ -138,11 +142,40 @@ final class Engine {
         withSetAside.clear();
     }
 
+    boolean isRepricing() {
+        return repriced > 0;
+    }
+
+    /** See {@link Book#reprice}. The totals run ahead of the latest marks, so values come from a copy. */
+    boolean reprice(int[] changed, long[] marks, int most) {
+        // An account could not be built while the totals are between two sets of marks.
+        int end = unfollowed.isEmpty() ? Math.min(changed.length, repriced + most) : changed.length;
+        if (!isRepricing()) {
+            index.applyMarks();
+            if (end < changed.length) {
+                totals.copyTo(beforeRepricing);
+            }
+        }
+        index.applyAhead(changed, marks, repriced, end);
+        repriced = end < changed.length ? end : 0;
+        if (isRepricing()) {
+            return false;
+        }
+        for (int i = 0; i < changed.length; i++) {
+            instruments.setMark(changed[i], marks[i]);
+        }
+        return true;
+    }
+
     Valuation value(int account, AccountState state) {
+        if (isRepricing()) {
+            return followed(account).value(beforeRepricing, latestMarks);
+        }
         index.applyMarks();
         Exposure exposure = exposures[account];
         if (exposure == null) {
             exposure = exposures[account] = new Exposure(index, account, state);
+            unfollowed.clear(account);
             irregular.clear(account);
             noteIfIrregular(account, exposure);
         }
@@ -161,7 +194,7 @@ final class Engine {
         private final BitSet leftOut = (BitSet) withSetAside.clone();
 
         private Copy() {
-            irregular.stream().filter(account -> !follows(account)).forEach(leftOut::set);
+            leftOut.or(unfollowed);
         }
 
         /** Those of the accounts that the totals do not cover, and that must be valued before a mark moves. */

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An account's quantities, sorted by instrument and then book, so that a snapshot needs no sort. They lie in small
  * pages, so that no change moves more than one page. A lot at zero is kept only if it has had its opening position.
+ *
+ * <p>A frozen copy shares the pages. While one is in use, a page is copied before its first change.
  */
 final class Lots {
     /** Stands for a quantity that does not fit a long. */
@@ -21,14 +23,29 @@ final class Lots {
     private static final int PAGE_LOTS = 32;
     private static final long OPENED = 1;
 
-    /** Each holds its count of lots, then a key and a quantity for each. Only a sole page may be empty. */
-    private long[][] pages = {new long[1]};
+    /**
+     * Each holds a header, then a key and a quantity for each lot. The header's low half counts the lots, and its high
+     * half is {@link #freezes} as of when the page was last copied. Only a sole page may be empty.
+     */
+    private long[][] pages;
     /** The least key that belongs in each page. */
-    private long[] floors = {0};
+    private long[] floors;
 
-    private int pageCount = 1;
+    private int pageCount;
     private int size;
     private @Nullable Map<Long, BigInteger> wideQuantities;
+    private int freezes;
+    private volatile int thaws;
+
+    Lots() {
+        this(new long[][] {new long[1]}, new long[1]);
+    }
+
+    private Lots(long[][] pages, long[] floors) {
+        this.pages = pages;
+        this.floors = floors;
+        pageCount = pages.length;
+    }
 
     @FunctionalInterface
     interface Visitor {
@@ -48,6 +65,19 @@ final class Lots {
 
     int size() {
         return size;
+    }
+
+    /** A copy that another thread may read until it calls {@link #thaw} on the original. */
+    Lots freeze() {
+        freezes++;
+        Lots copy = new Lots(Arrays.copyOf(pages, pageCount), Arrays.copyOf(floors, pageCount));
+        copy.size = size;
+        copy.wideQuantities = wideQuantities == null ? null : Map.copyOf(wideQuantities);
+        return copy;
+    }
+
+    synchronized void thaw() {
+        thaws++;
     }
 
     void add(int instrument, int book, long quantity) {
@@ -74,7 +104,7 @@ final class Lots {
         if ((pages[page][at] & OPENED) != 0) {
             return false;
         }
-        pages[page][at] |= OPENED;
+        toChange(page)[at] |= OPENED;
         add(instrument, book, quantity);
         return true;
     }
@@ -218,9 +248,18 @@ final class Lots {
         return at < end && (page[at] & ~OPENED) == key ? at : ~at;
     }
 
+    private long[] toChange(int page) {
+        long[] lots = pages[page];
+        if (thaws != freezes && lots[0] >>> 32 != freezes) {
+            lots = pages[page] = lots.clone();
+            lots[0] = (long) freezes << 32 | (int) lots[0];
+        }
+        return lots;
+    }
+
     private void store(int page, int at, long key, long quantity) {
         if (at >= 0) {
-            long[] lots = pages[page];
+            long[] lots = toChange(page);
             lots[at] |= key;
             lots[at + 1] = quantity;
             if (quantity == 0 && (lots[at] & OPENED) == 0) {
@@ -232,9 +271,9 @@ final class Lots {
     }
 
     private void insert(int page, int at, long key, long quantity) {
-        long[] lots = pages[page];
+        long[] lots = toChange(page);
         int end = end(lots);
-        if (lots[0] == PAGE_LOTS) {
+        if ((int) lots[0] == PAGE_LOTS) {
             // A run of ascending keys leaves full pages behind it.
             int cut = at == end && page == pageCount - 1 ? end : 1 + PAGE_LOTS;
             split(page, cut, cut == end ? key : lots[cut]);
@@ -274,7 +313,7 @@ final class Lots {
         System.arraycopy(lots, at + 2, lots, at, end(lots) - at - 2);
         lots[0]--;
         size--;
-        if (lots[0] == 0 && pageCount > 1) {
+        if ((int) lots[0] == 0 && pageCount > 1) {
             pageCount--;
             System.arraycopy(pages, page + 1, pages, page, pageCount - page);
             System.arraycopy(floors, page + 1, floors, page, pageCount - page);

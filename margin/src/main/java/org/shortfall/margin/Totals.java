@@ -62,10 +62,19 @@ final class Totals {
     /** Only for reading totals. */
     Totals copy() {
         Totals copy = new Totals();
-        copy.cells = Arrays.copyOf(cells, 2 * sleeves);
-        copy.spilled.putAll(spilled);
-        copy.wideSleeves.or(wideSleeves);
+        copyTo(copy);
         return copy;
+    }
+
+    void copyTo(Totals copy) {
+        if (copy.cells.length < 2 * sleeves) {
+            copy.cells = new long[cells.length];
+        }
+        System.arraycopy(cells, 0, copy.cells, 0, 2 * sleeves);
+        copy.spilled.clear();
+        copy.spilled.putAll(spilled);
+        copy.wideSleeves.clear();
+        copy.wideSleeves.or(wideSleeves);
     }
 
     int account(int sleeve) {

@@ -183,9 +183,18 @@ final class RandomDay {
         long[] marks = new long[changed.length];
         for (int i = 0; i < changed.length; i++) {
             marks[i] = inputs.nextMark(plain.listing(changed[i]));
+        }
+        if (random.nextBoolean()) {
+            book.setMarks(changed, marks, changed.length);
+        } else {
+            while (!book.reprice(changed, marks, 1)) {
+                int account = random.nextInt(accounts);
+                assertThat(book.value(account)).isEqualTo(plain.value(account));
+            }
+        }
+        for (int i = 0; i < changed.length; i++) {
             plain.setMark(changed[i], marks[i]);
         }
-        book.setMarks(changed, marks, changed.length);
         assertThat(sweep.isDone()).isTrue();
         finishSweep();
         if (random.nextInt(10) > 0) {

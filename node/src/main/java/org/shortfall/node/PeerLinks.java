@@ -72,6 +72,7 @@ final class PeerLinks implements Surroundings, PeerMesh.Listener {
     @Override
     public void measure(Map<String, Long> counters, Map<String, Long> gauges) {
         ProcessFigures.addTo(counters, gauges);
+        threads.measure(gauges);
     }
 
     @Override

@@ -2,6 +2,8 @@ package org.shortfall.node;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -15,7 +17,10 @@ final class StageThreads implements AutoCloseable {
     private final String node;
     private final Consumer<Throwable> onFailure;
     private final List<ExecutorService> threads = new ArrayList<>();
+    private final List<Timing> timings = new CopyOnWriteArrayList<>();
     private volatile boolean stopped;
+
+    private record Timing(String gauge, LongestTask task) {}
 
     StageThreads(String node, Consumer<Throwable> onFailure) {
         this.node = node;
@@ -24,7 +29,7 @@ final class StageThreads implements AutoCloseable {
 
     Stages start(Executor sequencer, int partitions) {
         return new Stages(
-                guarded(sequencer),
+                guarded("sequencer", sequencer),
                 thread("journal"),
                 thread("snapshots"),
                 thread("ledger"),
@@ -48,6 +53,11 @@ final class StageThreads implements AutoCloseable {
         }
     }
 
+    void measure(Map<String, Long> gauges) {
+        long nowNs = System.nanoTime();
+        timings.forEach(timing -> gauges.merge(timing.gauge, timing.task.longestNs(nowNs) / 1000, Math::max));
+    }
+
     /** Waits for the tasks that are running, and drops the rest. */
     @Override
     public void close() {
@@ -59,13 +69,19 @@ final class StageThreads implements AutoCloseable {
         ExecutorService thread = Executors.newSingleThreadExecutor(
                 Thread.ofPlatform().daemon().name(node + "-" + stage).factory());
         threads.add(thread);
-        return guarded(thread);
+        return guarded(stage.replaceFirst("-.*", ""), thread);
     }
 
-    private Executor guarded(Executor executor) {
+    private Executor guarded(String kind, Executor executor) {
+        LongestTask longest = new LongestTask(System.nanoTime());
+        timings.add(new Timing("longest_" + kind + "_task_us", longest));
         return task -> {
             try {
-                executor.execute(() -> run(task));
+                executor.execute(() -> {
+                    long startedNs = System.nanoTime();
+                    run(task);
+                    longest.note(startedNs, System.nanoTime());
+                });
             } catch (RejectedExecutionException e) {
                 if (!stopped) {
                     throw e;

@@ -78,6 +78,11 @@ final class SnapshotTaker {
         }
 
         @Override
+        public void offload(Runnable work) {
+            stages.snapshots().execute(work);
+        }
+
+        @Override
         public void finish(Tag tag, long stateHash) {
             // An entry can commit on the other two disks, and be applied here, before this disk has it.
             journal.whenDurable(() -> stages.snapshots().execute(() -> publish(id(tag), stateHash)));

@@ -1,0 +1,62 @@
+package org.shortfall.margin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.shortfall.model.Method;
+
+class FrozenAccountTest {
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Moment(FrozenAccount frozen, byte[] bytes) {}
+
+    @Test
+    void isWrittenAsItWasWhateverHappensLater() {
+        for (int seed = 0; seed < 20; seed++) {
+            SplittableRandom random = new SplittableRandom(seed);
+            AccountState account = new AccountState(Method.PORTFOLIO);
+            List<Moment> unwritten = new ArrayList<>();
+            for (int step = 0; step < 20_000; step++) {
+                change(account, 1 + 20 * seed, random);
+                if (random.nextInt(200) == 0) {
+                    unwritten.add(new Moment(new FrozenAccount(account), new AccountCodec().write(account)));
+                } else if (!unwritten.isEmpty() && random.nextInt(100) == 0) {
+                    Moment moment = unwritten.remove(random.nextInt(unwritten.size()));
+                    assertThat(FrozenAccount.writer().apply(moment.frozen()))
+                            .as("seed %d", seed)
+                            .isEqualTo(moment.bytes());
+                }
+            }
+        }
+    }
+
+    @Test
+    void cannotBeWrittenTwice() {
+        FrozenAccount frozen = new FrozenAccount(new AccountState(Method.RULES));
+        var _ = FrozenAccount.writer().apply(frozen);
+        assertThatIllegalStateException()
+                .isThrownBy(() -> FrozenAccount.writer().apply(frozen));
+    }
+
+    private static void change(AccountState account, int instruments, SplittableRandom random) {
+        int instrument = random.nextInt(instruments);
+        int book = random.nextInt(2);
+        switch (random.nextInt(100)) {
+            case 0 -> account.lots.open(instrument, book, 1);
+            case 1 ->
+                account.lots.set(
+                        instrument,
+                        book,
+                        false,
+                        BigInteger.valueOf(random.nextLong()).shiftLeft(9));
+            case 2 -> account.cash(random.nextBoolean() ? Terms.USD : book).add(random.nextInt());
+            case 3 -> account.pastLots.put(new PastLot(instrument, book, 0, BigInteger.valueOf(random.nextInt(3))));
+            case 4 -> account.incomplete = random.nextBoolean();
+            default -> account.lots.add(instrument, book, random.nextInt(-1, 2));
+        }
+    }
+}
