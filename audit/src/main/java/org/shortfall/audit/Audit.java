@@ -22,16 +22,19 @@ import org.shortfall.storage.FileDisk;
 import org.shortfall.storage.History;
 import org.shortfall.storage.Replay;
 import org.shortfall.storage.ScratchFiles;
+import org.shortfall.storage.StorageException;
 
 /**
  * Answers recomputed from one node's files by the plain reference calculation. It only reads, so the node may be
  * running. A call replays on the caller's thread, and only {@link #recompute} goes on to use other cores. A position may
  * fall inside a batch.
  *
- * <p>A position past the recorded commit throws {@link NotRecordedException}, and one that is no longer kept throws
- * {@link org.shortfall.storage.StorageException}.
+ * <p>A position past the recorded commit throws {@link NotRecordedException}, and one that is no longer kept, or
+ * that the node skipped, throws {@link StorageException}.
  */
 public final class Audit {
+    private record Pass(long reached, boolean endedAtGap) {}
+
     private final History history;
     private final Spill spill;
 
@@ -102,9 +105,9 @@ public final class Audit {
             }
         });
         Stops stops = new Stops(List.of(start, end));
-        long reached = visitInOnePass(account::equals, stops);
+        Pass pass = visitInOnePass(account::equals, stops);
         if (stops.remaining() > 0) {
-            throw notRecorded(stops, reached);
+            throw notRecorded(stops, pass);
         }
         return result.isEmpty() ? null : result.getFirst();
     }
@@ -113,30 +116,38 @@ public final class Audit {
     private void visit(Predicate<String> chosen, Stops stops) {
         while (stops.remaining() > 0) {
             int before = stops.remaining();
-            long reached = visitInOnePass(chosen, stops);
+            Pass pass = visitInOnePass(chosen, stops);
             if (stops.remaining() == before) {
-                throw notRecorded(stops, reached);
+                throw notRecorded(stops, pass);
             }
         }
     }
 
-    private long visitInOnePass(Predicate<String> chosen, Stops stops) {
+    private Pass visitInOnePass(Predicate<String> chosen, Stops stops) {
         Reconstruction reconstruction = new Reconstruction(history.identity().shard(), chosen, spill);
         reconstruction.observe(position -> stops.arrive(position, reconstruction));
-        play(reconstruction, stops.nextPosition(), stops.lastPosition());
+        boolean endedAtGap = play(reconstruction, stops.nextPosition(), stops.lastPosition());
         long reached = reconstruction.state().tag().position();
         stops.arrive(reached, reconstruction);
-        return reached;
+        return new Pass(reached, endedAtGap);
     }
 
-    private void play(Reconstruction reconstruction, long firstPosition, long lastPosition) {
+    /** Returns whether it ended at a gap. */
+    private boolean play(Reconstruction reconstruction, long firstPosition, long lastPosition) {
         try (Replay replay = history.from(firstPosition)) {
             Recording.play(replay, reconstruction.state(), lastPosition);
+            return replay.endedAtGap();
         }
     }
 
-    private NotRecordedException notRecorded(Stops stops, long reached) {
+    /** A gap is for good, so a caller must not be led to try again. */
+    private RuntimeException notRecorded(Stops stops, Pass pass) {
+        if (pass.endedAtGap()) {
+            return new StorageException(
+                    "%s caught up from a peer's snapshot, and has no history from position %d up to it: ask another site"
+                            .formatted(history.identity().node(), pass.reached() + 1));
+        }
         return new NotRecordedException("position %d is not in the journal of %s: its committed inputs break off at %d"
-                .formatted(stops.nextPosition(), history.identity().node(), reached));
+                .formatted(stops.nextPosition(), history.identity().node(), pass.reached()));
     }
 }

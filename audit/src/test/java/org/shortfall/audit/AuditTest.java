@@ -151,8 +151,10 @@ class AuditTest {
         assertThat(audit.asOf(List.of(new AccountAt("A", 4), new AccountAt("A", 1))))
                 .map(answer -> answer.margin().equity().intValueExact())
                 .containsExactly(75, 5);
-        assertThatThrownBy(() -> audit.recompute(2)).isInstanceOf(NotRecordedException.class);
-        assertThatThrownBy(() -> audit.why("A", 1, 4)).isInstanceOf(NotRecordedException.class);
+        assertThatThrownBy(() -> audit.recompute(2))
+                .isInstanceOf(StorageException.class)
+                .hasMessageContaining("ask another site");
+        assertThatThrownBy(() -> audit.why("A", 1, 4)).isInstanceOf(StorageException.class);
     }
 
     @Test

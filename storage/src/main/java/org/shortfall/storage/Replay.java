@@ -49,6 +49,11 @@ public final class Replay implements AutoCloseable {
         return record;
     }
 
+    /** Whether it has ended at entries that this journal never had, and never will. */
+    public boolean endedAtGap() {
+        return atGap;
+    }
+
     @Override
     public void close() {
         reader.close();

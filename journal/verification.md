@@ -1,0 +1,63 @@
+# Checking the promises from outside
+
+## The problem
+
+The simulator runs the replica, but not the threads, sockets, Java client or gateway, and only one shard. The benchmark
+runs all of those, but checks mostly the final state. Neither would notice a client that goes back during a failover, or
+an HTTP answer that is wrongly fresh. The missing check had to run for 25 minutes beside peak load, on hosts where it
+controls no fault and its processes can't talk to each other.
+
+## Options
+
+These were weighed by argument. Only the chosen ones were built.
+
+| Question | Option | Verdict |
+|---|---|---|
+| How to judge | Log every call and search for a legal order afterwards | The tags already name the order, so there is nothing to search. A log grows, and reports late |
+| | Ask the product's own recomputation | It reads the same journal, so a lost fill is lost in both. Kept only as a sample |
+| | Accounts whose value spells out their fills and tick, judged on arrival | Chosen. It costs an account for every 24 fills, and exercises only long stock: the benchmark covers the other rules |
+| Where clients run | A process at each site | Needs synchronised clocks, and a merge afterwards |
+| | One process, with clients pinned to each site | Chosen. One clock orders every call |
+| What is fresh | Keep the time at which each tick was sent | A lagging feed would then excuse itself |
+| | Ticks are a function of time, and a line may fail to carry them | Chosen. It needs no memory either |
+
+An age is judged as of the call's start. The promise holds at its end, but a checker that is descheduled before it looks
+would blame the product. For the Java client the end counts too, less 500 ms, which still covers the longer pauses.
+
+## What it found
+
+Four long runs on a heavily shared machine (load 50 to 140 on 32 cores), seeds 2 to 5, on one and two shards, 200 to 540 s
+each, gave no wrong answer. Nor did simulator seeds 2,001 to 8,000. That load made their outage times meaningless: a
+restart took 8 to 26 s, against 3 s for a cold start before the machine filled up.
+
+Seed 5 hung at its end, and that was a bug. A node that had caught up from a peer's snapshot answered questions about the
+skipped positions with "unavailable", as if its commit mark were merely late. The client tried again for its whole
+timeout, five minutes there, and each try opened the history anew. A replay now says whether it ended at a gap, and the
+answer is then "not found: ask another site".
+
+## What the planted bugs taught
+
+Six of seven were caught as first planted. **Acknowledging just before the fsync survived the simulator**, which had been
+assumed to cover it, with 2,000 seeds and a test named for power loss. A stage's task was atomic: a crash inside the sync
+killed the process at once, along with the early acknowledgement that was still queued for the sequencer. Now the disk call
+hangs, the other stages run on for up to 20 ms, and only then does the power go. There is also a fault that does this at all
+three sites, because the restart rule rightly forgives one disk that lost its tail. Three tests catch the bug now.
+
+## Tests that had been loosened
+
+Five simulator checks had been changed after they first failed. Each change was right, but each left a test weaker than its
+promise.
+
+| Change | What could slip through | Now |
+|---|---|---|
+| Replayed stream events don't count as stale answers | No stream event counted, so a stream could turn stale in a failover | Heartbeats and live events count |
+| With a feed that omits an instrument, ages are judged by 250 ms only | Any understated age, for every instrument | Only that instrument is excused, and by the documented 60 ms |
+| A cut-off site's test first lets earlier batches drain | Nothing showed that fills were flowing, or that reads with a token turn stale | Both are required |
+| Lifting a throttle resets the link's queue | The transfer only had to finish after the lift, so chasing snapshots would pass. New messages also overtook old ones | It must finish while throttled, with newer snapshots taken meanwhile. The lift drops the old connection |
+| Answers are taken before waiting for the commit mark | The recomputation could stop short, and was skipped if the disk drawn had holes | It must reach every position heard of, on a whole disk if there is one |
+
+## Mistakes in the checker
+
+- A partition that was made up, to prove the Minority check, passed. It had most likely ended before the checker began, and
+  was still reported as judged. Such partitions are now counted apart, and one inside the run fails as it should.
+- On two busy cores a 25 s run drew one fault. Faults that are named are now each struck at least once.
