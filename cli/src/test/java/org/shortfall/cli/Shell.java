@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Runs commands as a user would. */
@@ -48,9 +49,20 @@ final class Shell {
     }
 
     static void await(String what, Callable<Boolean> condition) throws Exception {
+        await(what, condition, holds -> holds);
+    }
+
+    /** The first of an attempt's results that is as wanted. */
+    static <T> T await(String what, Callable<T> attempt, Predicate<T> wanted) throws Exception {
         long deadlineNs = System.nanoTime() + PATIENCE.toNanos();
-        while (!condition.call()) {
-            assertThat(System.nanoTime() - deadlineNs).as("waiting for " + what).isNegative();
+        while (true) {
+            T result = attempt.call();
+            if (wanted.test(result)) {
+                return result;
+            }
+            assertThat(System.nanoTime() - deadlineNs)
+                    .as("waiting for %s; last got %s", what, result)
+                    .isNegative();
             Thread.sleep(100);
         }
     }

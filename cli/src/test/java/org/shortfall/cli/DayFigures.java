@@ -1,0 +1,94 @@
+package org.shortfall.cli;
+
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** The tables of {@code day/figures.md}. */
+final class DayFigures {
+    private static final Set<String> CAUSES = Set.of("prices", "terms", "cash", "trades");
+    private static final BigDecimal NOTHING = new BigDecimal("0.00");
+
+    /** {@code label} is a moment of the day, or the cause of a move. */
+    record Row(String label, String account, BigDecimal equity, BigDecimal requirement) {
+        boolean isInShortfall() {
+            return equity.compareTo(requirement) < 0;
+        }
+
+        /** As the first columns of an export. */
+        String csv() {
+            BigDecimal excess = equity.subtract(requirement);
+            return "%s,%s,%s,%s,%s"
+                    .formatted(
+                            account,
+                            equity,
+                            requirement,
+                            excess,
+                            excess.negate().max(NOTHING));
+        }
+    }
+
+    private final Map<String, List<Row>> moments = new LinkedHashMap<>();
+    private final List<Row> causes = new ArrayList<>();
+
+    DayFigures(Path file) throws IOException {
+        Map<String, Row> accounts = new TreeMap<>();
+        for (String line : Files.readAllLines(file)) {
+            if (line.matches("\\| [a-z].*")) {
+                String[] cells = line.split(" *\\| *", -1);
+                Row row = new Row(cells[1], cells[2], new BigDecimal(cells[3]), new BigDecimal(cells[4]));
+                if (CAUSES.contains(row.label)) {
+                    causes.add(row);
+                } else {
+                    accounts.put(row.account, row);
+                    moments.put(row.label, List.copyOf(accounts.values()));
+                }
+            }
+        }
+    }
+
+    Collection<String> moments() {
+        return moments.keySet();
+    }
+
+    /** Every account. */
+    List<Row> at(String moment) {
+        return moments.get(moment);
+    }
+
+    Set<String> inShortfallAt(String moment) {
+        return at(moment).stream().filter(Row::isInShortfall).map(Row::account).collect(Collectors.toSet());
+    }
+
+    /** Such as "FUND enters", for each time after the open that an account crosses zero. */
+    List<String> crossings() {
+        List<String> crossings = new ArrayList<>();
+        Set<String> before = inShortfallAt("open");
+        for (String moment : moments()) {
+            for (Row row : at(moment)) {
+                if (row.isInShortfall() != before.contains(row.account)) {
+                    crossings.add(crossing(row.account, row.isInShortfall()));
+                }
+            }
+            before = inShortfallAt(moment);
+        }
+        return crossings;
+    }
+
+    static String crossing(String account, boolean inShortfall) {
+        return account + (inShortfall ? " enters" : " leaves");
+    }
+
+    List<Row> causes() {
+        return causes;
+    }
+}

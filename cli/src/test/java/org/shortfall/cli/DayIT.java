@@ -1,0 +1,319 @@
+package org.shortfall.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.shortfall.cli.DayFigures.Row;
+import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.cluster.FixSession;
+import org.shortfall.fix.Counterparty;
+import org.shortfall.fix.Messages;
+import org.shortfall.harness.wan.WanProxy;
+import org.shortfall.model.Answer;
+import quickfix.Message;
+
+/**
+ * A prime broker's day, on two shards of real processes with wide-area delays. After each moment every site must give the
+ * figures in {@code day/figures.md}, which shows their arithmetic. After the close, so must the audit.
+ */
+@Timeout(400)
+class DayIT {
+    private static final Path FILES = Shell.ROOT.resolve("cli/src/test/resources/day");
+    private static final Duration FRESHNESS = Duration.ofMillis(250);
+    private static final FixSession STOCKS = FixSession.of("stocks", "4.4", "STOCKS");
+    private static final FixSession FUTURES = FixSession.of("futures", "4.2", "FUTURES");
+    private static final String SELL = "2";
+    private static final String SELL_SHORT = "5";
+
+    private final Deque<AutoCloseable> opened = new ArrayDeque<>();
+    private final List<DaySite> sites = new ArrayList<>();
+    /** The stock exchange sends the same drop copy to every site. */
+    private final Map<DaySite, Counterparty> stockCopies = new LinkedHashMap<>();
+    /** The first site's answer for each moment and account. */
+    private final Map<String, Map<String, JsonNode>> answers = new LinkedHashMap<>();
+
+    private DayFigures figures;
+    private UpCluster cluster;
+    private WanProxy wan;
+    private Counterparty futuresVenue;
+    private List<DaySite> litSites = sites;
+
+    @AfterEach
+    void closeAll() throws Exception {
+        while (!opened.isEmpty()) {
+            opened.pop().close();
+        }
+    }
+
+    @Test
+    void everyAnswerOfTheDayAndItsAuditAreAsWorkedOut(@TempDir Path folder) throws Exception {
+        figures = new DayFigures(FILES.resolve("figures.md"));
+        open(folder);
+        trade();
+        payIn();
+        split();
+        raiseRates();
+        DaySite returned = loseTheLeadersSite();
+        expire();
+
+        assertThat(answers.keySet()).containsExactlyElementsOf(figures.moments());
+        auditEarlierAnswers(returned);
+        auditCauses(returned);
+        auditStreams(returned);
+        auditExportsAndFiles();
+    }
+
+    private void open(Path scratch) throws Exception {
+        cluster = closedAtTheEnd(new UpCluster(scratch, 2));
+        for (FixSession session : List.of(STOCKS, FUTURES)) {
+            cluster.output(
+                    "fix-session",
+                    session.source(),
+                    "--sender",
+                    session.senderCompId(),
+                    "--fix-version",
+                    session.fixVersion());
+        }
+        wan = closedAtTheEnd(WanProxy.start(ClusterFolder.open(cluster.path)));
+        cluster.up();
+        for (String kind : List.of("instruments", "scenarios", "accounts", "positions")) {
+            cluster.output("load", kind, FILES.resolve(kind + ".csv"));
+        }
+        String token =
+                cluster.output("token", "issue", "venues", "--roles", "fills").strip();
+        for (String name : UpCluster.SITES) {
+            sites.add(closedAtTheEnd(new DaySite(wan.folder(), name)));
+            stockCopies.put(sites.getLast(), closedAtTheEnd(new Counterparty(wan.folder(), name + 1, STOCKS, token)));
+        }
+        futuresVenue = closedAtTheEnd(new Counterparty(wan.folder(), "c2", FUTURES, token));
+        awaitSaved();
+        expect("open");
+        assertThat(answers.get("open").values().stream()
+                        .map(answer -> answer.get("shard").asInt()))
+                .contains(1, 2);
+
+        DaySite.tick(sites, "ACME", "147");
+        DaySite.tick(sites, "ACME-CALL", "4.20");
+        DaySite.tick(sites, "ACME-PUT", "2.10");
+        expect("ticks");
+    }
+
+    private void trade() throws Exception {
+        Messages fund = buying("FUND", "ACME");
+        Messages oil = Messages.buying(FUTURES.fixVersion(), "OIL", "CL");
+        report(fund.fill("S1", 2000, "147.10"));
+        report(fund.fill("S2", 300, "146.90"));
+        report(buying("BEAR", "THIN").onSide(SELL_SHORT).fill("S3", 1000, "8.05"));
+        futuresVenue.send(oil.fill("F1", 2, "70.25"));
+        awaitSaved();
+        expect("fills");
+
+        report(fund.bust("S4", "S1"));
+        futuresVenue.send(oil.correction("F2", "F1", 2, "70.20"));
+        awaitSaved();
+        expect("bust");
+    }
+
+    private void payIn() throws Exception {
+        String deposit = "[{\"source\": \"bank\", \"sequence\": 1, \"account\": \"BEAR\", \"amount\": \"30000\"}]";
+        sites.getFirst().post("/v1/cash", deposit);
+        assertThat(sites.getLast()
+                        .post("/v1/cash", deposit)
+                        .at("/results/0/status")
+                        .asText())
+                .isEqualTo("duplicate");
+        expect("deposit");
+
+        cluster.load("cash", "source,sequence,account,amount,currency\nbank,2,EURO,10000,EUR");
+        report(buying("EURO", "BERG").fill("S5", 100, "199.50"));
+        DaySite.tick(sites, "EUR", "1.0837");
+        awaitSaved();
+        expect("euros");
+    }
+
+    private void split() throws Exception {
+        Messages inOldShares = buying("FUND", "ACME");
+        Instant effective = Instant.now().plusSeconds(1);
+        cluster.load("splits", """
+                source,sequence,instrument,new_shares,old_shares,effective
+                actions,1,ACME,7,1,%1$s
+                actions,2,THIN,1,3,%1$s
+                """.formatted(effective));
+        // A FIX time is cut to the millisecond.
+        Shell.await("the splits' time", () -> Instant.now().isAfter(effective.plusMillis(1)));
+        expect("splits");
+
+        report(buying("FUND", "ACME").onSide(SELL).fill("S7", 800, "21.05"));
+        report(inOldShares.fill("S6", 100, "147"));
+        awaitSaved();
+        expect("late fill");
+    }
+
+    private void raiseRates() throws Exception {
+        cluster.load("instruments", "instrument,kind,price,long_rate,move_down\nACME,stock,21,0.45,0.25");
+        expect("rates");
+    }
+
+    private DaySite loseTheLeadersSite() throws Exception {
+        DaySite dark = sites.get(UpCluster.SITES.indexOf(cluster.leader().substring(0, 1)));
+        litSites = sites.stream().filter(site -> !site.equals(dark)).toList();
+        Messages selling = buying("FUND", "ACME").onSide(SELL);
+        for (int fill = 0; fill < 25; fill++) {
+            if (fill == 10) {
+                wan.darken(dark.name);
+            }
+            report(selling.fill("D" + fill, 100, "21"));
+        }
+        stockCopies.get(dark).send(buying("WRITER", "ACME-CALL").fill("only at the dark site", 10, "0.65"));
+        DaySite.tick(sites, "CL", "62");
+        for (DaySite site : litSites) {
+            stockCopies.get(site).awaitSaved();
+        }
+        expect("dark");
+
+        assertThat(stockCopies.get(dark).isSavedWithin(FRESHNESS)).isFalse();
+        assertThat(dark.statusOf("/v1/accounts/OIL")).isEqualTo(503);
+        JsonNode old = dark.get("/v1/accounts/OIL?stale=ok");
+        assertThat(old.get("stale").asBoolean()).isTrue();
+        assertThat(csv(old)).isEqualTo(csv(answers.get("rates").get("OIL")));
+
+        wan.restore(dark.name);
+        litSites = sites;
+        awaitSaved();
+        expect("return");
+        return dark;
+    }
+
+    private void expire() throws Exception {
+        cluster.load("expiries", "instrument,price\nCL,61.50\nACME-CALL,0\nACME-PUT,0");
+        DaySite.tick(sites, "CL", "55");
+        expect("close");
+    }
+
+    /** All that was saved shows in a read without a token, and all ticks 250 ms old in one that isn't stale. */
+    private void expect(String moment) throws Exception {
+        Thread.sleep(FRESHNESS);
+        Map<String, JsonNode> first = new HashMap<>();
+        answers.put(moment, first);
+        for (DaySite site : litSites) {
+            for (Row row : figures.at(moment)) {
+                JsonNode answer = Shell.await(
+                        "a fresh answer at " + site.name + " after: " + moment,
+                        () -> site.get("/v1/accounts/" + row.account()),
+                        any -> !any.get("stale").asBoolean());
+                assertThat(csv(answer)).as(moment + " at " + site.name).isEqualTo(row.csv());
+                assertThat(answer.get("incomplete").asBoolean()).isFalse();
+                first.putIfAbsent(row.account(), answer);
+            }
+            Shell.await(
+                    "the stream at " + site.name + " after: " + moment,
+                    site::inShortfall,
+                    figures.inShortfallAt(moment)::equals);
+        }
+    }
+
+    private void auditEarlierAnswers(DaySite site) throws Exception {
+        for (String moment : figures.moments()) {
+            for (Row row : figures.at(moment)) {
+                JsonNode given = answers.get(moment).get(row.account());
+                JsonNode replayed = site.get("/v1/accounts/" + row.account() + "?at=" + given.get("position"));
+                assertThat(csv(replayed)).as(moment).isEqualTo(row.csv());
+                assertThat(replayed.get("epoch")).isEqualTo(given.get("epoch"));
+            }
+            JsonNode fund = answers.get(moment).get("FUND");
+            Path files = cluster.data(site.name + fund.get("shard"));
+            assertThat(UpCluster.money(Shell.output("recompute", files, "--position", fund.get("position"))))
+                    .contains(csv(fund));
+        }
+    }
+
+    private void auditCauses(DaySite site) throws Exception {
+        assertThat(figures.causes()).isNotEmpty();
+        for (Row row : figures.causes()) {
+            JsonNode from = answers.get("open").get(row.account()).get("position");
+            JsonNode to = answers.get("close").get(row.account()).get("position");
+            JsonNode change = site.get("/v1/accounts/%s/why?from=%s&to=%s".formatted(row.account(), from, to))
+                    .get(row.label());
+            assertThat(change.get("equity").asText() + " "
+                            + change.get("requirement").asText())
+                    .as(row.account() + "'s " + row.label())
+                    .isEqualTo(row.equity() + " " + row.requirement());
+        }
+    }
+
+    /** A site that was away may have been told of a gap in place of some events. */
+    private void auditStreams(DaySite returned) throws Exception {
+        for (DaySite site : sites.stream().filter(any -> !any.equals(returned)).toList()) {
+            List<String> crossings = new ArrayList<>();
+            for (Answer event : site.crossings) {
+                if (event.tag().position()
+                        > answers.get("open")
+                                .get(event.account())
+                                .get("position")
+                                .asLong()) {
+                    crossings.add(DayFigures.crossing(
+                            event.account(), event.margin().shortfall().signum() > 0));
+                    JsonNode then = returned.get("/v1/accounts/" + event.account() + "?at="
+                            + event.tag().position());
+                    assertThat(event.margin().excess())
+                            .isEqualTo(then.get("excess").asText());
+                }
+            }
+            assertThat(crossings).containsExactlyInAnyOrderElementsOf(figures.crossings());
+        }
+    }
+
+    private void auditExportsAndFiles() throws Exception {
+        List<String> close = figures.at("close").stream().map(Row::csv).toList();
+        for (String site : UpCluster.SITES) {
+            assertThat(cluster.exported(site)).containsExactlyElementsOf(close);
+        }
+        cluster.down();
+        for (String site : UpCluster.SITES) {
+            assertThat(cluster.recomputed(site)).containsExactlyInAnyOrderElementsOf(close);
+        }
+    }
+
+    private static Messages buying(String account, String symbol) {
+        return Messages.buying(STOCKS.fixVersion(), account, symbol);
+    }
+
+    private void report(Message message) {
+        stockCopies.values().forEach(copy -> copy.send((Message) message.clone()));
+    }
+
+    private void awaitSaved() throws InterruptedException {
+        for (Counterparty venue : Stream.concat(stockCopies.values().stream(), Stream.of(futuresVenue))
+                .toList()) {
+            venue.awaitSaved();
+            assertThat(venue.rejects()).isEmpty();
+        }
+    }
+
+    private static String csv(JsonNode answer) {
+        return Stream.of("account", "equity", "requirement", "excess", "shortfall")
+                .map(field -> answer.get(field).asText())
+                .collect(Collectors.joining(","));
+    }
+
+    private <T extends AutoCloseable> T closedAtTheEnd(T resource) {
+        opened.push(resource);
+        return resource;
+    }
+}

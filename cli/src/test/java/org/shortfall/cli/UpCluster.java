@@ -1,0 +1,143 @@
+package org.shortfall.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.shortfall.provision.Topologies;
+
+/** A loopback cluster made by {@code init} and run by {@code up}. Closing it kills every process that it started. */
+final class UpCluster implements AutoCloseable {
+    static final List<String> SITES = List.of("a", "b", "c");
+
+    final Path path;
+
+    private final Path scratch;
+    private final int shards;
+    private final List<ProcessHandle> processes = new ArrayList<>();
+    private Process up;
+
+    UpCluster(Path scratch, int shards) {
+        this.scratch = scratch;
+        this.shards = shards;
+        path = scratch.resolve("a cluster");
+        Shell.output("init", path, "--local", "--shards", shards, "--base-port", Topologies.freeBasePort());
+    }
+
+    void up() throws Exception {
+        up = start("up.log", "up");
+        Shell.await("the cluster", () -> !up.isAlive() || upLog().contains("is ready"));
+        up.children().forEach(processes::add);
+        assertThat(upLog()).contains("is ready");
+    }
+
+    /** Stops {@code up}, which must take its nodes with it. */
+    void down() throws InterruptedException {
+        up.destroy();
+        up.waitFor();
+        assertThat(processes).noneMatch(ProcessHandle::isAlive);
+    }
+
+    boolean isUp() {
+        return up.isAlive();
+    }
+
+    void kill(String node) throws IOException {
+        Matcher pid = Pattern.compile(node + " +pid ([0-9]+)").matcher(upLog());
+        assertThat(pid.find()).isTrue();
+        ProcessHandle process = ProcessHandle.of(Long.parseLong(pid.group(1))).orElseThrow();
+        process.destroyForcibly();
+        process.onExit().join();
+    }
+
+    Process start(String log, Object... arguments) throws IOException {
+        Process process = Shell.start(scratch.resolve(log), onCluster(arguments));
+        processes.add(process.toHandle());
+        return process;
+    }
+
+    Shell.Result run(Object... arguments) {
+        return Shell.run(onCluster(arguments));
+    }
+
+    String output(Object... arguments) {
+        return Shell.output(onCluster(arguments));
+    }
+
+    JsonNode json(Object... arguments) throws IOException {
+        return new ObjectMapper().readTree(output(followedBy(arguments, "--json")));
+    }
+
+    String load(String kind, String csv) throws IOException {
+        return output("load", kind, Files.writeString(scratch.resolve(kind + ".csv"), csv));
+    }
+
+    /** The node that leads shard 1. There may be none for a moment, even with no fault, on a starved machine. */
+    String leader() throws Exception {
+        return Shell.await("a leader", this::leaders, leaders -> leaders.size() == 1)
+                .getFirst();
+    }
+
+    private List<String> leaders() throws IOException {
+        return json("status")
+                .get("nodes")
+                .valueStream()
+                .filter(node -> node.at("/shards/0/shard").asInt() == 1
+                        && node.at("/shards/0/role").asText().equals("leader"))
+                .map(node -> node.get("name").asText())
+                .toList();
+    }
+
+    /** Each account's name and money, as a site exports them. */
+    List<String> exported(String site) {
+        return money(output("export", "--site", site));
+    }
+
+    /** The same from the files of a site's nodes. */
+    List<String> recomputed(String site) {
+        List<String> rows = new ArrayList<>();
+        for (int shard = 1; shard <= shards; shard++) {
+            rows.addAll(money(Shell.output("recompute", data(site + shard))));
+        }
+        return rows;
+    }
+
+    Path data(String node) {
+        return path.resolve("data").resolve(node);
+    }
+
+    /** The rows below the header, as far as the shortfall. */
+    static List<String> money(String csv) {
+        assertThat(csv).startsWith("account,equity,requirement,excess,shortfall");
+        return csv.lines()
+                .skip(1)
+                .map(line -> String.join(",", List.of(line.split(",", -1)).subList(0, 5)))
+                .toList();
+    }
+
+    @Override
+    public void close() {
+        processes.forEach(ProcessHandle::destroyForcibly);
+        processes.forEach(process -> process.onExit().join());
+    }
+
+    private String upLog() throws IOException {
+        return Files.readString(scratch.resolve("up.log"));
+    }
+
+    private Object[] onCluster(Object[] arguments) {
+        return followedBy(arguments, "--cluster", path);
+    }
+
+    private static Object[] followedBy(Object[] arguments, Object... more) {
+        return Stream.concat(Stream.of(arguments), Stream.of(more)).toArray();
+    }
+}
