@@ -1,4 +1,4 @@
-# Alert rules for a cluster that is scraped as the job "shortfall". See docs/http.md for the scrape configuration.
+# Alert rules for a cluster that is scraped as the job "shortfall". See docs/operations.md for the scrape configuration.
 groups:
   - name: shortfall
     rules:
@@ -7,13 +7,19 @@ groups:
         for: 30s
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} does not answer. Its shard can't lose another site."
+          summary: "{{ $labels.instance }} is down or catching up. Its shard can't lose another site."
       - alert: ShortfallShardHasNoLeader
-        expr: max by (shard) (shortfall_leader) == 0
+        expr: max by (shard) (max_over_time(shortfall_leader[1d])) unless max by (shard) (shortfall_leader) == 1
         for: 5s
         labels: {severity: critical}
         annotations:
           summary: "Shard {{ $labels.shard }} has no leader and saves no fills. `shortfall status` says why."
+      - alert: ShortfallNoNodeAnswers
+        expr: max(up{job="shortfall"}) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "No node answers a scrape: all are down or catching up, or the scraper's token is revoked."
       - alert: ShortfallNodeNotServing
         expr: shortfall_serving == 0 or shortfall_verified == 0
         for: 1m

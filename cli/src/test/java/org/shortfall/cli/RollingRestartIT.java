@@ -7,6 +7,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -53,8 +54,19 @@ class RollingRestartIT {
                 Shell.await("more fills", () -> site.fills.get() > fillsBefore + 10 || !site.complaints.isEmpty());
                 System.out.println(site.fills + " fills, oldest prices " + site.oldestAgeMs + " ms");
             }
-            assertThat(sites.stream().flatMap(site -> site.complaints.stream())).isEmpty();
+            assertThat(sites.stream().flatMap(site -> site.complaints.stream()))
+                    .as(logsOf(cluster))
+                    .isEmpty();
         }
+    }
+
+    private static String logsOf(LocalCluster cluster) throws IOException {
+        StringBuilder logs = new StringBuilder();
+        for (NodeProcess node : cluster.nodes()) {
+            logs.append(
+                    Files.readString(cluster.folder().path().resolve(node.node().name() + ".log")));
+        }
+        return logs.toString();
     }
 
     private void awaitReady(LocalCluster cluster, NodeProcess node) throws Exception {

@@ -131,8 +131,17 @@ public final class Replica {
         submissions.expire(nowNs);
         gates.expire(nowNs);
         warmUp.review(nowNs);
-        desk.tick();
-        if (nowNs - nextHeartbeatNs >= 0) {
+        if (sequencer.commitIndex() != lastCommitIndex) {
+            lastCommitIndex = sequencer.commitIndex();
+            busyUntilNs = nowNs + BUSY_FOR_NS;
+        }
+        // Epochs and elections want fine timers, and an idle node wants to sleep.
+        boolean busy = nowNs - busyUntilNs < 0;
+        boolean heartbeatDue = nowNs - nextHeartbeatNs >= 0;
+        if (busy || heartbeatDue) {
+            desk.tick();
+        }
+        if (heartbeatDue) {
             nextHeartbeatNs = nowNs + STREAM_HEARTBEAT_NS;
             stages.front().execute(stream::heartbeat);
         }
@@ -140,12 +149,7 @@ public final class Replica {
             reportHashes();
         }
         step();
-        if (sequencer.commitIndex() != lastCommitIndex) {
-            lastCommitIndex = sequencer.commitIndex();
-            busyUntilNs = nowNs + BUSY_FOR_NS;
-        }
-        // Epochs and elections want fine timers, and an idle node wants to sleep.
-        return nowNs - busyUntilNs < 0 ? nowNs : dueNs;
+        return busy ? nowNs : dueNs;
     }
 
     public void onPeerMessage(int member, byte[] message) {

@@ -15,9 +15,9 @@ import org.shortfall.protocol.wire.Request;
 
 /** Checks one connection's calls against its token's grant. */
 record Permissions(Supplier<Grant> grant) {
-    /** Null if the connection may open. */
+    /** Null if the token has any role. */
     @Nullable
-    Failure refusalToConnect() {
+    Failure refusalOfToken() {
         Grant.Refusal refusal = grant.get().refusal();
         return refusal == null ? null : failure(refusal);
     }
@@ -26,6 +26,11 @@ record Permissions(Supplier<Grant> grant) {
     @Nullable
     Failure refusalOf(Request request) {
         Grant held = grant.get();
+        // Whoever sends fills or prices checks them against the instruments first.
+        if (request instanceof Request.Ask ask
+                && (ask.query() instanceof Query.Instruments || ask.query() instanceof Query.Terms)) {
+            return refusalOfToken();
+        }
         for (Role role : neededFor(request)) {
             Grant.Refusal refusal = held.refusalOf(role);
             if (refusal != null) {

@@ -80,7 +80,7 @@ final class Session implements Connection.Listener {
             throw new InvalidInputException("the first frame must be a hello of at most " + MAX_HELLO_BYTES + " bytes");
         }
         Permissions permissions = new Permissions(access.grantOf(hello.apiToken()));
-        Failure refusal = permissions.refusalToConnect();
+        Failure refusal = permissions.refusalOfToken();
         if (refusal != null) {
             refuse(Wire.CONNECTION, refusal);
             return;
