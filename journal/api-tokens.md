@@ -1,0 +1,39 @@
+# Revoking a token at three sites
+
+## The problem
+
+A token must stop working everywhere when it is revoked, but a node learns of that only through its journal. Three kinds
+of node can be behind: one that is a few milliseconds late, one that has restarted from old files, and one that is cut
+off. These options were reasoned through, and only the chosen one was built; nothing here needed timing.
+
+| Option | Why not |
+|---|---|
+| A token file on each host | Sites disagree until someone has copied it, and nothing records the change |
+| Signed tokens that expire | No revocation without a list, which is the same problem |
+| Ask the leader at every call | A far round trip on each local read, and no stale reads at a cut-off site |
+| The journal, trusting whatever a node has applied | A restarted node admits a revoked token until it has replayed the revocation |
+
+## The choice
+
+The journal, with a third answer beside yes and no: *this node can't tell*. It is reported as unavailable, so clients go
+to another site, where "forbidden" would have made them give up.
+
+- **A late node.** Issuing and revoking wait until every node that answers has applied the change. Without that, a secret
+  could be refused at the far site just after it was printed.
+- **A restarted node** can't tell until it has been current once.
+- **A cut-off node** still allows reads. It applies in order, so all that it can show is older than any revocation that
+  it lacks. It allows nothing else. Refusing fills in the replica was not enough: the HTTP gateway can forward them to
+  another site under its own token, and ticks taken while cut off are relayed after the cut heals.
+
+A name is never reused, and a revocation that comes first is remembered. Any input may be journaled twice and late, so
+otherwise a delayed copy of an issue could bring a token back.
+
+## What it costs
+
+A node that is catching up refuses Prometheus's token, and looks down. With no leader at all after a cold start, only
+`admin.token` can ask why. That token stays outside the journal for this reason.
+
+## What using it showed
+
+A token with only `fills` could not run `load fills`, which checks its file against the instruments. Any role may now
+list those.
