@@ -10,6 +10,7 @@ final class Health {
     /** Beyond the round trip. With the wait for the next ping, a dark node is left after 30 to 45 ms. */
     private static final long SILENCE_NS = MILLISECONDS.toNanos(30);
 
+    private static final long SILENCE_IF_QUEUED_NS = SECONDS.toNanos(1);
     /** By now TCP's own retries are so far apart that a new connection recovers sooner. */
     private static final long DEAD_NS = SECONDS.toNanos(3);
 
@@ -19,6 +20,7 @@ final class Health {
     private boolean serving;
     private boolean awaitingPong;
     private long silentNs;
+    private long queuedNs;
     private long roundTripNs = Long.MAX_VALUE / 2;
     private long clockOffsetNs;
     private long clockSampledNs;
@@ -51,7 +53,8 @@ final class Health {
     }
 
     /** Counts time in which this client was listening. */
-    void listened(long elapsedNs) {
+    void listened(long elapsedNs, long oldestInputWaitNs) {
+        queuedNs = oldestInputWaitNs;
         if (awaitingPong) {
             silentNs += elapsedNs;
         }
@@ -61,8 +64,9 @@ final class Health {
         return serving;
     }
 
+    /** Inputs that were queueing before the silence gain little by moving, and their copies add to an overload. */
     boolean isSilent() {
-        return silentNs >= roundTripNs + SILENCE_NS;
+        return silentNs >= roundTripNs + Math.clamp((queuedNs - silentNs) / 2, SILENCE_NS, SILENCE_IF_QUEUED_NS);
     }
 
     boolean isDead() {

@@ -83,8 +83,13 @@ final class Lane {
     }
 
     void tick(long nowNs, long listenedNs) {
+        long oldestInputWaitNs = calls.values().stream()
+                .filter(Call::keepsOrder)
+                .mapToLong(call -> nowNs - call.startedNs)
+                .findFirst()
+                .orElse(0);
         for (Link link : links) {
-            link.tick(nowNs, listenedNs, choice.watches(link) ? WATCHED_PING_NS : STANDBY_PING_NS);
+            link.tick(nowNs, listenedNs, oldestInputWaitNs, choice.watches(link) ? WATCHED_PING_NS : STANDBY_PING_NS);
         }
         review();
         latest.forgetUpTo(calls.values().stream()

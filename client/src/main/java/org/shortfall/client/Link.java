@@ -102,14 +102,14 @@ final class Link {
         return node.name() + (isWell() ? " is serving" : " is catching up or has no leader");
     }
 
-    void tick(long nowNs, long listenedNs, long pingIntervalNs) {
+    void tick(long nowNs, long listenedNs, long oldestInputWaitNs, long pingIntervalNs) {
         if (attempt == null) {
             if (nowNs - redialAtNs >= 0) {
                 attempt = new Attempt(nowNs);
                 attempt.dial();
             }
         } else if (isOpen()) {
-            health().listened(listenedNs);
+            health().listened(listenedNs, oldestInputWaitNs);
             if (health().isDead()) {
                 attempt.lose(node.name() + " has stopped answering");
             } else if (nowNs - pingedNs >= pingIntervalNs) {

@@ -11,15 +11,25 @@ class HealthTest {
     private static final long MS = 1_000_000;
 
     @Test
+    void aNodeWhoseInputsWereAlreadyQueueingIsGivenLonger() {
+        Health health = new Health(new Response.Pong(0, 0, true), 2 * MS);
+        health.onPing();
+        health.listened(200 * MS, 600 * MS);
+        assertThat(health.isSilent()).isFalse();
+        health.listened(2 * MS, 602 * MS);
+        assertThat(health.isSilent()).isTrue();
+    }
+
+    @Test
     void silenceCountsOnlyWhileAPingIsUnanswered() {
         Health health = new Health(new Response.Pong(0, 0, true), 2 * MS);
-        health.listened(1000 * MS);
+        health.listened(1000 * MS, 0);
         assertThat(health.isSilent()).isFalse();
 
         health.onPing();
-        health.listened(31 * MS);
+        health.listened(31 * MS, 0);
         assertThat(health.isSilent()).isFalse();
-        health.listened(MS);
+        health.listened(MS, 0);
         assertThat(health.isSilent()).isTrue();
         assertThat(health.isDead()).isFalse();
 

@@ -174,7 +174,11 @@ final class Following {
         }
         boolean keepingUp = log.bytesBetween(log.handedOutIndex(), log.commitIndex())
                 < voter.settings().windowBytes();
-        boolean fit = keepingUp && standing.willingToLead() && !voter.disk().stalled() && !fetch.installing();
+        boolean fit = keepingUp
+                && standing.readyToLead()
+                && standing.willingToLead()
+                && !voter.disk().stalled()
+                && !fetch.installing();
         return fit ? Stage.FIT_TO_LEAD : Stage.VERIFIED;
     }
 }

@@ -126,6 +126,11 @@ public final class Sequencer {
         return voter.reads().caughtUpIndex();
     }
 
+    /** While its state machine is not ready, this voter is not handed leadership. It may still win an election. */
+    public void setReadyToLead(boolean ready) {
+        voter.standing().setReadyToLead(ready);
+    }
+
     public int leader() {
         return roles.leader();
     }

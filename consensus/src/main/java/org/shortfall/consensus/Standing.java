@@ -15,6 +15,7 @@ final class Standing {
     private boolean floorKnown;
     private Trust trust;
     private boolean retiring;
+    private boolean readyToLead = true;
     private long diskSlowAt = AwakeClock.NEVER;
 
     Standing(DiskLog disk, AwakeClock clock, long term, boolean damaged) {
@@ -83,6 +84,14 @@ final class Standing {
 
     void retire() {
         retiring = true;
+    }
+
+    void setReadyToLead(boolean ready) {
+        readyToLead = ready;
+    }
+
+    boolean readyToLead() {
+        return readyToLead;
     }
 
     void noteSlowDisk() {

@@ -9,13 +9,12 @@ import org.shortfall.consensus.Entry;
 import org.shortfall.consensus.Sequencer;
 import org.shortfall.consensus.Snapshot;
 import org.shortfall.ledger.Ledger;
+import org.shortfall.model.Clock;
 import org.shortfall.prices.PriceDesk;
 import org.shortfall.protocol.Parcel;
 
 /** Feeds committed entries to the ledger at its pace, and works out from that whether this replica may answer. */
 final class Applier {
-    private static final long MOST_UNAPPLIED_BYTES = 2 << 20;
-    private static final int ENTRY_OVERHEAD_BYTES = 256;
     // Seconds behind at peak: subscribers have long since moved on, so epochs need no valuing.
     private static final long CATCH_UP_BEYOND_ENTRIES = 10_000;
     private static final long CAUGHT_UP_WITHIN_ENTRIES = 200;
@@ -29,6 +28,7 @@ final class Applier {
     private final Answers answers;
     private final Progress progress;
     private final Executor sequencerThread;
+    private final Clock clock;
     private final Deque<Contact> unappliedContacts = new ArrayDeque<>();
 
     private @Nullable Run run;
@@ -38,17 +38,12 @@ final class Applier {
     /** One ledger's life, from a snapshot on. */
     private static final class Run {
         final Ledger ledger;
-        long givenIndex;
-        long givenBytes;
-        long appliedIndex;
-        long appliedBytes;
-        boolean awaitingLedger;
+        final Backlog backlog;
         boolean catchingUp = true;
 
-        Run(Ledger ledger, long index) {
+        Run(Ledger ledger, Backlog backlog) {
             this.ledger = ledger;
-            this.givenIndex = index;
-            this.appliedIndex = index;
+            this.backlog = backlog;
             ledger.catchingUp(true);
         }
     }
@@ -61,7 +56,9 @@ final class Applier {
             PriceDesk desk,
             Answers answers,
             Progress progress,
-            Executor sequencerThread) {
+            Executor sequencerThread,
+            Clock clock) {
+        this.clock = clock;
         this.sequencer = sequencer;
         this.submissions = submissions;
         this.snapshots = snapshots;
@@ -80,7 +77,7 @@ final class Applier {
         snapshots.onRestored();
         ledgers.restore(snapshot, ledger -> {
             if (restore == restores) {
-                run = new Run(ledger, snapshot.index());
+                run = new Run(ledger, new Backlog(ledger, snapshot.index(), sequencerThread, clock));
                 progress.setLatest(ledger);
             }
         });
@@ -93,7 +90,13 @@ final class Applier {
 
     /** The last entry that every partition has applied; -1 while a snapshot loads. */
     long appliedIndex() {
-        return run == null ? -1 : run.appliedIndex;
+        return run == null ? -1 : run.backlog.appliedIndex();
+    }
+
+    /** Null while a snapshot loads or this replica catches up: its pace then says nothing about the shard's. */
+    @Nullable
+    Backlog liveBacklog() {
+        return run == null || run.catchingUp ? null : run.backlog;
     }
 
     void advance() {
@@ -102,17 +105,18 @@ final class Applier {
             return;
         }
         Entry entry;
-        while (current.givenBytes - current.appliedBytes < MOST_UNAPPLIED_BYTES
-                && (entry = sequencer.nextCommitted()) != null) {
+        while (!current.backlog.isFull() && (entry = sequencer.nextCommitted()) != null) {
             give(entry, current);
         }
         choosePace(current);
-        awaitLedger(current);
-        progress.setReadable(trusted && !current.catchingUp && current.appliedIndex >= sequencer.caughtUpIndex());
+        current.backlog.watch();
+        progress.setReadable(
+                trusted && !current.catchingUp && current.backlog.appliedIndex() >= sequencer.caughtUpIndex());
         noteContact(current);
     }
 
     private void give(Entry entry, Run current) {
+        long inputBytes = 0;
         for (Parcel parcel : Parcel.unpack(entry.payload())) {
             Submissions.Pending waiting = trusted ? submissions.claim(parcel) : null;
             if (waiting == null) {
@@ -124,37 +128,23 @@ final class Applier {
                         receipt -> waiting.reply().succeed(answers.receipt(receipt, waiting.withAnswers())));
             }
             if (parcel.origin() != Parcel.NO_ORIGIN) {
+                inputBytes += parcel.sizeBytes();
                 desk.inputsJournaled();
             }
         }
-        current.givenIndex = entry.index();
-        current.givenBytes += ENTRY_OVERHEAD_BYTES + entry.payload().length;
+        current.backlog.onGiven(entry, inputBytes);
         snapshots.onApplied(entry, current.ledger);
     }
 
     private void choosePace(Run current) {
-        long behindEntries = sequencer.commitIndex() - current.givenIndex;
+        long behindEntries = sequencer.commitIndex() - current.backlog.givenIndex();
         boolean catchUp = current.catchingUp
-                ? current.givenIndex < sequencer.caughtUpIndex() || behindEntries > CAUGHT_UP_WITHIN_ENTRIES
+                ? current.backlog.givenIndex() < sequencer.caughtUpIndex() || behindEntries > CAUGHT_UP_WITHIN_ENTRIES
                 : behindEntries > CATCH_UP_BEYOND_ENTRIES;
         if (catchUp != current.catchingUp) {
             current.catchingUp = catchUp;
             current.ledger.catchingUp(catchUp);
         }
-    }
-
-    private void awaitLedger(Run current) {
-        if (current.awaitingLedger || current.givenIndex == current.appliedIndex) {
-            return;
-        }
-        current.awaitingLedger = true;
-        long index = current.givenIndex;
-        long bytes = current.givenBytes;
-        current.ledger.whenApplied(_ -> sequencerThread.execute(() -> {
-            current.awaitingLedger = false;
-            current.appliedIndex = index;
-            current.appliedBytes = bytes;
-        }));
     }
 
     private void noteContact(Run current) {
@@ -164,7 +154,7 @@ final class Applier {
                 && unappliedContacts.size() < MOST_CONTACTS) {
             unappliedContacts.add(newest);
         }
-        while (!unappliedContacts.isEmpty() && unappliedContacts.element().index() <= current.appliedIndex) {
+        while (!unappliedContacts.isEmpty() && unappliedContacts.element().index() <= current.backlog.appliedIndex()) {
             progress.setCurrentAt(unappliedContacts.remove().atNs());
         }
     }

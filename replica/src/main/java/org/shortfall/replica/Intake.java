@@ -10,7 +10,7 @@ import org.shortfall.model.Clock;
 import org.shortfall.model.Spacing;
 import org.shortfall.protocol.Parcel;
 
-/** The leader's queue of parcels, packed into entries in the order in which they came. */
+/** The leader's queue of parcels, packed into entries. Epochs go at once, and inputs as {@link Admission} allows. */
 final class Intake {
     private static final int ENTRY_BYTES = 256 << 10;
     // Each entry costs about ten packets and three fsyncs, whatever its size.
@@ -18,58 +18,72 @@ final class Intake {
     private static final long MOST_WAITING_BYTES = 4 * Submissions.MOST_PENDING_BYTES;
 
     private final Sequencer sequencer;
-    private final Deque<Parcel> waiting = new ArrayDeque<>();
+    private final Admission admission;
+    private final Clock clock;
+    private final Deque<Parcel> epochs = new ArrayDeque<>();
+    private final FairQueue inputs = new FairQueue();
     private final Spacing spacing;
-    private long waitingBytes;
 
-    Intake(Sequencer sequencer, Clock clock, Spacing.Timer timer) {
+    Intake(Sequencer sequencer, Admission admission, Clock clock, Spacing.Timer timer) {
         this.sequencer = sequencer;
+        this.admission = admission;
+        this.clock = clock;
         spacing = new Spacing(clock, timer, this::proposeNow);
     }
 
     /** A parcel that is dropped here is sent again by its origin, or by its client. */
     void offer(Parcel parcel) {
-        if (sequencer.isLeader() && waitingBytes < MOST_WAITING_BYTES) {
-            add(parcel);
+        if (sequencer.isLeader() && inputs.sizeBytes() < MOST_WAITING_BYTES) {
+            inputs.add(parcel);
         }
     }
 
     /** An epoch builds on those before it in its term, so none may be dropped while the term lasts. */
     void addEpoch(long term, byte[] epoch) {
         if (sequencer.isLeader() && sequencer.term() == term) {
-            add(new Parcel(Parcel.NO_ORIGIN, 0, ByteBuffer.wrap(epoch)));
+            epochs.add(new Parcel(Parcel.NO_ORIGIN, 0, ByteBuffer.wrap(epoch)));
         }
     }
 
-    private void add(Parcel parcel) {
-        waiting.add(parcel);
-        waitingBytes += parcel.sizeBytes();
-    }
-
     void onLeaderChanged() {
-        waiting.clear();
-        waitingBytes = 0;
+        epochs.clear();
+        inputs.clear();
+        admission.onLeaderChanged();
     }
 
     void propose() {
-        if (!waiting.isEmpty() && sequencer.canPropose()) {
+        if (canPropose()) {
             spacing.request();
         }
     }
 
+    private boolean canPropose() {
+        return (!epochs.isEmpty() || (!inputs.isEmpty() && admission.roomBytes(clock.monotonicNs()) > 0))
+                && sequencer.canPropose();
+    }
+
     private long proposeNow() {
-        while (!waiting.isEmpty() && sequencer.canPropose()) {
-            List<Parcel> parcels = new ArrayList<>();
-            long stopAtBytes = waitingBytes - ENTRY_BYTES;
-            while (!waiting.isEmpty() && waitingBytes > stopAtBytes) {
-                Parcel parcel = waiting.remove();
-                waitingBytes -= parcel.sizeBytes();
-                parcels.add(parcel);
-            }
-            if (sequencer.propose(Parcel.pack(parcels)) != Sequencer.Proposal.ACCEPTED) {
-                throw new IllegalStateException("the sequencer refused an entry that it had room for");
-            }
+        while (canPropose()) {
+            proposeEntry(clock.monotonicNs());
         }
         return ENTRY_SPACING_NS;
+    }
+
+    /** Within an entry the inputs come first, so that their answers don't wait for its epoch. */
+    private void proposeEntry(long nowNs) {
+        List<Parcel> parcels = new ArrayList<>();
+        long roomBytes = Math.min(ENTRY_BYTES, admission.roomBytes(nowNs));
+        long inputBytes = 0;
+        while (!inputs.isEmpty() && inputBytes < roomBytes) {
+            parcels.add(inputs.remove());
+            inputBytes += parcels.getLast().sizeBytes();
+        }
+        if (!epochs.isEmpty()) {
+            parcels.add(epochs.remove());
+        }
+        if (sequencer.propose(Parcel.pack(parcels)) != Sequencer.Proposal.ACCEPTED) {
+            throw new IllegalStateException("the sequencer refused an entry that it had room for");
+        }
+        admission.onProposed(sequencer.lastIndex(), inputBytes, nowNs);
     }
 }

@@ -37,6 +37,8 @@ public final class Replica {
     private final Journal journal;
     private final Progress progress = new Progress();
     private final Sequencer sequencer;
+    private final Admission admission;
+    private final FlowControl flow;
     private final Intake intake;
     private final Submissions submissions;
     private final ReadGates gates;
@@ -90,7 +92,9 @@ public final class Replica {
                 clock.monotonicNs());
 
         long boot = random.nextLong() | 1;
-        intake = new Intake(sequencer, clock, surroundings::after);
+        admission = new Admission(clock.monotonicNs());
+        flow = new FlowControl(sequencer, admission, surroundings, clock.monotonicNs());
+        intake = new Intake(sequencer, admission, clock, surroundings::after);
         submissions = new Submissions(boot, self, intake, surroundings);
         desk = new PriceDesk(
                 new PriceDesk.Options(self, Settings.VOTERS, boot, settings.feedClockErrorNs()),
@@ -104,7 +108,8 @@ public final class Replica {
         Ledgers ledgers = new Ledgers(settings.shard(), stages, folder, desk, answers, stream, warmUp);
         SnapshotTaker taker =
                 new SnapshotTaker(folder, writer, stages, settings.snapshotEveryBytes(), this::onSnapshotTaken);
-        applier = new Applier(sequencer, submissions, taker, ledgers, desk, answers, progress, stages.sequencer());
+        applier =
+                new Applier(sequencer, submissions, taker, ledgers, desk, answers, progress, stages.sequencer(), clock);
         hashes = new StateHashes(self);
         report = new StatusReport(settings, sequencer, progress, hashes, desk, surroundings, clock);
         gates = new ReadGates(sequencer, progress, stages.sequencer(), clock, report::explanation);
@@ -131,6 +136,7 @@ public final class Replica {
         submissions.expire(nowNs);
         gates.expire(nowNs);
         warmUp.review(nowNs);
+        sequencer.setReadyToLead(progress.isServing(nowNs));
         if (sequencer.commitIndex() != lastCommitIndex) {
             lastCommitIndex = sequencer.commitIndex();
             busyUntilNs = nowNs + BUSY_FOR_NS;
@@ -158,6 +164,10 @@ public final class Replica {
                 sequencer.onMessage(member, ByteBuffer.wrap(message, 1, message.length - 1), clock.monotonicNs());
             case PARCELS -> Parcel.unpack(Topic.content(message)).forEach(intake::offer);
             case PRICES -> desk.fromPeer(member, Topic.content(message));
+            case EASE -> {
+                report.count("requests_for_ease");
+                admission.onAskedForEase(clock.monotonicNs());
+            }
             case STATE_HASHES -> {
                 hashes.onReport(member, Topic.content(message));
                 actOnVerdict();
@@ -204,6 +214,7 @@ public final class Replica {
     private void step() {
         stepScheduled = false;
         submissions.send();
+        flow.review(applier.liveBacklog(), clock.monotonicNs());
         intake.propose();
         applier.advance();
         gates.release(applier.appliedIndex());

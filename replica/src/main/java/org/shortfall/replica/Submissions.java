@@ -5,7 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.consensus.Sequencer;
@@ -28,10 +28,12 @@ final class Submissions {
     private final int self;
     private final Intake intake;
     private final Surroundings surroundings;
-    private final Map<Long, Pending> pending = new LinkedHashMap<>();
+    private final SequencedMap<Long, Pending> pending = new LinkedHashMap<>();
     private final Deque<Pending> unsent = new ArrayDeque<>();
     private long pendingBytes;
     private long lastRequest;
+    private boolean oldestWasClaimed;
+    private long movedAtNs;
     private int leader = Sequencer.NOBODY;
 
     Submissions(long origin, int self, Intake intake, Surroundings surroundings) {
@@ -46,6 +48,9 @@ final class Submissions {
             reply.fail(Failure.unavailable("this node has too many inputs waiting for the journal; send them again"));
             return;
         }
+        if (pending.isEmpty()) {
+            movedAtNs = nowNs;
+        }
         Parcel parcel = new Parcel(origin, ++lastRequest, ByteBuffer.wrap(body));
         Pending added = new Pending(parcel, withAnswers, reply, nowNs + PATIENCE_NS);
         pending.put(parcel.request(), added);
@@ -56,7 +61,15 @@ final class Submissions {
     /** Whoever waits for this committed parcel here. A second copy finds nobody. */
     @Nullable
     Pending claim(Parcel parcel) {
-        Pending claimed = parcel.origin() == origin ? pending.remove(parcel.request()) : null;
+        if (parcel.origin() != origin || pending.isEmpty()) {
+            return null;
+        }
+        oldestWasClaimed |= pending.firstEntry().getKey() == parcel.request();
+        return remove(parcel.request());
+    }
+
+    private @Nullable Pending remove(long request) {
+        Pending claimed = pending.remove(request);
         if (claimed != null) {
             pendingBytes -= OVERHEAD_BYTES + claimed.parcel().sizeBytes();
         }
@@ -98,13 +111,18 @@ final class Submissions {
                 && surroundings.send(leader, Topic.PARCELS.wrap(Parcel.pack(List.of(parcel))), false);
     }
 
+    /** A queue that moves is only long: giving up on it would have its clients send everything again. */
     void expire(long nowNs) {
+        if (oldestWasClaimed) {
+            oldestWasClaimed = false;
+            movedAtNs = nowNs;
+        }
         while (!pending.isEmpty()) {
             Pending oldest = pending.values().iterator().next();
-            if (nowNs - oldest.deadlineNs() < 0) {
+            if (nowNs - oldest.deadlineNs() < 0 || nowNs - movedAtNs < PATIENCE_NS) {
                 return;
             }
-            claim(oldest.parcel());
+            remove(oldest.parcel().request());
             oldest.reply()
                     .fail(Failure.unavailable("no majority confirmed the inputs in time; their outcome is unknown"));
         }

@@ -9,7 +9,9 @@ enum Topic {
     SEQUENCER,
     PARCELS,
     PRICES,
-    STATE_HASHES;
+    STATE_HASHES,
+    /** From a follower whose ledger is falling behind. It has no content. */
+    EASE;
 
     private static final List<Topic> ALL = List.of(values());
 

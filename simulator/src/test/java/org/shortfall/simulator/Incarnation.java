@@ -40,7 +40,7 @@ final class Incarnation implements Clock {
     /** The count of partitions changes from start to start, since no answer may depend on it. */
     Stages stages() {
         List<Executor> partitions = IntStream.range(0, (int) timeline.between(1, 3))
-                .mapToObj(_ -> computing())
+                .mapToObj(_ -> computing(() -> machine.bookDelayNs))
                 .toList();
         return new Stages(
                 computing(), onDisk(), onDisk(), computing(), partitions, computing(), computing(), computing());
@@ -59,8 +59,12 @@ final class Incarnation implements Clock {
     }
 
     private Executor computing() {
+        return computing(() -> 0);
+    }
+
+    private Executor computing(LongSupplier extraNs) {
         return new Lane(
-                () -> timeline.chance(0.002) ? timeline.between(0, 3 * MS) : timeline.between(0, 40 * US), () -> 0);
+                () -> extraNs.getAsLong() + timeline.between(0, timeline.chance(0.002) ? 3 * MS : 40 * US), () -> 0);
     }
 
     private Executor onDisk() {

@@ -33,6 +33,9 @@ final class Machine implements Surroundings {
     final int site;
     final SimulatedDisk disk;
     long clockErrorNs;
+    /** Added to each task of its partitions. */
+    long bookDelayNs;
+
     long diskDelayNs;
     long diskStalledUntilNs;
     /** A storage error is a bug unless the disk was told to fail. */

@@ -164,6 +164,7 @@ final class Simulation {
         for (Machine machine : machines) {
             machine.clockErrorNs = 0;
             machine.diskDelayNs = 0;
+            machine.bookDelayNs = 0;
             machine.disk.setCapacityBytes(Long.MAX_VALUE);
             machine.start();
         }

@@ -1,0 +1,98 @@
+package org.shortfall.replica;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * How many bytes of clients' inputs the leader may journal now. An epoch must wait for every input ahead of it in the
+ * journal, so inputs that the ledgers have no time for wait outside, where epochs pass them.
+ *
+ * <p>The leader keeps its own ledger a few tens of milliseconds of work. A follower that falls behind asks for ease,
+ * again and again. That trims a surge, but never the shard's usual flow, so a follower that is dead, frozen or
+ * hopelessly slow costs the others nothing.
+ */
+final class Admission {
+    static final long QUEUE_NS = MILLISECONDS.toNanos(40);
+    /** About half a million fills a second: above the rated peak. */
+    static final double RATED_BYTES_PER_NS = 7e6 / 1e9;
+
+    static final long EASE_LASTS_NS = MILLISECONDS.toNanos(25);
+
+    /** What even the slowest machine can apply. The window grows from here within a few commits. */
+    private static final double LEAST_BYTES_PER_NS = 0.5e6 / 1e9;
+    // Repeats are applied so quickly that a run of them would open the window far too wide.
+    private static final long MOST_WINDOW_BYTES = 3 << 20;
+    private static final long LONGEST_COMMIT_NS = MILLISECONDS.toNanos(50);
+    private static final long EASED_BURST_NS = MILLISECONDS.toNanos(20);
+
+    private record Proposal(long index, long inputBytes, long atNs) {}
+
+    private final Deque<Proposal> uncommitted = new ArrayDeque<>();
+    private final Deque<Proposal> unapplied = new ArrayDeque<>();
+    private long outstandingBytes;
+    private long windowBytes;
+
+    private long easedUntilNs;
+    private long easedAtNs;
+    private double easedBytesPerNs;
+    private double easedRoomBytes;
+
+    Admission(long nowNs) {
+        easedUntilNs = nowNs;
+        easedAtNs = nowNs;
+    }
+
+    /** Inputs on their way to a commit keep no ledger busy, so the window covers that time too. */
+    void onProgress(long commitIndex, long appliedIndex, Backlog.Rates rates, long nowNs) {
+        while (!uncommitted.isEmpty() && uncommitted.element().index <= commitIndex) {
+            unapplied.add(uncommitted.remove());
+        }
+        while (!unapplied.isEmpty() && unapplied.element().index <= appliedIndex) {
+            outstandingBytes -= unapplied.remove().inputBytes;
+        }
+        long commitNs = uncommitted.isEmpty() ? 0 : Math.min(nowNs - uncommitted.element().atNs, LONGEST_COMMIT_NS);
+        double bytesPerNs = Math.max(rates.peakBytesPerNs(), LEAST_BYTES_PER_NS);
+        windowBytes = Math.min((long) (bytesPerNs * (QUEUE_NS + commitNs)), MOST_WINDOW_BYTES);
+        easedBytesPerNs = Math.min(Math.max(1.5 * rates.usualBytesPerNs(), bytesPerNs / 2), RATED_BYTES_PER_NS);
+    }
+
+    void onProposed(long index, long inputBytes, long nowNs) {
+        if (inputBytes > 0) {
+            uncommitted.add(new Proposal(index, inputBytes, nowNs));
+            outstandingBytes += inputBytes;
+            easedRoomBytes -= inputBytes;
+        }
+    }
+
+    void onAskedForEase(long nowNs) {
+        if (!isEased(nowNs)) {
+            easedRoomBytes = easedBytesPerNs * EASED_BURST_NS;
+            easedAtNs = nowNs;
+        }
+        easedUntilNs = nowNs + EASE_LASTS_NS;
+    }
+
+    void onLeaderChanged() {
+        uncommitted.clear();
+        unapplied.clear();
+        outstandingBytes = 0;
+    }
+
+    /** While this is above zero, one more parcel of any size may go. */
+    long roomBytes(long nowNs) {
+        long roomBytes = windowBytes - outstandingBytes;
+        if (!isEased(nowNs)) {
+            return roomBytes;
+        }
+        easedRoomBytes =
+                Math.min(easedBytesPerNs * EASED_BURST_NS, easedRoomBytes + easedBytesPerNs * (nowNs - easedAtNs));
+        easedAtNs = nowNs;
+        return Math.min(roomBytes, (long) easedRoomBytes);
+    }
+
+    private boolean isEased(long nowNs) {
+        return nowNs - easedUntilNs < 0;
+    }
+}

@@ -1,0 +1,121 @@
+package org.shortfall.replica;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.shortfall.consensus.Entry;
+import org.shortfall.ledger.Ledger;
+import org.shortfall.model.Clock;
+
+/** The entries that a ledger has been given and has not applied, and how fast it takes clients' inputs. */
+final class Backlog {
+    private static final long MOST_BYTES = 2 << 20;
+    private static final int ENTRY_OVERHEAD_BYTES = 256;
+    // Asking for progress costs every partition a task, but long silences would make the rate look like bursts.
+    private static final long CHECK_EVERY_NS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final long LEAST_CHECK_BYTES = 4 << 10;
+    private static final long SAMPLE_NS = TimeUnit.MILLISECONDS.toNanos(25);
+    private static final long PEAK_LASTS_NS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long USUAL_OVER_NS = TimeUnit.SECONDS.toNanos(10);
+
+    /**
+     * How fast the ledger applies inputs.
+     *
+     * @param peakBytesPerNs the best of about the last second, which is its capacity if it was ever kept busy
+     * @param usualBytesPerNs the mean of about the last ten
+     */
+    record Rates(double peakBytesPerNs, double usualBytesPerNs) {}
+
+    private record Point(long index, long bytes, long inputBytes, long atNs) {}
+
+    private final Ledger ledger;
+    private final Executor sequencerThread;
+    private final Clock clock;
+    private final Deque<Point> checks = new ArrayDeque<>();
+    private Point given;
+    private Point applied;
+
+    private Rates rates = new Rates(0, 0);
+    private long sampledNs;
+    private long sampledBytes;
+    private long peakSinceNs;
+    private double peakBytesPerNs;
+    private double formerPeakBytesPerNs;
+
+    Backlog(Ledger ledger, long index, Executor sequencerThread, Clock clock) {
+        this.ledger = ledger;
+        this.sequencerThread = sequencerThread;
+        this.clock = clock;
+        sampledNs = clock.monotonicNs();
+        peakSinceNs = sampledNs;
+        given = new Point(index, 0, 0, sampledNs);
+        applied = given;
+    }
+
+    long givenIndex() {
+        return given.index;
+    }
+
+    long appliedIndex() {
+        return applied.index;
+    }
+
+    boolean isFull() {
+        return given.bytes - applied.bytes >= MOST_BYTES;
+    }
+
+    /** How long the ledger has had the oldest entry that it is not known to have applied. */
+    long ageNs(long nowNs) {
+        return checks.isEmpty() ? 0 : nowNs - checks.element().atNs;
+    }
+
+    Rates rates() {
+        return rates;
+    }
+
+    void onGiven(Entry entry, long inputBytes) {
+        given = new Point(
+                entry.index(),
+                given.bytes + ENTRY_OVERHEAD_BYTES + entry.payload().length,
+                given.inputBytes + inputBytes,
+                clock.monotonicNs());
+        long uncheckedBytes = given.inputBytes - (checks.isEmpty() ? applied : checks.getLast()).inputBytes;
+        if (uncheckedBytes >= Math.max(LEAST_CHECK_BYTES, CHECK_EVERY_NS * rates.peakBytesPerNs)) {
+            check();
+        }
+    }
+
+    /** Makes sure that word will come when the ledger has moved on. */
+    void watch() {
+        if (checks.isEmpty() && given.index != applied.index) {
+            check();
+        }
+    }
+
+    private void check() {
+        checks.add(given);
+        ledger.whenApplied(_ -> sequencerThread.execute(this::onApplied));
+    }
+
+    private void onApplied() {
+        applied = checks.remove();
+        long nowNs = clock.monotonicNs();
+        if (nowNs - sampledNs < SAMPLE_NS) {
+            return;
+        }
+        if (nowNs - peakSinceNs >= PEAK_LASTS_NS) {
+            formerPeakBytesPerNs = peakBytesPerNs;
+            peakBytesPerNs = 0;
+            peakSinceNs = nowNs;
+        }
+        double bytesPerNs = (double) (applied.inputBytes - sampledBytes) / (nowNs - sampledNs);
+        double weight = Math.min(1, (double) (nowNs - sampledNs) / USUAL_OVER_NS);
+        peakBytesPerNs = Math.max(peakBytesPerNs, bytesPerNs);
+        rates = new Rates(
+                Math.max(peakBytesPerNs, formerPeakBytesPerNs),
+                weight * bytesPerNs + (1 - weight) * rates.usualBytesPerNs);
+        sampledNs = nowNs;
+        sampledBytes = applied.inputBytes;
+    }
+}

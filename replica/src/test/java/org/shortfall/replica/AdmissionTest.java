@@ -1,0 +1,46 @@
+package org.shortfall.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class AdmissionTest {
+    private static final long MS = 1_000_000;
+    private static final Backlog.Rates TEN_KB_A_MS = new Backlog.Rates(10_000.0 / MS, 0);
+
+    private final Admission admission = new Admission(0);
+
+    @Test
+    void theWindowIsFortyMillisecondsOfTheLedgersWorkPlusTheWaitForACommit() {
+        admission.onProgress(0, 0, TEN_KB_A_MS, 0);
+        assertThat(admission.roomBytes(0)).isEqualTo(400_000);
+
+        admission.onProposed(1, 400_000, 0);
+        assertThat(admission.roomBytes(0)).isZero();
+        admission.onProgress(0, 0, TEN_KB_A_MS, 35 * MS);
+        assertThat(admission.roomBytes(35 * MS)).isEqualTo(350_000);
+
+        admission.onProgress(1, 0, TEN_KB_A_MS, 36 * MS);
+        assertThat(admission.roomBytes(36 * MS)).isZero();
+        admission.onProgress(1, 1, TEN_KB_A_MS, 37 * MS);
+        assertThat(admission.roomBytes(37 * MS)).isEqualTo(400_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4000, 0, 2000", "4000, 2000, 3000", "2000, 2000, 3000", "40000, 40000, 7000"})
+    void aFollowerTrimsOnlyASurgeAndOnlyWhileItAsks(double peakPerMs, double usualPerMs, long easedPerMs) {
+        Backlog.Rates rates = new Backlog.Rates(peakPerMs / MS, usualPerMs / MS);
+        long admitted = 0;
+        for (long ms = 1; ms <= 1000; ms++) {
+            admission.onProgress(ms - 1, ms - 1, rates, ms * MS);
+            admission.onAskedForEase(ms * MS);
+            long room = admission.roomBytes(ms * MS);
+            admission.onProposed(ms, room, ms * MS);
+            admitted += room;
+        }
+        assertThat(admitted).isBetween(1000 * easedPerMs, 1020 * easedPerMs);
+        assertThat(admission.roomBytes(1000 * MS + Admission.EASE_LASTS_NS)).isGreaterThan(30 * (long) peakPerMs);
+    }
+}
