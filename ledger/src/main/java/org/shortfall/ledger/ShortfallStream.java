@@ -135,7 +135,7 @@ final class ShortfallStream {
     }
 
     private void remember(Crossings crossings) {
-        history.add(crossings);
+        history.add(new Crossings(crossings.tag(), PackedValuations.of(crossings.tag(), crossings.accounts())));
         crossingsInHistory += crossings.accounts().size();
         while (crossingsInHistory > REMEMBERED_CROSSINGS) {
             Crossings dropped = history.remove();
