@@ -15,7 +15,8 @@ final class Backlog {
     // Asking for progress costs every partition a task, but long silences would make the rate look like bursts.
     private static final long CHECK_EVERY_NS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final long LEAST_CHECK_BYTES = 4 << 10;
-    private static final long SAMPLE_NS = TimeUnit.MILLISECONDS.toNanos(25);
+    // Long enough to take in a round of epochs, which share the ledger.
+    private static final long SAMPLE_NS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long PEAK_LASTS_NS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long USUAL_OVER_NS = TimeUnit.SECONDS.toNanos(10);
 

@@ -7,8 +7,8 @@ import org.shortfall.consensus.Sequencer;
 
 /** Tells the leader's {@link Admission} how this replica's ledger is keeping up. */
 final class FlowControl {
-    // Longer than the leader's own queue, so that replicas of equal speed have nothing to say.
-    private static final long ASK_BEYOND_NS = Admission.QUEUE_NS + MILLISECONDS.toNanos(20);
+    // A little longer than the queue that the leader keeps.
+    private static final long ASK_BEYOND_NS = Admission.QUEUE_NS + MILLISECONDS.toNanos(10);
     // By now clients have left this replica, and it can only get back by catching up.
     private static final long GIVE_UP_BEYOND_NS = MILLISECONDS.toNanos(500);
     private static final long ASK_EVERY_NS = Admission.EASE_LASTS_NS / 3;

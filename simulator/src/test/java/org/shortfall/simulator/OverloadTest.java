@@ -74,7 +74,7 @@ class OverloadTest {
     private static List<Receipt> flood(Scenario s, Machine site) {
         List<Receipt> receipts = new ArrayList<>();
         for (int batch = 0; batch < BATCHES; batch++) {
-            Postings fills = roundTrips(batch * ROWS, s.simulation.timeline);
+            Postings fills = roundTrips((long) batch * ROWS, s.simulation.timeline);
             site.call(service -> service.submit(fills, false, Reply.of(receipts::add, failure -> {
                 throw new AssertionError(failure);
             })));
