@@ -15,8 +15,8 @@ import org.shortfall.protocol.Parcel;
 
 /** Feeds committed entries to the ledger at its pace, and works out from that whether this replica may answer. */
 final class Applier {
-    // Seconds behind at peak: subscribers have long since moved on, so epochs need no valuing.
-    private static final long CATCH_UP_BEYOND_ENTRIES = 10_000;
+    // About a second behind at peak: subscribers have moved on, so epochs need no valuing.
+    private static final long CATCH_UP_BEYOND_ENTRIES = 1000;
     private static final long CAUGHT_UP_WITHIN_ENTRIES = 200;
     private static final int MOST_CONTACTS = 1024;
 
