@@ -66,3 +66,8 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Shard {{ $labels.shard }} has inputs that name undefined accounts or instruments."
+      - alert: ShortfallFixMessagesRejected
+        expr: increase(shortfall_fix_messages_total{result="rejected"}[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Reports from {{ $labels.sender }} were not booked. The log of {{ $labels.instance }} says why."

@@ -3,6 +3,7 @@ package org.shortfall.cli;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.List;
+import org.shortfall.client.Consistency;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.FixSession;
@@ -11,6 +12,7 @@ import org.shortfall.fix.Messages;
 import org.shortfall.harness.local.LocalCluster;
 import org.shortfall.harness.wan.WanProfile;
 import org.shortfall.model.Account;
+import org.shortfall.model.Answer;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Method;
@@ -37,8 +39,9 @@ final class DropCopyBench {
                 cluster.awaitServing();
                 client.submit(new Account(site, Method.RULES, BigDecimal.ZERO)).join();
                 time(cluster.folder(), site, Integer.parseInt(arguments[1]));
-                System.out.println("fills booked: "
-                        + client.read(site).join().orElseThrow().margin().equity());
+                Answer answer =
+                        client.read(site, Consistency.CONFIRMED).join().value().orElseThrow();
+                System.out.println("fills booked: " + answer.margin().equity());
             }
         }
     }

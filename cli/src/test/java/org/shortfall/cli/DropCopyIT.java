@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -120,6 +121,15 @@ class DropCopyIT {
         assertAccount("FILES", "18.00,75.00");
     }
 
+    @Test
+    void theAlertRulesUseOnlyFixMetricsThatExist() throws Exception {
+        String rules = Files.readString(Shell.ROOT.resolve("deploy/prometheus-alerts.yml"));
+        String metrics = metrics("b1");
+        assertThat(Pattern.compile("shortfall_fix_\\w+").matcher(rules).results())
+                .isNotEmpty()
+                .allSatisfy(name -> assertThat(metrics).contains("\n" + name.group() + "{"));
+    }
+
     private static void assertAccount(String account, String equityAndRequirement) throws Exception {
         String row = account + "," + equityAndRequirement + ",";
         assertThat(output("export")).contains(row);
@@ -129,18 +139,21 @@ class DropCopyIT {
     }
 
     private static double counted(String node, String result) throws Exception {
-        HttpRequest request = HttpRequest.newBuilder(
-                        URI.create(cluster.config().url(cluster.config().node(node)) + "/metrics"))
+        String series = "shortfall_fix_messages_total{result=\"" + result + "\",sender=\"NEW\"} ";
+        return metrics(node)
+                .lines()
+                .filter(line -> line.startsWith(series))
+                .mapToDouble(line -> Double.parseDouble(line.substring(series.length())))
+                .sum();
+    }
+
+    private static String metrics(String node) throws Exception {
+        URI uri = URI.create(cluster.config().url(cluster.config().node(node)) + "/metrics");
+        HttpRequest request = HttpRequest.newBuilder(uri)
                 .header("Authorization", "Bearer " + cluster.adminToken())
                 .build();
-        String series = "shortfall_fix_messages_total{result=\"" + result + "\",sender=\"NEW\"} ";
         try (HttpClient http = HttpClient.newHttpClient()) {
-            return http.send(request, HttpResponse.BodyHandlers.ofString())
-                    .body()
-                    .lines()
-                    .filter(line -> line.startsWith(series))
-                    .mapToDouble(line -> Double.parseDouble(line.substring(series.length())))
-                    .sum();
+            return http.send(request, HttpResponse.BodyHandlers.ofString()).body();
         }
     }
 

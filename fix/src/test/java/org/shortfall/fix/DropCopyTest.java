@@ -1,12 +1,14 @@
 package org.shortfall.fix;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.fix.Messages.with;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.Socket;
 import java.net.SocketException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -24,6 +26,8 @@ import org.shortfall.model.Role;
 import quickfix.Group;
 import quickfix.Message;
 import quickfix.Session;
+import quickfix.field.ContraBroker;
+import quickfix.field.NoContraBrokers;
 
 class DropCopyTest {
     private static final FixSession OLD = FixSession.of("old", "4.2", "OLD");
@@ -31,11 +35,45 @@ class DropCopyTest {
     private static final FixSession GUARDED = FixSession.of("guarded", "4.4", "GUARDED");
     private static final FixSession REVOKED = FixSession.of("revoked", "4.2", "REVOKED");
 
+    private static final int OWN_GROUP = 9100;
+
     private static FixCluster cluster;
 
     @BeforeAll
-    static void start(@TempDir Path folder) {
-        cluster = new FixCluster(folder, false, List.of(OLD, NEW, GUARDED, REVOKED));
+    static void start(@TempDir Path folder) throws IOException {
+        Files.writeString(folder.resolve("dialect.xml"), dictionaryWithOwnGroup());
+        FixSession dialect =
+                new FixSession("dialect", "4.4", "DIALECT", "US", null, null, null, null, "../dialect.xml");
+        cluster = new FixCluster(folder.resolve("cluster"), false, List.of(OLD, NEW, GUARDED, REVOKED, dialect));
+    }
+
+    private static String dictionaryWithOwnGroup() throws IOException {
+        try (InputStream standard = Session.class.getResourceAsStream("/FIX44.xml")) {
+            return new String(standard.readAllBytes(), UTF_8)
+                    .replaceFirst(
+                            "<message name=.ExecutionReport.[^>]*>",
+                            "$0<group name='NoOwn' required='N'><field name='Own' required='N'/></group>")
+                    .replace(
+                            "<fields>",
+                            "<fields><field number='9100' name='NoOwn' type='NUMINGROUP'/>"
+                                    + "<field number='9101' name='Own' type='STRING'/>");
+        }
+    }
+
+    @Test
+    void aGroupOfTheCounterpartysOwnNeedsItsDictionary() throws Exception {
+        Messages buy = cluster.buyer(NEW, "dialect");
+        try (Counterparty declared =
+                        cluster.logOn(cluster.folder.config().fixSessions().getLast());
+                Counterparty undeclared = cluster.logOn(GUARDED)) {
+            for (Counterparty venue : List.of(declared, undeclared)) {
+                venue.send(withGroup(buy.fill("G", 1, "49"), OWN_GROUP, OWN_GROUP + 1));
+                venue.awaitSaved();
+            }
+            assertThat(declared.rejects()).isEmpty();
+            assertThat(undeclared.rejects()).singleElement().asString().contains("can't be read", "9101");
+        }
+        assertThat(cluster.margin("dialect").equity()).isEqualByComparingTo("1");
     }
 
     @AfterAll
@@ -55,7 +93,7 @@ class DropCopyTest {
         try (Counterparty venue = cluster.logOn(session)) {
             venue.send(
                     with(buy.fill("ACK", 500, "1"), "150=0"),
-                    withContraBrokers(buy.fill("1", 100, "49")),
+                    withGroup(buy.fill("1", 100, "49"), NoContraBrokers.FIELD, ContraBroker.FIELD),
                     with(buy.fill("1", 100, "49"), "97=Y"),
                     buy.onSide("5").fill("1", 30, "51"),
                     with(buy.fill("2", 10, "48"), "97=Y|9001=own field"),
@@ -87,11 +125,11 @@ class DropCopyTest {
                 .containsExactly(9L, 1L, 1L, 1L, 3L);
     }
 
-    private static Message withContraBrokers(Message report) {
-        for (String broker : List.of("X", "Y")) {
-            Group contra = new Group(382, 375);
-            contra.setString(375, broker);
-            report.addGroup(contra);
+    private static Message withGroup(Message report, int countTag, int tag) {
+        for (String value : List.of("X", "Y")) {
+            Group group = new Group(countTag, tag);
+            group.setString(tag, value);
+            report.addGroup(group);
         }
         return report;
     }
@@ -107,7 +145,7 @@ class DropCopyTest {
             venue.send(buy.fill("1", 1, "49"));
             venue.awaitSaved();
         }
-        int stored = storedNumberOfGuarded();
+        int expected = expectedNumberOfGuarded();
         String admin = cluster.folder.adminToken();
         for (String logon :
                 List.of("49=GUARDED|554=wrong", "49=GUARDED|554=" + reader, "49=GUARDED", "49=STRANGER|554=" + admin)) {
@@ -117,10 +155,10 @@ class DropCopyTest {
             assertIsClosedAfter(message.toString());
         }
         assertIsClosedAfter("8=FIX.4.4\0019=999999999\00135=A\001" + "x".repeat(400_000));
-        assertThat(storedNumberOfGuarded()).isGreaterThanOrEqualTo(stored).isGreaterThan(2);
+        assertThat(expectedNumberOfGuarded()).isGreaterThanOrEqualTo(expected).isGreaterThan(2);
     }
 
-    private static int storedNumberOfGuarded() {
+    private static int expectedNumberOfGuarded() {
         return Session.lookupSession(EngineSettings.idOf(GUARDED)).getExpectedTargetNum();
     }
 
@@ -128,7 +166,7 @@ class DropCopyTest {
         NodeConfig node = cluster.folder.config().node("a1");
         try (Socket socket = new Socket(node.host(), node.fixPort())) {
             socket.setSoTimeout(8000);
-            socket.getOutputStream().write(text.getBytes(US_ASCII));
+            socket.getOutputStream().write(text.getBytes(UTF_8));
             assertThat(socket.getInputStream().read()).isEqualTo(-1);
         } catch (SocketException reset) {
             assertThat(reset).hasMessageMatching("(?i).*(reset|broken pipe).*");

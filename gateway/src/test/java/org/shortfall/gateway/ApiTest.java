@@ -313,8 +313,10 @@ class ApiTest {
         cluster.post("a1", "/v1/prices", "{'sequence':1,'feed':'idle','image':true,'time':'2020-01-01T00:00:00Z'}")
                 .ok();
         String metrics = cluster.get("a1", "/metrics").text();
+        // The FIX gateway adds its own, which the process tests check.
         assertThat(matches("(?m)^shortfall_\\w+", metrics))
-                .containsAll(matches("shortfall_\\w+", Files.readString(Path.of("../deploy/prometheus-alerts.yml"))));
+                .containsAll(matches(
+                        "shortfall_(?!fix_)\\w+", Files.readString(Path.of("../deploy/prometheus-alerts.yml"))));
         assertThat(metrics).contains("shortfall_feed_age_seconds{feed=\"main\"} +Inf");
         assertThat(cluster.get("c1", "/v1/status").ok().findValuesAsText("role"))
                 .hasSize(6)

@@ -25,14 +25,19 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Constructor;
 import java.math.BigDecimal;
+import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.CashMovement;
+import org.shortfall.model.Execution;
+import org.shortfall.model.ExecutionBust;
+import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Input;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.SettledRange;
+import org.shortfall.model.Side;
 import org.shortfall.protocol.service.Query;
 
 /**
@@ -58,7 +63,13 @@ public final class Smile {
     /** The first use of each class takes tens of milliseconds, which a network loop can't spare. */
     public static void warmUp() {
         decode(encode(new Query.Status()), Query.class);
-        Input[] frequent = {new SettledRange("s", 0, 0), new CashMovement("s", 0, "a", BigDecimal.ZERO, "c")};
+        ExecutionId id = new ExecutionId("s", LocalDate.EPOCH, "e", "a", Side.BUY);
+        Input[] frequent = {
+            new SettledRange("s", 0, 0),
+            new CashMovement("s", 0, "a", BigDecimal.ZERO, "c"),
+            new Execution(id, "", "i", 0, 0, 0),
+            new ExecutionBust(id, "r")
+        };
         decodeList(encode(frequent), Input.class);
     }
 

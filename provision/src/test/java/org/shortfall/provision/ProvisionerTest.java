@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.cluster.FixSession;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.cluster.Site;
 import org.shortfall.model.InvalidInputException;
@@ -52,6 +53,14 @@ class ProvisionerTest {
         assertThatThrownBy(() -> Provisioner.create(temp, Topologies.local(1, 9000, false)))
                 .hasMessageContaining("not empty");
         assertThat(folder.adminToken()).isEqualTo(token);
+    }
+
+    @Test
+    void aTopologyMayListFixSessions() throws IOException {
+        String session = "[[fix_sessions]]\nsource = 'nyse'\nsender_comp_id = 'NYSEDC'\nfix_version = 4.2\n";
+        assertThat(read(TOPOLOGY + session).fixSessions()).containsExactly(FixSession.of("nyse", "4.2", "NYSEDC"));
+        assertThatThrownBy(() -> read(TOPOLOGY + session + session)).hasMessageContaining("listed twice");
+        assertThatThrownBy(() -> read(TOPOLOGY + session.replace("4.2", "5.0"))).hasMessageContaining("not 4.2 or 4.4");
     }
 
     @Test
