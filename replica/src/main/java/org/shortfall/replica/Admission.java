@@ -20,17 +20,18 @@ final class Admission {
 
     static final long EASE_LASTS_NS = MILLISECONDS.toNanos(25);
 
-    /** What even the slowest machine can apply. The window grows from here within a few commits. */
-    private static final double LEAST_BYTES_PER_NS = 0.5e6 / 1e9;
+    /** A ledger that epochs keep busy applies few inputs, and its rate alone would close the window on them. */
+    private static final double LEAST_BYTES_PER_NS_PER_PARTITION = 1e6 / 1e9;
     // Repeats are applied so quickly that a run of them would open the window far too wide.
     private static final long MOST_WINDOW_BYTES = 3 << 20;
-    private static final long LONGEST_COMMIT_NS = MILLISECONDS.toNanos(50);
+    private static final long LONGEST_COMMIT_NS = MILLISECONDS.toNanos(200);
     private static final long EASED_BURST_NS = MILLISECONDS.toNanos(20);
 
     private record Proposal(long index, long inputBytes, long atNs) {}
 
     private final Deque<Proposal> uncommitted = new ArrayDeque<>();
     private final Deque<Proposal> unapplied = new ArrayDeque<>();
+    private final double leastBytesPerNs;
     private long outstandingBytes;
     private long windowBytes;
 
@@ -39,7 +40,8 @@ final class Admission {
     private double easedBytesPerNs;
     private double easedRoomBytes;
 
-    Admission(long nowNs) {
+    Admission(int partitions, long nowNs) {
+        leastBytesPerNs = partitions * LEAST_BYTES_PER_NS_PER_PARTITION;
         easedUntilNs = nowNs;
         easedAtNs = nowNs;
     }
@@ -53,7 +55,7 @@ final class Admission {
             outstandingBytes -= unapplied.remove().inputBytes;
         }
         long commitNs = uncommitted.isEmpty() ? 0 : Math.min(nowNs - uncommitted.element().atNs, LONGEST_COMMIT_NS);
-        double bytesPerNs = Math.max(rates.peakBytesPerNs(), LEAST_BYTES_PER_NS);
+        double bytesPerNs = Math.max(rates.peakBytesPerNs(), leastBytesPerNs);
         windowBytes = Math.min((long) (bytesPerNs * (QUEUE_NS + commitNs)), MOST_WINDOW_BYTES);
         easedBytesPerNs = Math.min(Math.max(1.5 * rates.usualBytesPerNs(), bytesPerNs / 2), RATED_BYTES_PER_NS);
     }

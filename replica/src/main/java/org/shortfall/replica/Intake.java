@@ -51,6 +51,10 @@ final class Intake {
         admission.onLeaderChanged();
     }
 
+    long waitingBytes() {
+        return inputs.sizeBytes();
+    }
+
     void propose() {
         if (canPropose()) {
             spacing.request();

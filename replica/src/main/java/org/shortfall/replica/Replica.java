@@ -92,7 +92,7 @@ public final class Replica {
                 clock.monotonicNs());
 
         long boot = random.nextLong() | 1;
-        admission = new Admission(clock.monotonicNs());
+        admission = new Admission(stages.partitions().size(), clock.monotonicNs());
         flow = new FlowControl(sequencer, admission, surroundings, clock.monotonicNs());
         intake = new Intake(sequencer, admission, clock, surroundings::after);
         submissions = new Submissions(boot, self, intake, surroundings);
@@ -111,7 +111,7 @@ public final class Replica {
         applier =
                 new Applier(sequencer, submissions, taker, ledgers, desk, answers, progress, stages.sequencer(), clock);
         hashes = new StateHashes(self);
-        report = new StatusReport(settings, sequencer, progress, hashes, desk, surroundings, clock);
+        report = new StatusReport(settings, sequencer, intake, progress, hashes, desk, surroundings, clock);
         gates = new ReadGates(sequencer, progress, stages.sequencer(), clock, report::explanation);
         Queries queries = new Queries(
                 gates, answers, new PastQueries(files), report, new Commands(sequencer, report, surroundings), stages);

@@ -19,17 +19,28 @@ import org.shortfall.protocol.service.NodeStatus;
 final class StatusReport {
     private final ReplicaSettings settings;
     private final Sequencer sequencer;
+    private final Intake intake;
     private final Progress progress;
     private final StateHashes hashes;
     private final PriceDesk desk;
     private final Surroundings surroundings;
     private final Clock clock;
-    private final Map<String, Long> counters =
-            new TreeMap<>(Map.of("leader_changes", 0L, "snapshots", 0L, "snapshots_received", 0L, "epoch_bytes", 0L));
+    private final Map<String, Long> counters = new TreeMap<>(Map.of(
+            "leader_changes",
+            0L,
+            "snapshots",
+            0L,
+            "requests_for_ease",
+            0L,
+            "snapshots_received",
+            0L,
+            "epoch_bytes",
+            0L));
 
     StatusReport(
             ReplicaSettings settings,
             Sequencer sequencer,
+            Intake intake,
             Progress progress,
             StateHashes hashes,
             PriceDesk desk,
@@ -37,6 +48,7 @@ final class StatusReport {
             Clock clock) {
         this.settings = settings;
         this.sequencer = sequencer;
+        this.intake = intake;
         this.progress = progress;
         this.hashes = hashes;
         this.desk = desk;
@@ -79,6 +91,7 @@ final class StatusReport {
         Map<String, Long> gauges = new TreeMap<>();
         totals.put("entries", core.commitIndex());
         gauges.put("suspicion_timeout_ms", TimeUnit.NANOSECONDS.toMillis(core.suspicionTimeoutNs()));
+        gauges.put("waiting_input_bytes", intake.waitingBytes());
         surroundings.measure(totals, gauges);
         withCounts(counts -> desk.status(prices -> {
             gauges.put("accounts", (long) counts.accounts());

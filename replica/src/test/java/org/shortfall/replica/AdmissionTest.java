@@ -10,7 +10,7 @@ class AdmissionTest {
     private static final long MS = 1_000_000;
     private static final Backlog.Rates TEN_KB_A_MS = new Backlog.Rates(10_000.0 / MS, 0);
 
-    private final Admission admission = new Admission(0);
+    private final Admission admission = new Admission(1, 0);
 
     @Test
     void theWindowIsFortyMillisecondsOfTheLedgersWorkPlusTheWaitForACommit() {
@@ -26,6 +26,12 @@ class AdmissionTest {
         assertThat(admission.roomBytes(36 * MS)).isZero();
         admission.onProgress(1, 1, TEN_KB_A_MS, 37 * MS);
         assertThat(admission.roomBytes(37 * MS)).isEqualTo(400_000);
+    }
+
+    @Test
+    void theWindowNeverCloses() {
+        admission.onProgress(0, 0, new Backlog.Rates(0, 0), 0);
+        assertThat(admission.roomBytes(0)).isEqualTo(40_000);
     }
 
     @ParameterizedTest

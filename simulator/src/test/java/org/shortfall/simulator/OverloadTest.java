@@ -16,19 +16,20 @@ import org.shortfall.replica.Replica;
 
 /** What the other clients see when one sends more than the ledgers can take, or one ledger is slow. */
 class OverloadTest {
-    private static final int BATCHES = 600;
-    private static final int ROWS = 256;
+    private static final int BATCHES = 400;
+    private static final int ROWS = 1024;
 
     @Test
     void aFloodWaitsItsTurnWhileOtherSitesAnswerQuicklyAndFreshly() {
         play(1, s -> {
-            s.clientsUse(s.a, s.c);
+            // The simulator's small replication window lets the far link carry only 1.8 MB/s, which is less than this.
+            s.clientsUse(s.a, s.b);
             s.simulation.machines.forEach(machine -> machine.bookDelayNs = MS);
             s.run(700);
             s.judge.startCounting();
             long startNs = s.simulation.timeline.nowNs();
 
-            List<Receipt> receipts = flood(s, s.b);
+            List<Receipt> receipts = flood(s, s.c);
 
             assertThat(s.simulation.timeline.nowNs() - startNs).isGreaterThan(1000 * MS);
             assertThat(receipts)
