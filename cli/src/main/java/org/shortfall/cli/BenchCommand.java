@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.harness.bench.Bench;
@@ -15,7 +16,6 @@ import org.shortfall.harness.local.LocalCluster;
 import org.shortfall.harness.results.Part;
 import org.shortfall.harness.results.Results;
 import org.shortfall.harness.results.Run;
-import org.shortfall.harness.wan.WanProfile;
 import org.shortfall.harness.workload.Schedule;
 import org.shortfall.harness.workload.Workload;
 import org.shortfall.model.InvalidInputException;
@@ -50,26 +50,13 @@ final class BenchCommand extends Subcommand {
     @ArgGroup(exclusive = false, heading = "On a running cluster, which must hold nothing else:%n")
     private @Nullable GivenCluster given;
 
-    static final class OwnCluster {
-        @Option(
-                names = "--shards",
-                paramLabel = "N",
-                defaultValue = "1",
-                description = "Nodes at each site. Default: 1.")
-        int shards = 1;
-
+    static final class OwnCluster extends OwnClusterOptions {
         @Option(
                 names = "--outage",
                 paramLabel = "HOW",
                 description = "kill or dark: lose the leader's site for the middle third of the run.")
         @Nullable
         Outage outage;
-
-        @Option(
-                names = "--scratch",
-                paramLabel = "DIR",
-                description = "Where the cluster's files go while it runs. Default: /var/tmp.")
-        Path scratch = LocalCluster.DEFAULT_PARENT;
     }
 
     static final class GivenCluster {
@@ -123,8 +110,7 @@ final class BenchCommand extends Subcommand {
     }
 
     private Results onOwnCluster(Workload workload, Schedule schedule, OwnCluster own) throws IOException {
-        LocalCluster.Options options = new LocalCluster.Options(
-                Launcher.commandPrefix(3 * own.shards), own.scratch, own.shards, true, WanProfile.KESTREL);
+        LocalCluster.Options options = own.cluster(UnaryOperator.identity());
         return new Bench(workload, schedule, this::tell).onLocalCluster(options, own.outage);
     }
 

@@ -16,7 +16,6 @@ import org.shortfall.harness.history.LocalCheck;
 import org.shortfall.harness.history.faults.Fault;
 import org.shortfall.harness.history.judge.Partition;
 import org.shortfall.harness.local.LocalCluster;
-import org.shortfall.harness.wan.WanProfile;
 import org.shortfall.harness.workload.BookShape;
 import org.shortfall.model.InvalidInputException;
 import picocli.CommandLine.ArgGroup;
@@ -58,14 +57,7 @@ final class CheckCommand extends Subcommand {
     @ArgGroup(exclusive = false, heading = "On a running cluster, with faults from elsewhere:%n")
     private @Nullable GivenCluster given;
 
-    static final class OwnCluster {
-        @Option(
-                names = "--shards",
-                paramLabel = "N",
-                defaultValue = "1",
-                description = "Nodes at each site. Default: 1.")
-        int shards = 1;
-
+    static final class OwnCluster extends OwnClusterOptions {
         @Option(
                 names = "--scale",
                 paramLabel = "X",
@@ -79,12 +71,6 @@ final class CheckCommand extends Subcommand {
                 split = ",",
                 description = "Draw only from these, and each at least once. Default: all of ${COMPLETION-CANDIDATES}.")
         List<Fault> faults = new ArrayList<>();
-
-        @Option(
-                names = "--scratch",
-                paramLabel = "DIR",
-                description = "Where the cluster's files go while it runs. Default: /var/tmp.")
-        Path scratch = LocalCluster.DEFAULT_PARENT;
 
         @Option(names = "--logs", paramLabel = "DIR", description = "Copy the nodes' logs here at the end.")
         @Nullable
@@ -133,12 +119,7 @@ final class CheckCommand extends Subcommand {
     }
 
     private CheckReport onOwnCluster(Checker.Options options, OwnCluster own) throws IOException {
-        LocalCluster.Options cluster = new LocalCluster.Options(
-                LocalCheck.snapshottingOften(Launcher.commandPrefix(3 * own.shards)),
-                own.scratch,
-                own.shards,
-                true,
-                WanProfile.KESTREL);
+        LocalCluster.Options cluster = own.cluster(LocalCheck::snapshottingOften);
         List<Fault> faults = own.faults.isEmpty() ? List.of(Fault.values()) : own.faults;
         return new LocalCheck(options, new BookShape(own.scale, seed, false), faults, own.faults.size(), err()::println)
                 .run(cluster, own.logs);

@@ -4,15 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.KeyStore;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -20,7 +16,6 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 import org.shortfall.cluster.Access;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
@@ -29,6 +24,7 @@ import org.shortfall.model.Role;
 import org.shortfall.node.Node;
 import org.shortfall.provision.Provisioner;
 import org.shortfall.provision.Topologies;
+import org.shortfall.transport.Tls;
 
 /** Real nodes and gateways on loopback, in this process. Each role's name is a token that has that role. */
 final class HttpCluster implements AutoCloseable {
@@ -65,7 +61,7 @@ final class HttpCluster implements AutoCloseable {
         }
         http = HttpClient.newBuilder()
                 .version(HttpClient.Version.HTTP_1_1)
-                .sslContext(tls ? trusting(folder.caCertificate()) : SSLContext.getDefault())
+                .sslContext(tls ? Tls.forHttpClient(folder) : SSLContext.getDefault())
                 .build();
         for (String node : nodes.keySet()) {
             await(() -> get(node, "/readyz").status() == 200);
@@ -124,19 +120,5 @@ final class HttpCluster implements AutoCloseable {
         http.shutdownNow();
         gateways.values().forEach(Gateway::close);
         nodes.values().parallelStream().forEach(Node::close);
-    }
-
-    private static SSLContext trusting(Path authority) throws Exception {
-        KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
-        store.load(null);
-        try (InputStream in = Files.newInputStream(authority)) {
-            store.setCertificateEntry(
-                    "ca", CertificateFactory.getInstance("X.509").generateCertificate(in));
-        }
-        TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-        trust.init(store);
-        SSLContext context = SSLContext.getInstance("TLS");
-        context.init(null, trust.getTrustManagers(), null);
-        return context;
     }
 }

@@ -42,7 +42,16 @@ public final class Tls {
 
     /** For the FIX gateway of a cluster that uses TLS, whose engine takes only the JDK's own. */
     public static SSLContext forFix(ClusterFolder folder, NodeConfig node) {
-        return ((JdkSslContext) build(server(folder, node).sslProvider(SslProvider.JDK))).context();
+        return ofTheJdk(server(folder, node));
+    }
+
+    /** For the JDK's HTTP client, to call a cluster that uses TLS. */
+    public static SSLContext forHttpClient(ClusterFolder folder) {
+        return ofTheJdk(client(folder));
+    }
+
+    private static SSLContext ofTheJdk(SslContextBuilder builder) {
+        return ((JdkSslContext) build(builder.sslProvider(SslProvider.JDK))).context();
     }
 
     static Tls forClientPort(ClusterFolder folder, NodeConfig node) {

@@ -2,20 +2,12 @@ package org.shortfall.harness.history.clients;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.CertificateFactory;
 import java.util.List;
 import java.util.Optional;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 import org.shortfall.client.Ack;
 import org.shortfall.client.Seen;
 import org.shortfall.cluster.ClusterFolder;
@@ -24,9 +16,9 @@ import org.shortfall.harness.history.judge.Probe;
 import org.shortfall.harness.history.judge.Promise;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Fill;
-import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Token;
+import org.shortfall.transport.Tls;
 
 /** Plain HTTP to one node, which answers for every shard. */
 record HttpDoor(Scene scene, NodeConfig node, HttpClient http, String apiToken) implements Door {
@@ -38,7 +30,7 @@ record HttpDoor(Scene scene, NodeConfig node, HttpClient http, String apiToken) 
     static HttpClient newClient(ClusterFolder folder) {
         HttpClient.Builder builder =
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(Scene.CALL_TIMEOUT);
-        return (folder.config().tls() ? builder.sslContext(trusting(folder.caCertificate())) : builder).build();
+        return (folder.config().tls() ? builder.sslContext(Tls.forHttpClient(folder)) : builder).build();
     }
 
     @Override
@@ -120,21 +112,5 @@ record HttpDoor(Scene scene, NodeConfig node, HttpClient http, String apiToken) 
 
     private Optional<JsonNode> body(HttpResponse<String> response) {
         return succeeded(response) ? Optional.of(HttpJson.parse(response.body())) : Optional.empty();
-    }
-
-    private static SSLContext trusting(Path authority) {
-        try (InputStream in = Files.newInputStream(authority)) {
-            KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
-            store.load(null);
-            store.setCertificateEntry(
-                    "ca", CertificateFactory.getInstance("X.509").generateCertificate(in));
-            TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-            trust.init(store);
-            SSLContext context = SSLContext.getInstance("TLS");
-            context.init(null, trust.getTrustManagers(), null);
-            return context;
-        } catch (IOException | GeneralSecurityException e) {
-            throw new InvalidInputException("can't use the certificate " + authority + ": " + e);
-        }
     }
 }

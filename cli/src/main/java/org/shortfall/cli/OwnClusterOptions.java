@@ -1,0 +1,26 @@
+package org.shortfall.cli;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.shortfall.harness.local.LocalCluster;
+import org.shortfall.harness.wan.WanProfile;
+import picocli.CommandLine.Option;
+
+/** The options of a command that starts a local cluster of its own, with TLS and wide-area delays. */
+class OwnClusterOptions {
+    @Option(names = "--shards", paramLabel = "N", defaultValue = "1", description = "Nodes at each site. Default: 1.")
+    private int shards = 1;
+
+    @Option(
+            names = "--scratch",
+            paramLabel = "DIR",
+            description = "Where the cluster's files go while it runs. Default: /var/tmp.")
+    private Path scratch = LocalCluster.DEFAULT_PARENT;
+
+    /** {@code adapt} may change the command that starts the nodes. */
+    LocalCluster.Options cluster(UnaryOperator<List<String>> adapt) {
+        return new LocalCluster.Options(
+                adapt.apply(Launcher.commandPrefix(3 * shards)), scratch, shards, true, WanProfile.KESTREL);
+    }
+}
