@@ -11,6 +11,7 @@ import org.shortfall.audit.NotRecordedException;
 import org.shortfall.ledger.AccountCopy;
 import org.shortfall.ledger.Valuation;
 import org.shortfall.model.Answer;
+import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Movement;
 import org.shortfall.model.Tag;
 import org.shortfall.protocol.service.AccountAt;
@@ -22,6 +23,17 @@ import org.shortfall.storage.StorageException;
 
 /** Questions about earlier positions, answered by replaying the node's files. Such answers are always stale. */
 record PastQueries(Supplier<Audit> files) {
+    /** An estimate for one instrument's name, terms and scenarios, with the garbage of reading them. */
+    private static final long REPLAY_BYTES_PER_INSTRUMENT = 1024;
+
+    /** A replay holds every instrument a second time. If that ended one node, the client's retries would end all three. */
+    static void requireRoom(int instruments, long heapBytes) {
+        if (instruments * REPLAY_BYTES_PER_INSTRUMENT > heapBytes / 4) {
+            throw new InvalidInputException("this node's heap is too small to replay " + instruments
+                    + " instruments beside its own; run 'shortfall recompute --position' on its files");
+        }
+    }
+
     Listing asOf(Query.AsOf query, Tag applied) {
         query.wanted().forEach(wanted -> requireReached(wanted.position(), applied));
         List<@Nullable Valuation> values = replay(audit -> audit.asOf(query.wanted()));

@@ -136,7 +136,12 @@ final class Queries {
         }
 
         void replay(Supplier<Object> work) {
-            finishOn(stages.history(), work);
+            finishOn(stages.history(), () -> {
+                PastQueries.requireRoom(
+                        ledger.names().instruments().size(),
+                        Runtime.getRuntime().maxMemory());
+                return work.get();
+            });
         }
 
         private void finishOn(Executor executor, Supplier<Object> work) {
