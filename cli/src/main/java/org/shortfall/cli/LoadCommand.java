@@ -71,6 +71,7 @@ final class LoadCommand extends Subcommand {
     @Option(names = "--time-zone", paramLabel = "ZONE", description = "For times with none, such as America/New_York.")
     private @Nullable ZoneId timeZone;
 
+    private List<Instrument> defined = List.of();
     private long waitingRows;
 
     @Override
@@ -108,7 +109,8 @@ final class LoadCommand extends Subcommand {
             try (Progress progress = new Progress("Checking", Progress.UNKNOWN_TOTAL)) {
                 Spelling spelling = new Spelling(decimalMark, dateOrder, timeZone);
                 file = new InputFile(source, kind, spelling, Times.toNs(Instant.now()));
-                check = FileCheck.of(file, instrumentsFor(file, source, cluster), progress);
+                defined = instrumentsFor(file, source, cluster);
+                check = FileCheck.of(file, defined, progress);
             } catch (InvalidInputException e) {
                 throw new InvalidInputException("nothing was loaded from " + path + ": " + e.getMessage());
             }
@@ -139,13 +141,12 @@ final class LoadCommand extends Subcommand {
 
     /** New terms revalue every holder, which must not hold up a cluster that is giving fresh answers. */
     private Pace paceFor(ShortfallClient cluster) {
-        if (kind != RowKind.INSTRUMENTS && kind != RowKind.SCENARIOS) {
+        if (defined.isEmpty() || (kind != RowKind.INSTRUMENTS && kind != RowKind.SCENARIOS)) {
             return Pace.full();
         }
         ShortfallPage list =
                 cluster.shortfalls(0, 0, Consistency.CONFIRMED).join().value();
-        boolean hasPrices = list.tags().stream().anyMatch(tag -> tag.epoch() > 0);
-        return hasPrices && !list.stale() ? Pace.yielding() : Pace.full();
+        return list.stale() ? Pace.full() : Pace.yielding();
     }
 
     private Upload send(List<ShortfallClient> clients, Pace pace, InputFile file, FileCheck check) {
