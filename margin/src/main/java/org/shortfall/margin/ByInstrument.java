@@ -89,6 +89,12 @@ final class ByInstrument {
         return list;
     }
 
+    /** For {@link Prefetcher}: adds the lists that a new position may join to {@code found}, and returns its size. */
+    int listsOf(int instrument, Records[] found, int size) {
+        int listed = enlist(positions[instrument], found, size);
+        return enlist(classLongs[instrument], found, listed);
+    }
+
     /** The instrument is new or has changed. Nobody may have a position in it, or in an option on it. */
     void reset(int instrument) {
         if (instrument >= appliedMarks.length) {
@@ -151,10 +157,10 @@ final class ByInstrument {
             sum += appliedMarks[batch[i]] + instruments.touch(batch[i]);
         }
         for (int i = 0; i < count; i++) {
-            listed = enlist(positions[batch[i]], listed);
-            listed = enlist(shortOptions[batch[i]], listed);
+            listed = enlist(positions[batch[i]], lists, listed);
+            listed = enlist(shortOptions[batch[i]], lists, listed);
             Classes headed = classes[batch[i]];
-            listed = enlist(headed == null ? null : headed.moving(), listed);
+            listed = enlist(headed == null ? null : headed.moving(), lists, listed);
         }
         for (int i = 0; i < listed; i++) {
             sum += lists[i].end;
@@ -167,7 +173,7 @@ final class ByInstrument {
         touched = sum;
     }
 
-    private int enlist(@Nullable Records list, int listed) {
+    private static int enlist(@Nullable Records list, Records[] lists, int listed) {
         if (list == null) {
             return listed;
         }

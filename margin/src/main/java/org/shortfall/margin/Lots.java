@@ -129,9 +129,46 @@ final class Lots {
         store(page, ~end(pages[page]), key(instrument, book) | (opened ? OPENED : 0), quantity);
     }
 
-    /** The page that a lot belongs in, for {@link Prefetcher} to read. */
-    long[] page(int instrument, int book) {
-        return pages[pageOf(key(instrument, book))];
+    /** Finds the pages of many lots a step at a time each, so that the processor overlaps their waits for memory. */
+    static final class PageSearch {
+        private final Lots[] owners;
+        private final long[] keys;
+        private final int[] found;
+        private final int[] spans;
+        private final int[] unfinished;
+
+        PageSearch(int most) {
+            owners = new Lots[most];
+            keys = new long[most];
+            found = new int[most];
+            spans = new int[most];
+            unfinished = new int[most];
+        }
+
+        void set(int index, Lots lots, int instrument, int book) {
+            owners[index] = lots;
+            keys[index] = key(instrument, book);
+            found[index] = 0;
+            spans[index] = lots.pageCount;
+            unfinished[index] = index;
+        }
+
+        void run(int count, long[][] pages) {
+            for (int left = count; left > 0; ) {
+                int kept = 0;
+                for (int n = 0; n < left; n++) {
+                    int i = unfinished[n];
+                    found[i] = owners[i].narrowed(found[i], spans[i], keys[i]);
+                    spans[i] -= spans[i] / 2;
+                    unfinished[kept] = i;
+                    kept += (1 - spans[i]) >>> 31;
+                }
+                left = kept;
+            }
+            for (int i = 0; i < count; i++) {
+                pages[i] = owners[i].pages[found[i]];
+            }
+        }
     }
 
     BigInteger quantity(int instrument, int book) {
@@ -232,10 +269,14 @@ final class Lots {
 
         int page = 0;
         for (int span = pageCount; span > 1; span -= span / 2) {
-            // With no branch to guess wrong, the processor can run ahead to the next fill's search.
-            page += (span / 2) & (int) ~((key - floors[page + span / 2]) >> 63);
+            page = narrowed(page, span, key);
         }
         return page;
+    }
+
+    /** With no branch to guess wrong, the processor can run ahead to the next fill's search. */
+    private int narrowed(int page, int span, long key) {
+        return page + ((span / 2) & (int) ~((key - floors[page + span / 2]) >> 63));
     }
 
     /** The key's index, or the complement of where it would go. A straight scan lets the memory be read ahead. */

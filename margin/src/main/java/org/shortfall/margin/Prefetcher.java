@@ -22,6 +22,8 @@ final class Prefetcher {
     private final int[] positionSlots = new int[FILLS];
     private final int[] classSlots = new int[FILLS];
     private final long[][] pages = new long[FILLS][];
+    private final Lots.PageSearch search = new Lots.PageSearch(FILLS);
+    private final Records[] lists = new Records[2 * FILLS];
     private int count;
 
     @SuppressWarnings("unused") // Written so that the compiler keeps the reads.
@@ -37,7 +39,8 @@ final class Prefetcher {
         sum = fetchInstruments(instruments, engine.index())
                 + fetchLots(states)
                 + findSlots(engine)
-                + fetchRecords(engine.index());
+                + fetchRecords(engine.index())
+                + fetchVacancies(engine.index());
         count = 0;
     }
 
@@ -61,10 +64,9 @@ final class Prefetcher {
         for (int i = 0; i < count; i++) {
             AccountState state = Objects.requireNonNull(states[accounts[i]]);
             read += state.lots.size() + state.cash(Terms.USD).touch();
+            search.set(i, state.lots, traded[i], books[i]);
         }
-        for (int i = 0; i < count; i++) {
-            pages[i] = Objects.requireNonNull(states[accounts[i]]).lots.page(traded[i], books[i]);
-        }
+        search.run(count, pages);
         for (int line = 0; line < PAGE_LINES; line++) {
             for (int i = 0; i < count; i++) {
                 read += pages[i][Math.min(line * LONGS_PER_LINE, pages[i].length - 1)];
@@ -85,6 +87,21 @@ final class Prefetcher {
                     exposure == null ? Records.NO_SLOT : exposure.entries().positionSlot(traded[i]);
             classSlots[i] =
                     exposure == null ? Records.NO_SLOT : exposure.entries().classSlot(heads[i]);
+        }
+        return read;
+    }
+
+    private long fetchVacancies(ByInstrument index) {
+        int listed = 0;
+        for (int i = 0; i < count; i++) {
+            listed = positionSlots[i] == Records.NO_SLOT ? index.listsOf(traded[i], lists, listed) : listed;
+        }
+        long read = 0;
+        for (int i = 0; i < listed; i++) {
+            read += lists[i].end;
+        }
+        for (int i = 0; i < listed; i++) {
+            read += lists[i].touchVacancy();
         }
         return read;
     }

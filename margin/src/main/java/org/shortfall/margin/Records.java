@@ -40,6 +40,11 @@ abstract class Records {
         return slot;
     }
 
+    /** For {@link Prefetcher}: reads where the next new record would go. */
+    final long touchVacancy() {
+        return data[freeCount > 0 ? width * free[freeCount - 1] : Math.min(end, data.length - 1)];
+    }
+
     final void release(int slot) {
         Arrays.fill(data, width * slot, width * (slot + 1), 0);
         if (freeCount == free.length) {
