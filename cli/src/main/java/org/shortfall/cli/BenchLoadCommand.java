@@ -5,6 +5,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.harness.bench.BookLoader;
+import org.shortfall.harness.results.Part;
 import org.shortfall.harness.workload.Workload;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,13 +23,19 @@ final class BenchLoadCommand extends Subcommand {
     @Option(names = "--site", paramLabel = "S", description = "This host's site. Default: the first.")
     private @Nullable String site;
 
+    @Option(
+            names = "--part",
+            paramLabel = "K/N",
+            description = "Load part K of the book, while other hosts load the rest; N is at most 6. Default: 1/1.")
+    private String part = "1/1";
+
     @Override
     void run() {
         long startNs = System.nanoTime();
         ClusterFolder folder = cluster.open();
         String home = Objects.requireNonNullElse(
                 site, folder.config().sites().getFirst().name());
-        new BookLoader(folder, home, new Workload(book.shape())).load();
+        new BookLoader(folder, Part.parse(home, part), new Workload(book.shape())).load();
         out().printf(Locale.ROOT, "The book is loaded, after %.1f s%n", (System.nanoTime() - startNs) / 1e9);
     }
 }

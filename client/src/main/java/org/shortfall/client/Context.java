@@ -5,6 +5,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.model.Token;
 import org.shortfall.protocol.service.Gate;
+import org.shortfall.protocol.wire.Wire;
 import org.shortfall.transport.Dialer;
 import org.shortfall.transport.NetworkLoop;
 
@@ -14,6 +15,7 @@ final class Context {
     private final long timeoutNs;
     private final Dialer dialer;
     private final NetworkLoop loop;
+    private final Dictionary dictionary = new Dictionary(Wire.MAX_NAMES);
     private final Token emptyToken;
     private final AtomicReference<Token> token;
 
@@ -45,6 +47,11 @@ final class Context {
 
     NetworkLoop loop() {
         return loop;
+    }
+
+    /** Only for the loop. */
+    Dictionary dictionary() {
+        return dictionary;
     }
 
     Token emptyToken() {

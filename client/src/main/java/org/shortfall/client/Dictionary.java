@@ -9,8 +9,8 @@ import org.shortfall.protocol.NameSpace;
 import org.shortfall.protocol.wire.Wire;
 
 /**
- * Numbers the names sent to one shard. Its three connections share the numbers, and each is told a name when it first
- * needs it, so a batch can move to another site as it is.
+ * Numbers the names that a client sends. All its connections share the numbers, and each is told a name when it first
+ * needs it. So a batch can move to another site as it is, and one encoding of some ticks serves every shard.
  */
 final class Dictionary {
     /** The dictionary has no room for the name, which must travel as a literal. */

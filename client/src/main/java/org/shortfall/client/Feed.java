@@ -16,6 +16,7 @@ final class Feed implements FeedPublisher, Dispatcher.Standing {
     private final long flushIntervalNs;
     private final Clock sourceClock;
     private final TickTable table = new TickTable();
+    private final TickParts parts;
     private final List<FeedTarget> targets;
 
     // Guarded by the table's lock.
@@ -31,8 +32,9 @@ final class Feed implements FeedPublisher, Dispatcher.Standing {
         this.inbox = inbox;
         this.flushIntervalNs = flushIntervalNs;
         flushedNs = System.nanoTime() - 2 * flushIntervalNs;
+        parts = new TickParts(table, context.dictionary());
         targets = dispatcher.lanes().stream()
-                .map(lane -> new FeedTarget(name, table, lane))
+                .map(lane -> new FeedTarget(name, parts, lane))
                 .toList();
     }
 
@@ -42,6 +44,19 @@ final class Feed implements FeedPublisher, Dispatcher.Standing {
         synchronized (table) {
             admit("a tick's time", timeNs);
             table.put(instrument, price, timeNs);
+        }
+    }
+
+    @Override
+    public void ticks(String[] instruments, long[] prices, long[] timesNs, int count) {
+        Limits.whole(
+                "the number of ticks", count, 0, Math.min(instruments.length, Math.min(prices.length, timesNs.length)));
+        synchronized (table) {
+            for (int row = 0; row < count; row++) {
+                Limits.price("price", prices[row]);
+                admit("a tick's time", timesNs[row]);
+            }
+            table.putAll(instruments, prices, timesNs, count);
         }
     }
 
@@ -115,6 +130,7 @@ final class Feed implements FeedPublisher, Dispatcher.Standing {
             targets.forEach(target -> target.owe(table.changed(), table.watermarkNs()));
             table.changed().clear();
         }
+        parts.forget();
         targets.forEach(FeedTarget::send);
     }
 }

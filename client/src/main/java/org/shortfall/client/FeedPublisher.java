@@ -20,6 +20,12 @@ public interface FeedPublisher extends AutoCloseable {
     }
 
     /**
+     * The first {@code count} of some ticks, in columns that are not kept. On a feed of many instruments a few hundred at
+     * a time cost far less than one by one. One bad tick refuses all, or all from itself on if its name is at fault.
+     */
+    void ticks(String[] instruments, long[] prices, long[] timesNs, int count);
+
+    /**
      * Says that this publisher has been given every instrument's last tick up to a source time. This is the feed's
      * heartbeat: answers are only as fresh as the latest such time, so call it every few milliseconds, ticks or no ticks.
      */

@@ -8,7 +8,6 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedOutcome;
-import org.shortfall.protocol.NameSpace;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,7 +23,7 @@ final class FeedTarget {
     private static final long IMAGE_AFTER_REFUSAL_NS = MILLISECONDS.toNanos(100);
 
     private final String feed;
-    private final TickTable table;
+    private final TickParts parts;
     private final Lane lane;
     private final BitSet owed = new BitSet();
     private long owedWatermarkNs = TickTable.NO_WATERMARK;
@@ -38,19 +37,14 @@ final class FeedTarget {
     private volatile @Nullable String lastRefusedTick;
     private long nextWarningNs = System.nanoTime();
 
-    /** The lane's reference for each of the table's first {@code mappedSlots} slots. */
-    private int[] refs = new int[0];
-
-    private int mappedSlots;
-
     /** The part sent last. Unless it ended its message, the next goes on from {@code nextSlot}. */
     private FeedMessage sent;
 
     private int nextSlot;
 
-    FeedTarget(String feed, TickTable table, Lane lane) {
+    FeedTarget(String feed, TickParts parts, Lane lane) {
         this.feed = feed;
-        this.table = table;
+        this.parts = parts;
         this.lane = lane;
         sent = FeedMessage.whole(feed, 0, false, TickTable.NO_WATERMARK, FeedMessage.Ticks.NONE);
     }
@@ -98,9 +92,7 @@ final class FeedTarget {
                 FeedMessage.whole(feed, sent.sequence() + 1, owesImage, owedWatermarkNs, FeedMessage.Ticks.NONE);
         if (owesImage) {
             imageSequence = header.sequence();
-            synchronized (table) {
-                owed.set(0, table.size());
-            }
+            owed.set(0, parts.slots());
         }
         owesImage = false;
         owesMessage = false;
@@ -112,7 +104,7 @@ final class FeedTarget {
         int[] slots = takeSlots();
         boolean last = owed.nextSetBit(nextSlot) < 0;
         return new FeedMessage(
-                feed, header.sequence(), header.image(), part, last, header.watermarkNs(), readTicks(slots), true);
+                feed, header.sequence(), header.image(), part, last, header.watermarkNs(), parts.of(slots), true);
     }
 
     private int[] takeSlots() {
@@ -125,30 +117,6 @@ final class FeedTarget {
         }
         owed.clear(from, nextSlot);
         return count == slots.length ? slots : Arrays.copyOf(slots, count);
-    }
-
-    private FeedMessage.Ticks readTicks(int[] slots) {
-        int[] rowRefs = new int[slots.length];
-        long[] prices = new long[slots.length];
-        long[] timesNs = new long[slots.length];
-        synchronized (table) {
-            for (int row = 0; row < slots.length; row++) {
-                rowRefs[row] = ref(slots[row]);
-                prices[row] = table.price(slots[row]);
-                timesNs[row] = table.timeNs(slots[row]);
-            }
-            return PublishCall.ticks(rowRefs, row -> table.instrument(slots[row]), prices, timesNs);
-        }
-    }
-
-    private int ref(int slot) {
-        if (slot >= refs.length) {
-            refs = Arrays.copyOf(refs, 2 * slot + 16);
-        }
-        for (; mappedSlots <= slot; mappedSlots++) {
-            refs[mappedSlots] = lane.dictionary().ref(NameSpace.INSTRUMENT, table.instrument(mappedSlots));
-        }
-        return refs[slot];
     }
 
     private void startOver(String cause, long delayNs) {

@@ -13,7 +13,6 @@ import org.shortfall.cluster.NodeConfig;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.wire.Response;
-import org.shortfall.protocol.wire.Wire;
 
 /** One shard's links and its calls in flight. Each call is sent, and sent again elsewhere, until it ends or times out. */
 final class Lane {
@@ -24,7 +23,6 @@ final class Lane {
     private final int shard;
     private final List<Link> links = new ArrayList<>();
     private final SiteChoice choice;
-    private final Dictionary dictionary = new Dictionary(Wire.MAX_NAMES);
     private final LatestAnswers latest = new LatestAnswers();
     private final Map<Long, Call> calls = new LinkedHashMap<>();
     private long lastId;
@@ -59,7 +57,7 @@ final class Lane {
     }
 
     Dictionary dictionary() {
-        return dictionary;
+        return context.dictionary();
     }
 
     LatestAnswers latest() {

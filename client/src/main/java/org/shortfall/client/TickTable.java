@@ -15,6 +15,8 @@ final class TickTable {
     static final long NO_WATERMARK = 0;
 
     private static final int MAX_INSTRUMENTS = 1 << 24;
+    private static final int NO_SLOT = -1;
+    private static final long NO_TIME = -1;
 
     private final Map<String, Integer> slots = new HashMap<>();
     /** Only a node knows whether a negative price is good, so one must not displace the last price that surely is. */
@@ -29,6 +31,9 @@ final class TickTable {
     private long watermarkNs = NO_WATERMARK;
     private long latestAllowedNs;
 
+    @SuppressWarnings("unused") // Written so that the compiler keeps the reads that fetch memory ahead.
+    private long touched;
+
     /** What was kept with a later time, before the clock was stepped back, gives way to whatever comes next. */
     void allowUpTo(long timeNs) {
         latestAllowedNs = timeNs;
@@ -39,16 +44,43 @@ final class TickTable {
     }
 
     void put(String instrument, long price, long timeNs) {
-        Map<String, Integer> bySign = price < 0 ? negativeSlots : slots;
-        Integer known = bySign.get(instrument);
-        int slot = known != null ? known : add(instrument, bySign);
-        if (known == null
-                || timeNs(slot) > latestAllowedNs
-                || Tick.supersedes(timeNs, price, timeNs(slot), price(slot))) {
+        put(slotOf(instrument, price), price, timeNs);
+    }
+
+    /** Each loop is short and follows one more pointer, so that the processor overlaps their waits for memory. */
+    void putAll(String[] names, long[] prices, long[] timesNs, int count) {
+        int[] found = new int[count];
+        long sum = 0;
+        for (int row = 0; row < count; row++) {
+            sum += names[row].hashCode();
+        }
+        for (int row = 0; row < count; row++) {
+            found[row] = slotsFor(prices[row]).getOrDefault(names[row], NO_SLOT);
+        }
+        for (int row = 0; row < count; row++) {
+            sum += price(Math.max(0, found[row]));
+        }
+        touched = sum;
+        for (int row = 0; row < count; row++) {
+            put(found[row] < 0 ? slotOf(names[row], prices[row]) : found[row], prices[row], timesNs[row]);
+        }
+    }
+
+    private void put(int slot, long price, long timeNs) {
+        if (timeNs(slot) > latestAllowedNs || Tick.supersedes(timeNs, price, timeNs(slot), price(slot))) {
             cells[2 * slot] = price;
             cells[2 * slot + 1] = timeNs;
             changed.set(slot);
         }
+    }
+
+    private Map<String, Integer> slotsFor(long price) {
+        return price < 0 ? negativeSlots : slots;
+    }
+
+    private int slotOf(String instrument, long price) {
+        int known = slotsFor(price).getOrDefault(instrument, NO_SLOT);
+        return known >= 0 ? known : add(instrument, slotsFor(price));
     }
 
     void completeTo(long timeNs) {
@@ -87,6 +119,7 @@ final class TickTable {
         if (2 * slot == cells.length) {
             cells = Arrays.copyOf(cells, 2 * cells.length);
         }
+        cells[2 * slot + 1] = NO_TIME;
         bySign.put(instrument, slot);
         instruments.add(instrument);
         return slot;

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.margin.Terms;
+import org.shortfall.model.Gains;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Rates;
@@ -34,7 +35,25 @@ record Definition(
                 underlying == null ? Terms.NO_UNDERLYING : instruments.id(underlying),
                 given.currency().equals(Instrument.BASE_CURRENCY) ? Terms.USD : instruments.id(given.currency()),
                 feeds.id(given.feed()));
-        return new Definition(given, terms, scenarios, null);
+        return new Definition(sharing(given, terms, instruments, feeds), terms, scenarios, null);
+    }
+
+    /** An equal instrument, made of the names and rates that are kept anyway. A decoded one has its own copy of each. */
+    private static Instrument sharing(Instrument given, Terms terms, Names instruments, Names feeds) {
+        String underlying = given.underlying();
+        return new Instrument(
+                instruments.name(instruments.id(given.instrument())),
+                given.kind(),
+                given.price(),
+                given.multiplier(),
+                underlying == null ? null : instruments.name(instruments.id(underlying)),
+                given.strike(),
+                given.expiry(),
+                given.contractMargin(),
+                terms.rates(),
+                given.liquidQuantity(),
+                terms.currency() == Terms.USD ? Instrument.BASE_CURRENCY : instruments.name(terms.currency()),
+                feeds.name(terms.feed()));
     }
 
     /** A stand-in follows from {@link Adjustments}, so it is not stored here. */
@@ -50,7 +69,7 @@ record Definition(
         String underlying = given.underlying();
         LocalDate expiry = given.expiry();
         out.u8(KIND_CODES.indexOf(given.kind())).signed(given.price()).varint(given.multiplier());
-        out.signed(underlying == null ? Terms.NO_UNDERLYING : instruments.id(underlying));
+        out.signed(underlying == null || given.kind().isOption() ? terms.underlying() : instruments.id(underlying));
         out.varint(given.strike()).bool(expiry != null);
         if (expiry != null) {
             out.signed(expiry.toEpochDay());
@@ -80,7 +99,7 @@ record Definition(
         for (long count = in.varint(); count > 0; count--) {
             scenarios.add(in.signed());
         }
-        return of(given, List.copyOf(scenarios), instruments, feeds);
+        return of(given, Gains.copyOf(scenarios), instruments, feeds);
     }
 
     private static Optional<String> readName(ByteReader in, Names instruments) {

@@ -13,6 +13,7 @@ import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Tick;
 import org.shortfall.protocol.ByteReader;
+import org.shortfall.protocol.Marks;
 
 /** Each instrument's definition and its latest mark. */
 final class Instruments implements Section {
@@ -23,6 +24,9 @@ final class Instruments implements Section {
     private final LatestTicks ticks = new LatestTicks();
     private boolean definitionsShared;
     private int count;
+
+    @SuppressWarnings("unused") // Written so that the compiler keeps the reads that fetch memory ahead.
+    private long touched;
     /** The same array, written again after each change so that other threads see it. */
     private volatile @Nullable Definition[] published = definitions;
 
@@ -149,6 +153,16 @@ final class Instruments implements Section {
                 ticks.set(id, ticks.price(id), 0);
             }
         }
+    }
+
+    /** Reads ahead what applying these will need, in a loop so short that the processor overlaps its waits for memory. */
+    void fetch(Marks marks) {
+        long sum = 0;
+        for (int row = 0; row < marks.size(); row++) {
+            int id = marks.instrument(row);
+            sum += isListed(id) ? ticks.timeNs(id) : 0;
+        }
+        touched = sum;
     }
 
     boolean takeIfLatest(int id, long price, long timeNs) {

@@ -52,6 +52,7 @@ final class Ticks {
             adjustments.undateAfter(afterNs);
         }
         Marks changed = epoch.marks();
+        instruments.fetch(changed);
         // Splits go first: the marks below are buffered, and one of them must not land on top of a converted mark.
         splits.epochAt(epoch.timeNs());
         for (int row = 0; row < changed.size() && splits.anyToCome(); row++) {

@@ -19,10 +19,16 @@ final class ByInstrument {
     private final Instruments instruments;
     private final Totals totals;
     private final BitSet moved = new BitSet();
+
+    /** Those that have a list. On a wide book most marks are for instruments that nobody here has ever held. */
+    private final BitSet indexed = new BitSet();
+
+    private final long[] batchMarks = new long[BATCH];
     private final int[] batch = new int[BATCH];
     private final Records[] lists = new Records[3 * BATCH];
     private final long[] scratch = new long[Positions.COLUMNS];
 
+    private int batched;
     private long[] appliedMarks = new long[0];
     private @Nullable Positions[] positions = new Positions[0];
     private @Nullable ShortOptions[] shortOptions = new ShortOptions[0];
@@ -58,6 +64,7 @@ final class ByInstrument {
     Positions positions(int instrument) {
         Positions list = positions[instrument];
         if (list == null) {
+            indexed.set(instrument);
             list = positions[instrument] = new Positions(
                     instruments.terms(instrument),
                     !instruments.scenarios(instrument).isEmpty());
@@ -68,6 +75,7 @@ final class ByInstrument {
     ShortOptions shortOptions(int underlying) {
         ShortOptions list = shortOptions[underlying];
         if (list == null) {
+            indexed.set(underlying);
             list = shortOptions[underlying] = new ShortOptions(instruments.terms(underlying));
         }
         return list;
@@ -76,6 +84,7 @@ final class ByInstrument {
     Classes classes(int underlying) {
         Classes list = classes[underlying];
         if (list == null) {
+            indexed.set(underlying);
             list = classes[underlying] = new Classes(instruments.terms(underlying), appliedMarks[underlying]);
         }
         return list;
@@ -84,6 +93,7 @@ final class ByInstrument {
     Quantities classLongs(int option) {
         Quantities list = classLongs[option];
         if (list == null) {
+            indexed.set(option);
             list = classLongs[option] = new Quantities();
         }
         return list;
@@ -106,6 +116,7 @@ final class ByInstrument {
             classLongs = Arrays.copyOf(classLongs, capacity);
         }
         appliedMarks[instrument] = instruments.mark(instrument);
+        indexed.clear(instrument);
         positions[instrument] = null;
         shortOptions[instrument] = null;
         classes[instrument] = null;
@@ -121,29 +132,39 @@ final class ByInstrument {
         if (moved.isEmpty()) {
             return;
         }
-        for (int next = moved.nextSetBit(0); next >= 0; ) {
-            int count = 0;
-            for (; count < BATCH && next >= 0; next = moved.nextSetBit(next + 1)) {
-                batch[count++] = next;
-            }
-            fetch(count);
-            for (int i = 0; i < count; i++) {
-                apply(batch[i], instruments.mark(batch[i]));
-            }
+        for (int next = moved.nextSetBit(0); next >= 0; next = moved.nextSetBit(next + 1)) {
+            addToBatch(next, instruments.mark(next));
         }
+        applyBatch();
         moved.clear();
     }
 
     /** Brings the totals to a run of marks that are about to become the latest. */
     void applyAhead(int[] changed, long[] marks, int from, int to) {
-        for (int first = from; first < to; first += BATCH) {
-            int count = Math.min(BATCH, to - first);
-            System.arraycopy(changed, first, batch, 0, count);
-            fetch(count);
-            for (int i = 0; i < count; i++) {
-                apply(batch[i], marks[first + i]);
-            }
+        for (int i = from; i < to; i++) {
+            addToBatch(changed[i], marks[i]);
         }
+        applyBatch();
+    }
+
+    private void addToBatch(int instrument, long mark) {
+        if (!indexed.get(instrument)) {
+            appliedMarks[instrument] = mark;
+            return;
+        }
+        batch[batched] = instrument;
+        batchMarks[batched] = mark;
+        if (++batched == BATCH) {
+            applyBatch();
+        }
+    }
+
+    private void applyBatch() {
+        fetch(batched);
+        for (int i = 0; i < batched; i++) {
+            apply(batch[i], batchMarks[i]);
+        }
+        batched = 0;
     }
 
     /**

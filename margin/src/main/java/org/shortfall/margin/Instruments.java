@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.IntToLongFunction;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Gains;
 
 /** A book's terms, vectors and latest marks. */
 final class Instruments implements Market {
@@ -19,16 +20,12 @@ final class Instruments implements Market {
     private final BitSet overridden = new BitSet();
     private final Set<Integer> currencies = new HashSet<>();
     private @Nullable Terms[] terms = new Terms[0];
-    private Vector[] vectors = new Vector[0];
+    private Gains[] vectors = new Gains[0];
     private long[] marks = new long[0];
     /** The options on each underlying, as a linked list. */
     private int[] firstOptions = new int[0];
 
     private int[] nextOptions = new int[0];
-
-    private record Vector(List<Long> gains) {
-        static final Vector NONE = new Vector(List.of());
-    }
 
     /** Every id in use is below this. */
     int capacity() {
@@ -71,8 +68,8 @@ final class Instruments implements Market {
         return overridden.get(instrument);
     }
 
-    List<Long> scenarios(int instrument) {
-        return vectors[instrument].gains();
+    Gains scenarios(int instrument) {
+        return vectors[instrument];
     }
 
     /** Reads the mark and both ends of the terms, to bring them into the cache. */
@@ -108,7 +105,7 @@ final class Instruments implements Market {
     }
 
     void setScenarios(int instrument, List<Long> gains) {
-        vectors[instrument] = new Vector(List.copyOf(gains));
+        vectors[instrument] = Gains.copyOf(gains);
     }
 
     void setOverridden(int instrument, boolean isOverridden) {
@@ -142,7 +139,7 @@ final class Instruments implements Market {
         marks = Arrays.copyOf(marks, capacity);
         firstOptions = Arrays.copyOf(firstOptions, capacity);
         nextOptions = Arrays.copyOf(nextOptions, capacity);
-        Arrays.fill(vectors, old, capacity, Vector.NONE);
+        Arrays.fill(vectors, old, capacity, Gains.NONE);
         Arrays.fill(firstOptions, old, capacity, END);
     }
 }

@@ -1,8 +1,8 @@
 package org.shortfall.margin;
 
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Gains;
 
 /**
  * The next few fills, for {@link Book#prefetch}. A fill spends its time waiting for memory, a dozen times in a row.
@@ -53,8 +53,8 @@ final class Prefetcher {
         }
         for (int i = 0; i < count; i++) {
             heads[i] = instruments.terms(traded[i]).head(traded[i]);
-            List<Long> scenarios = instruments.scenarios(traded[i]);
-            read += scenarios.isEmpty() ? 0 : scenarios.getFirst() + scenarios.get(4) + scenarios.getLast();
+            Gains scenarios = instruments.scenarios(traded[i]);
+            read += scenarios.isEmpty() ? 0 : scenarios.at(0) + scenarios.at(scenarios.size() - 1);
         }
         return read;
     }

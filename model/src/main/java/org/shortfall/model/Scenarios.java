@@ -10,6 +10,6 @@ public record Scenarios(String instrument, List<Long> gains) implements Input.Fo
         Limits.name("instrument", instrument);
         Limits.whole("the number of scenario values", gains.size(), POINTS, POINTS);
         gains.forEach(gain -> Limits.price("scenario value", gain));
-        gains = List.copyOf(gains);
+        gains = Gains.copyOf(gains);
     }
 }

@@ -1,6 +1,7 @@
 package org.shortfall.prices;
 
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -15,12 +16,14 @@ final class Backlog {
     static final int MAX_MARKS_IN_COVER = 8_192;
     private static final long LONGEST_PATIENCE_NS = Durations.SECOND;
 
-    private record Waiting(long sealedAtNs, Round round, List<Watermark> watermarks) {}
+    /** @param moves the rosters' count when the marks were sorted by feed */
+    private record Waiting(long sealedAtNs, List<Round> byFeed, long moves, List<Watermark> watermarks) {}
 
     private record Sent(long sentAtNs, long firstNumber, Round round) {}
 
     private final long boot;
     private final MarkTable table;
+    private final Rosters rosters;
     private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
     private final ArrayDeque<Sent> sent = new ArrayDeque<>();
     private List<Watermark> sealedWatermarks = List.of();
@@ -31,7 +34,8 @@ final class Backlog {
     private boolean resendWanted;
     private int fruitlessResends;
 
-    Backlog(long boot, MarkTable table) {
+    Backlog(long boot, MarkTable table, Rosters rosters) {
+        this.rosters = rosters;
         this.boot = boot;
         this.table = table;
     }
@@ -39,7 +43,7 @@ final class Backlog {
     /** The watermarks must cover nothing that is not in the table yet. */
     void seal(List<Watermark> watermarks, long nowNs) {
         if (!table.ticked.isEmpty() || !watermarks.equals(sealedWatermarks)) {
-            waiting.add(new Waiting(nowNs, Round.seal(table), watermarks));
+            waiting.add(new Waiting(nowNs, List.of(Round.seal(table, rosters)), rosters.moves(), watermarks));
             sealedWatermarks = watermarks;
         }
     }
@@ -68,7 +72,11 @@ final class Backlog {
         Round due = takeBackSent(graceNs, nowNs);
         while (!waiting.isEmpty() && nowNs - waiting.getFirst().sealedAtNs >= graceNs) {
             Waiting oldest = waiting.removeFirst();
-            due = due.merge(oldest.round.dropShown(table));
+            Round unshown = new Round(0);
+            for (Round round : oldest.byFeed) {
+                unshown = unshown.merge(round.dropShown(table));
+            }
+            due = due.merge(unshown);
             dueWatermarks = oldest.watermarks;
         }
         List<Watermark> watermarks = dueWatermarks.stream().filter(wanted).toList();
@@ -88,15 +96,27 @@ final class Backlog {
         } while (from < due.size());
     }
 
-    /** Lowers each feed's entry to the time of its earliest unshown mark. Rounds wholly after the limit are skipped. */
-    void lowerToEarliestUnshown(long[] timeByFeedNs, long limitNs, Rosters rosters) {
-        Consumer<Round> lower = round -> {
-            if (round.earliestNs() <= limitNs) {
-                round.dropShown(table).lowerToEarliest(timeByFeedNs, rosters);
+    /**
+     * Lowers each feed's entry to the time of its earliest unshown mark. Rounds wholly after their feed's limit are
+     * skipped, so that an epoch costs only what its own feeds have waiting.
+     */
+    void lowerToEarliestUnshown(long[] timeByFeedNs, long[] limitByFeedNs) {
+        long latestLimitNs = Arrays.stream(limitByFeedNs).max().orElseThrow();
+        sent.forEach(each -> lower(timeByFeedNs, each.round, latestLimitNs));
+        for (Waiting each : waiting) {
+            for (int feed = 0; feed < each.byFeed.size(); feed++) {
+                lower(
+                        timeByFeedNs,
+                        each.byFeed.get(feed),
+                        each.moves == rosters.moves() ? limitByFeedNs[feed] : latestLimitNs);
             }
-        };
-        sent.forEach(each -> lower.accept(each.round));
-        waiting.forEach(each -> lower.accept(each.round));
+        }
+    }
+
+    private void lower(long[] timeByFeedNs, Round round, long limitNs) {
+        if (round.earliestNs() <= limitNs) {
+            round.dropShown(table).lowerToEarliest(timeByFeedNs, rosters);
+        }
     }
 
     /** Forgets what has shown. If the rest is to go again, returns all of it as one round, which bounds its size. */

@@ -66,7 +66,7 @@ final class DeskState {
         fromPeers = new Watermarks(catalogue.rosters, time);
         freshness = new Freshness(clock, time, readersRosters);
         intake = new FeedIntake(catalogue, table, time);
-        backlog = new Backlog(options.bootId(), table);
+        backlog = new Backlog(options.bootId(), table, catalogue.rosters);
         inboxes = new CoverInbox[options.members()];
         Arrays.setAll(inboxes, peer -> new CoverInbox());
         sealedAtNs = clock.monotonicNs();
@@ -127,6 +127,7 @@ final class DeskState {
             undateAfter(epoch.undateAfterNs());
         }
         Marks marks = epoch.marks();
+        table.fetch(marks::instrument, marks.size());
         for (int row = 0; row < marks.size(); row++) {
             table.show(marks.instrument(row), marks.price(row), marks.timeNs(row));
         }
@@ -184,6 +185,7 @@ final class DeskState {
     /** A follower keeps them too: the sender may have heard of this replica's election first. */
     private void takeCover(int peer, Cover cover, long nowNs) {
         Marks marks = cover.marks();
+        table.fetch(marks::instrument, marks.size());
         for (int row = 0; row < marks.size(); row++) {
             table.offer(marks.instrument(row), marks.price(row), marks.timeNs(row));
         }
@@ -224,11 +226,12 @@ final class DeskState {
         long[] earliestUnshownNs = new long[Limits.MAX_FEEDS];
         Arrays.fill(earliestUnshownNs, Long.MAX_VALUE);
         // Looking for watermarks that are stale anyway would slow a replica that is catching up.
+        long[] limitsNs = new long[Limits.MAX_FEEDS];
+        Arrays.fill(limitsNs, Long.MIN_VALUE);
         watermarks.stream()
                 .filter(watermark -> nowNs - watermark.heardAtNs() <= Durations.FRESH)
-                .mapToLong(Watermark::timeNs)
-                .max()
-                .ifPresent(limitNs -> backlog.lowerToEarliestUnshown(earliestUnshownNs, limitNs, catalogue.rosters));
+                .forEach(watermark -> limitsNs[watermark.feed()] = watermark.timeNs());
+        backlog.lowerToEarliestUnshown(earliestUnshownNs, limitsNs);
         List<Watermark> limited = new ArrayList<>(watermarks.size());
         for (Watermark each : watermarks) {
             long timeNs = Math.min(each.timeNs(), earliestUnshownNs[each.feed()]);

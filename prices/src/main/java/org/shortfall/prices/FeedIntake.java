@@ -150,6 +150,7 @@ final class FeedIntake {
 
     private FeedOutcome conflate(Ticks ticks, LocalFeed feed) {
         int refusedRow = -1;
+        table.fetch(ticks::ref, ticks.size());
         for (int row = 0; row < ticks.size(); row++) {
             if (isWronglyNegative(ticks, row)) {
                 feed.refused++;

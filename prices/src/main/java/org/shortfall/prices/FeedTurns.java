@@ -9,11 +9,14 @@ final class FeedTurns {
     /** Fewer marks than this are applied in about a millisecond. */
     static final int BUSY_MARKS = 1_000;
 
-    private static final int MOST_TURNS = 4;
-    /** Every fourth bit: the feeds whose turn is the first. */
-    private static final long FIRST_TURNS_FEEDS = 0x1111_1111_1111_1111L;
+    private static final int USUAL_TURNS = 4;
 
-    private int turn;
+    /** Each turn lengthens the round, so there are more only where an epoch would pass this many marks. */
+    static final int LONG_EPOCH_MARKS = 4_000;
+
+    private static final int MOST_TURNS = 16;
+
+    private int nextFeed;
     private int turns = 1;
 
     /** Into how many epochs the feeds were last divided. */
@@ -27,21 +30,19 @@ final class FeedTurns {
      * @param feedsWithNews a mask of those with marks or a watermark to cut
      */
     long next(long feedsWithNews, int waitingMarks) {
-        turns = 0;
-        for (int each = 0; each < MOST_TURNS; each++) {
-            turns += (feedsWithNews & feedsIn(each)) != 0 ? 1 : 0;
-        }
-        if (waitingMarks < BUSY_MARKS || turns <= 1) {
+        int feeds = Long.bitCount(feedsWithNews);
+        if (waitingMarks < BUSY_MARKS || feeds <= 1) {
             turns = 1;
             return ALL_FEEDS;
         }
-        do {
-            turn = (turn + 1) % MOST_TURNS;
-        } while ((feedsWithNews & feedsIn(turn)) == 0);
-        return feedsIn(turn);
-    }
-
-    private static long feedsIn(int turn) {
-        return FIRST_TURNS_FEEDS << turn;
+        int feedsInTurn = Math.ceilDiv(feeds, Math.clamp(waitingMarks / LONG_EPOCH_MARKS, USUAL_TURNS, MOST_TURNS));
+        turns = Math.ceilDiv(feeds, feedsInTurn);
+        long chosen = 0;
+        for (int taken = 0; taken < feedsInTurn; taken++) {
+            int feed = (nextFeed + Long.numberOfTrailingZeros(Long.rotateRight(feedsWithNews, nextFeed))) % Long.SIZE;
+            chosen |= 1L << feed;
+            nextFeed = feed + 1;
+        }
+        return chosen;
     }
 }

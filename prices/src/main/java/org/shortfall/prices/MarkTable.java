@@ -2,6 +2,7 @@ package org.shortfall.prices;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntUnaryOperator;
 import org.shortfall.model.Tick;
 
 /** For each instrument, the latest mark that this replica knows from anywhere, and the one its journal has shown. */
@@ -23,6 +24,21 @@ final class MarkTable {
 
     private long[] cells = new long[0];
     private long latestTimeNs;
+
+    @SuppressWarnings("unused") // Written so that the compiler keeps the reads that fetch memory ahead.
+    private long touched;
+
+    /** Reads these instruments' cells ahead, in a loop so short that the processor overlaps its waits for memory. */
+    void fetch(IntUnaryOperator idAt, int count) {
+        long sum = 0;
+        for (int row = 0; row < count; row++) {
+            int id = idAt.applyAsInt(row);
+            if (id >= 0 && id < cells.length / WIDTH) {
+                sum += cells[id * WIDTH + PRICE] + cells[id * WIDTH + SHOWN_TIME];
+            }
+        }
+        touched = sum;
+    }
 
     long price(int id) {
         return cells[id * WIDTH + PRICE];

@@ -14,6 +14,12 @@ final class Rosters {
 
     private final AtomicIntegerArray digests = new AtomicIntegerArray(Limits.MAX_FEEDS);
     private byte[] feedPlusOne = new byte[0];
+    private long moves;
+
+    /** How often an instrument has changed its feed. */
+    long moves() {
+        return moves;
+    }
 
     int digest(int feed) {
         return digests.get(feed);
@@ -34,6 +40,7 @@ final class Rosters {
         feedPlusOne[id] = (byte) (feed + 1);
         digests.addAndGet(feed, scramble(id));
         if (oldFeed != NO_FEED) {
+            moves++;
             digests.addAndGet(oldFeed, -scramble(id));
         }
     }

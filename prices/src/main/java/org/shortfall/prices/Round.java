@@ -1,6 +1,8 @@
 package org.shortfall.prices;
 
+import java.util.Arrays;
 import java.util.BitSet;
+import org.shortfall.model.Limits;
 import org.shortfall.model.Tick;
 import org.shortfall.protocol.Marks;
 
@@ -23,17 +25,24 @@ final class Round {
         firstTimesNs = new long[capacity];
     }
 
-    /** Takes what has ticked since the last round. */
-    static Round seal(MarkTable table) {
+    /** Takes what has ticked since the last time, as a round for each feed, by its bit. */
+    static Round[] seal(MarkTable table, Rosters rosters) {
         BitSet ticked = table.ticked;
-        Round round = new Round(ticked.cardinality());
+        int[] sizes = new int[Limits.MAX_FEEDS];
+        int feeds = 0;
+        for (int id = ticked.nextSetBit(0); id >= 0; id = ticked.nextSetBit(id + 1)) {
+            sizes[rosters.feedOf(id)]++;
+            feeds = Math.max(feeds, rosters.feedOf(id) + 1);
+        }
+        Round[] rounds = new Round[feeds];
+        Arrays.setAll(rounds, feed -> new Round(sizes[feed]));
         for (int id = ticked.nextSetBit(0); id >= 0; id = ticked.nextSetBit(id + 1)) {
             if (!table.isShown(id)) {
-                round.add(id, table.price(id), table.timeNs(id), table.timeNs(id));
+                rounds[rosters.feedOf(id)].add(id, table.price(id), table.timeNs(id), table.timeNs(id));
             }
         }
         ticked.clear();
-        return round;
+        return rounds;
     }
 
     int size() {
@@ -47,6 +56,7 @@ final class Round {
 
     Round dropShown(MarkTable table) {
         int oldSize = size;
+        table.fetch(row -> ids[row], oldSize);
         size = 0;
         earliestNs = Long.MAX_VALUE;
         for (int row = 0; row < oldSize; row++) {

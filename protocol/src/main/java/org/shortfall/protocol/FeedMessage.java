@@ -2,6 +2,7 @@ package org.shortfall.protocol;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Limits;
 
@@ -82,6 +83,9 @@ public record FeedMessage(
         private final long[] prices;
         private final long[] timesNs;
 
+        /** Kept, because the same ticks go to every shard. */
+        private volatile byte @Nullable [] encoded;
+
         /** Takes over the arrays, which must be equally long and must not change afterwards. */
         public Ticks(int[] refs, List<String> literals, long[] prices, long[] timesNs) {
             Limits.whole("the number of ticks in a part", refs.length, 0, MAX_SIZE);
@@ -127,13 +131,26 @@ public record FeedMessage(
         }
 
         private void writeTo(ByteWriter out) {
+            byte[] bytes = encoded;
+            if (bytes == null) {
+                bytes = encode();
+                encoded = bytes;
+            }
+            out.raw(bytes, 0, bytes.length);
+        }
+
+        private byte[] encode() {
+            ByteWriter out = new ByteWriter(64 + 8 * size());
             out.varint(size()).varint(literals.size());
             literals.forEach(out::string);
             long[] wideRefs = new long[size()];
             for (int row = 0; row < size(); row++) {
                 wideRefs[row] = refs[row];
             }
-            out.column(wideRefs, size()).column(prices, size()).column(timesNs, size());
+            return out.column(wideRefs, size())
+                    .column(prices, size())
+                    .column(timesNs, size())
+                    .toArray();
         }
 
         private static Ticks read(ByteReader in) {

@@ -1,11 +1,15 @@
 package org.shortfall.harness.bench;
 
+import static java.util.function.Predicate.not;
+
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -15,6 +19,7 @@ import org.shortfall.client.ClientOptions;
 import org.shortfall.client.Consistency;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.harness.results.Part;
 import org.shortfall.harness.workload.BookShape;
 import org.shortfall.harness.workload.Instruments;
 import org.shortfall.harness.workload.OpeningBook;
@@ -35,12 +40,21 @@ public final class BookLoader {
     private static final int BATCH = 4_096;
     private static final int MAX_CLIENTS = 4;
     private static final Duration PATIENCE = Duration.ofMinutes(2);
+    private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
 
     private final ClientOptions options;
     private final Workload workload;
+    private final Part part;
 
     public BookLoader(ClusterFolder folder, String site, Workload workload) {
-        this.options = ClientOptions.of(folder, site, folder.adminToken()).withTimeout(PATIENCE);
+        this(folder, new Part(site, 1, 1), workload);
+    }
+
+    /** One of several loaders that share the work, and must run at the same time. */
+    public BookLoader(ClusterFolder folder, Part part, Workload workload) {
+        this.part = part;
+        this.options =
+                ClientOptions.of(folder, part.site(), folder.adminToken()).withTimeout(PATIENCE);
         this.workload = workload;
     }
 
@@ -52,21 +66,17 @@ public final class BookLoader {
             }
             requireNothingElse(client);
             OpeningBook book = new OpeningBook(workload);
+            CompletableFuture<List<Account>> accounts = CompletableFuture.supplyAsync(() -> book.accounts(part::takes));
             Instruments instruments = workload.instruments();
-            send(
-                    client,
-                    instruments
-                            .definitions()
-                            .filter(instrument -> !instrument.kind().isOption()));
-            send(
-                    client,
-                    instruments
-                            .definitions()
-                            .filter(instrument -> instrument.kind().isOption()));
-            send(client, instruments.scenarios());
-            send(client, book.accounts().stream());
-            sendPositions(book);
-            send(client, Stream.of(new Account(marker(), Method.RULES, BigDecimal.ZERO)));
+            shareInstruments(i -> Stream.of(instruments.definition(i)).filter(not(BookLoader::isOption)));
+            meetOtherParts(client, "underlyings");
+            shareInstruments(i -> Stream.of(instruments.definition(i)).filter(BookLoader::isOption));
+            shareInstruments(instruments::scenarios);
+            meetOtherParts(client, "options");
+            send(client, accounts.join().stream());
+            share(workload.accounts().count(), book::positions);
+            meetOtherParts(client, "positions");
+            mark(client, marker());
         }
     }
 
@@ -104,18 +114,56 @@ public final class BookLoader {
         }
     }
 
-    private void sendPositions(OpeningBook book) {
+    private static boolean isOption(Instrument instrument) {
+        return instrument.kind().isOption();
+    }
+
+    /** In runs, so that the shards number them much as if they had come in order. */
+    private void shareInstruments(IntFunction<Stream<? extends Input>> inputsAt) {
+        int count = workload.instruments().count();
+        share(
+                Math.ceilDiv(count, BATCH),
+                run -> IntStream.range(run * BATCH, Math.min(count, (run + 1) * BATCH))
+                        .boxed()
+                        .flatMap(inputsAt::apply));
+    }
+
+    /** Sends the inputs of this part's indexes below the count, through a few clients at once. */
+    private void share(int count, IntFunction<Stream<? extends Input>> inputsAt) {
         int clients = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_CLIENTS);
-        int accounts = workload.accounts().count();
-        IntStream.range(0, clients).parallel().forEach(first -> {
+        IntStream.range(0, clients).parallel().forEach(hand -> {
             try (ShortfallClient client = ShortfallClient.open(options)) {
                 send(
                         client,
-                        IntStream.iterate(first, a -> a < accounts, a -> a + clients)
+                        IntStream.range(0, count)
+                                .filter(index -> part.takes(index) && index / part.parts() % clients == hand)
                                 .boxed()
-                                .flatMap(book::positions));
+                                .flatMap(inputsAt::apply));
             }
         });
+    }
+
+    /** The parts tell each other of a finished step by an empty account each. */
+    private void meetOtherParts(ShortfallClient client, String step) {
+        if (part.parts() == 1) {
+            return;
+        }
+        IntFunction<String> markerOf = number -> marker() + "-" + step + "-" + number + "-of-" + part.parts();
+        mark(client, markerOf.apply(part.number()));
+        long deadlineNs = System.nanoTime() + PATIENCE.toNanos();
+        for (int number = 1; number <= part.parts(); number++) {
+            while (client.read(markerOf.apply(number)).join().isEmpty()) {
+                if (System.nanoTime() - deadlineNs > 0) {
+                    throw new InvalidInputException(
+                            "part " + number + " has not loaded its " + step + ": run every part at the same time");
+                }
+                LockSupport.parkNanos(BETWEEN_LOOKS.toNanos());
+            }
+        }
+    }
+
+    private static void mark(ShortfallClient client, String account) {
+        send(client, Stream.of(new Account(account, Method.RULES, BigDecimal.ZERO)));
     }
 
     /** Returns once all are saved. The client's bound on what is in flight sets the pace. */

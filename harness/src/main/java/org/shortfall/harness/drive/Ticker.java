@@ -8,7 +8,6 @@ import org.shortfall.client.ShortfallClient;
 import org.shortfall.harness.results.Count;
 import org.shortfall.harness.results.Meter;
 import org.shortfall.harness.workload.Instruments;
-import org.shortfall.harness.workload.PricePaths;
 import org.shortfall.harness.workload.TickStream;
 
 /**
@@ -70,6 +69,7 @@ final class Ticker implements Worker {
         private final int index;
         private final FeedPublisher publisher;
         private final TickStream ticks;
+        private final TickBatch batch;
         private final long delayNs;
         private boolean more;
 
@@ -77,6 +77,7 @@ final class Ticker implements Worker {
             this.index = index;
             publisher = client.feed(Instruments.feedName(index), FeedPublisher.DEFAULT_FLUSH_INTERVAL, stage.clock());
             ticks = stage.workload().ticks(stage.schedule(), index);
+            batch = new TickBatch(stage, publisher);
             delayNs = TickStream.delayNs(index, stage.siteIndex());
             more = ticks.next();
         }
@@ -85,25 +86,19 @@ final class Ticker implements Worker {
             long sourceNs = arrivalNs - delayNs;
             int count = 0;
             for (; more && ticks.timeNs() <= sourceNs; more = ticks.next()) {
-                tick(ticks.instrument(), ticks.priceCents(), ticks.timeNs());
+                batch.add(ticks.instrument(), ticks.timeNs());
                 count++;
             }
+            batch.publish();
             publisher.completeTo(stage.run().sourceTimeNs(sourceNs));
             meter.timeline().count(Count.TICKS, stage.clock().nowNs(), count);
         }
 
         void tickEverything(long timeNs) {
-            PricePaths prices = stage.workload().prices(stage.schedule());
             for (int instrument : instruments.instrumentsOn(index)) {
-                tick(instrument, prices.cents(instrument, timeNs), timeNs);
+                batch.add(instrument, timeNs);
             }
-        }
-
-        private void tick(int instrument, long cents, long timeNs) {
-            publisher.tick(
-                    instruments.name(instrument),
-                    cents * Instruments.CENT,
-                    stage.run().sourceTimeNs(timeNs));
+            batch.publish();
         }
     }
 }

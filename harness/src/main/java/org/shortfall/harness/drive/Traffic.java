@@ -20,6 +20,9 @@ public final class Traffic {
     private static final long FILLS_AND_READS_PER_DESK_S = 200_000;
     private static final long TICKS_PER_TICKER_S = 750_000;
 
+    /** With more, a ticker spends half of its time waiting for memory. */
+    private static final int CACHED_INSTRUMENTS = 100_000;
+
     private final Stage stage;
     private final NodeWatcher nodeWatcher;
     private final List<Worker> workers = new ArrayList<>();
@@ -42,7 +45,9 @@ public final class Traffic {
                 .filter(part::takes)
                 .boxed()
                 .toList();
-        long tickers = Math.ceilDiv(stage.highest(Load::ticksPerS) / part.parts(), TICKS_PER_TICKER_S);
+        long perTickerS =
+                stage.run().book().instruments() > CACHED_INSTRUMENTS ? TICKS_PER_TICKER_S / 2 : TICKS_PER_TICKER_S;
+        long tickers = Math.ceilDiv(stage.highest(Load::ticksPerS) / part.parts(), perTickerS);
         deal(feeds, tickers).forEach(hand -> start(new Ticker(stage, hand, desks::isDone)));
 
         nodeWatcher = new NodeWatcher(stage);

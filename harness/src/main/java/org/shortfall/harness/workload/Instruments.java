@@ -179,6 +179,11 @@ public final class Instruments {
         return IntStream.range(options.first(), options.end()).mapToObj(this::scenariosOf);
     }
 
+    /** None unless it is an option. */
+    public Stream<Scenarios> scenarios(int instrument) {
+        return options.holds(instrument) ? Stream.of(scenariosOf(instrument)) : Stream.empty();
+    }
+
     Scenarios scenariosOf(int option) {
         OptionModel model = optionModel(option);
         double spot = openingCents[underlyings[option]];

@@ -3,6 +3,8 @@ package org.shortfall.harness.workload;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.shortfall.model.Account;
 import org.shortfall.model.Margin;
@@ -34,6 +36,16 @@ public final class OpeningBook {
     /** All of them, valued on every core. */
     public List<Account> accounts() {
         return workload.accounts().mapInParallel(this::account);
+    }
+
+    /** Those of the chosen indexes. */
+    public List<Account> accounts(IntPredicate chosen) {
+        return workload
+                .accounts()
+                .mapInParallel(index -> chosen.test(index) ? Optional.of(account(index)) : Optional.<Account>empty())
+                .stream()
+                .flatMap(Optional::stream)
+                .toList();
     }
 
     public Stream<OpeningPosition> positions(int account) {

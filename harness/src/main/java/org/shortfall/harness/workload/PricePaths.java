@@ -23,6 +23,9 @@ public final class PricePaths {
     private final Dice betas;
     private final Dice bounces;
 
+    @SuppressWarnings("unused") // Written so that the compiler keeps the reads that fetch memory ahead.
+    private double touched;
+
     PricePaths(Instruments instruments, Probes probes, Schedule schedule) {
         this.instruments = instruments;
         this.probes = probes;
@@ -42,6 +45,18 @@ public final class PricePaths {
         double mid = instruments.openingCents(instrument)
                 + instruments.delta(instrument) * instruments.openingCents(underlying) * move;
         return Math.max(1, Math.round(mid + bounces.between(timeNs * 31 + instrument, -1, 1)));
+    }
+
+    /** Reads ahead what pricing the first {@code count} of these will need. It only makes that faster. */
+    public void fetch(int[] coming, int count) {
+        double sum = 0;
+        for (int row = 0; row < count; row++) {
+            int instrument = coming[row];
+            sum += instruments.openingCents(instrument)
+                    + instruments.delta(instrument)
+                    + instruments.openingCents(instruments.underlying(instrument));
+        }
+        touched = sum;
     }
 
     /** While prices fall, and as long again. */

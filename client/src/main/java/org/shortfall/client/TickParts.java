@@ -1,0 +1,77 @@
+package org.shortfall.client;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import org.shortfall.protocol.FeedMessage.Ticks;
+import org.shortfall.protocol.NameSpace;
+
+/**
+ * Reads a feed's latest ticks for sending. Nodes that keep up are all owed the same slots, so they share one part, which
+ * is read and encoded once. A part may be reused until the next flush, since that sends whatever changed after it.
+ */
+final class TickParts {
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Part(int[] slots, Ticks ticks) {}
+
+    private final TickTable table;
+    private final Dictionary dictionary;
+    private final Map<Integer, Part> byFirstSlot = new HashMap<>();
+
+    /** The dictionary's reference for each of the table's first {@code mappedSlots} slots. */
+    private int[] refs = new int[0];
+
+    private int mappedSlots;
+
+    TickParts(TickTable table, Dictionary dictionary) {
+        this.table = table;
+        this.dictionary = dictionary;
+    }
+
+    int slots() {
+        synchronized (table) {
+            return table.size();
+        }
+    }
+
+    /** Call at each flush. */
+    void forget() {
+        byFirstSlot.clear();
+    }
+
+    Ticks of(int[] slots) {
+        if (slots.length == 0) {
+            return Ticks.NONE;
+        }
+        Part part = byFirstSlot.get(slots[0]);
+        if (part == null || !Arrays.equals(part.slots, slots)) {
+            part = new Part(slots, read(slots));
+            byFirstSlot.put(slots[0], part);
+        }
+        return part.ticks;
+    }
+
+    private Ticks read(int[] slots) {
+        int[] rowRefs = new int[slots.length];
+        long[] prices = new long[slots.length];
+        long[] timesNs = new long[slots.length];
+        synchronized (table) {
+            for (int row = 0; row < slots.length; row++) {
+                rowRefs[row] = ref(slots[row]);
+                prices[row] = table.price(slots[row]);
+                timesNs[row] = table.timeNs(slots[row]);
+            }
+            return PublishCall.ticks(rowRefs, row -> table.instrument(slots[row]), prices, timesNs);
+        }
+    }
+
+    private int ref(int slot) {
+        if (slot >= refs.length) {
+            refs = Arrays.copyOf(refs, 2 * slot + 16);
+        }
+        for (; mappedSlots <= slot; mappedSlots++) {
+            refs[mappedSlots] = dictionary.ref(NameSpace.INSTRUMENT, table.instrument(mappedSlots));
+        }
+        return refs[slot];
+    }
+}

@@ -1,0 +1,40 @@
+package org.shortfall.model;
+
+import java.util.AbstractList;
+import java.util.List;
+import java.util.RandomAccess;
+
+/** An option's scenario vector, immutable and unboxed: a wide book holds a million of them. */
+public final class Gains extends AbstractList<Long> implements RandomAccess {
+    public static final Gains NONE = new Gains(new long[0]);
+
+    private final long[] values;
+
+    private Gains(long[] values) {
+        this.values = values;
+    }
+
+    /** Returns the list itself if it is one of these. */
+    public static Gains copyOf(List<Long> gains) {
+        if (gains instanceof Gains same) {
+            return same;
+        }
+        return gains.isEmpty()
+                ? NONE
+                : new Gains(gains.stream().mapToLong(Long::longValue).toArray());
+    }
+
+    public long at(int point) {
+        return values[point];
+    }
+
+    @Override
+    public Long get(int point) {
+        return values[point];
+    }
+
+    @Override
+    public int size() {
+        return values.length;
+    }
+}
