@@ -32,6 +32,8 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- In a short test the optimizing compiler costs more than it saves, and starves real nodes on two cores. -->
+    <test.jvm>-XX:TieredStopAtLevel=1</test.jvm>
     <errorprone.common>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/target/.* -XepOpt:NullAway:AnnotatedPackages=org.shortfall</errorprone.common>
   </properties>
 
@@ -152,7 +154,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>--enable-native-access=ALL-UNNAMED -Xmx3g</argLine>
+            <argLine>--enable-native-access=ALL-UNNAMED -Xmx3g ${test.jvm}</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <properties>
               <configurationParameters>

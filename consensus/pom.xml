@@ -8,4 +8,8 @@
   </parent>
   <artifactId>shortfall-consensus</artifactId>
   <description>The sequencer core, free of I/O, threads and clocks</description>
+  <properties>
+    <!-- These tests compute for long enough to repay the optimizing compiler. -->
+    <test.jvm>-XX:+UseParallelGC</test.jvm>
+  </properties>
 </project>

@@ -8,6 +8,10 @@
   </parent>
   <artifactId>shortfall-simulator</artifactId>
   <description>Seeded simulation of whole replicas</description>
+  <properties>
+    <!-- These tests compute for long enough to repay the optimizing compiler. -->
+    <test.jvm>-XX:+UseParallelGC</test.jvm>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>org.shortfall</groupId>

@@ -38,6 +38,8 @@ final class DemoCommand extends Subcommand {
         if (seconds != null) {
             Limits.whole("--seconds", seconds, 6, 86_400);
         }
+        // The demo breaks its own clients' connections, and says so itself.
+        System.setProperty("org.slf4j.simpleLogger.log.org.shortfall.client", "error");
         boolean terminal =
                 Optional.ofNullable(System.console()).map(Console::isTerminal).orElse(false);
         Demo demo = new Demo(new BookShape(scale, 1, false), new Screen(out(), terminal), url -> {

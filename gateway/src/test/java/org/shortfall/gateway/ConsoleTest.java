@@ -239,6 +239,7 @@ class ConsoleTest {
         post("instruments", "{'instrument':'ODD','kind':'stock','price':'10'}");
         account("odd-holder", "-1000", "ODD", 100);
         watch("odd-");
+        browser.sees(NAMES, "odd-holder");
         browser.find(ROWS).click();
         post("overrides", "{'instrument':'ODD','price':'8','operator':'kim','reason':'bad print'}");
         browser.sees("#account-outcome", "400.00");
