@@ -1,6 +1,7 @@
 package org.shortfall.prices;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -69,16 +70,13 @@ final class Backlog {
 
     /** Sends what is overdue, with those of its watermarks that are {@code wanted}. */
     void cover(long graceNs, Predicate<Watermark> wanted, Consumer<Cover> leader, long nowNs) {
-        Round due = takeBackSent(graceNs, nowNs);
+        List<Round> overdue = takeBackSent(graceNs, nowNs);
         while (!waiting.isEmpty() && nowNs - waiting.getFirst().sealedAtNs >= graceNs) {
             Waiting oldest = waiting.removeFirst();
-            Round unshown = new Round(0);
-            for (Round round : oldest.byFeed) {
-                unshown = unshown.merge(round.dropShown(table));
-            }
-            due = due.merge(unshown);
+            oldest.byFeed.forEach(round -> overdue.add(round.dropShown(table)));
             dueWatermarks = oldest.watermarks;
         }
+        Round due = Round.merge(overdue);
         List<Watermark> watermarks = dueWatermarks.stream().filter(wanted).toList();
         if (due.size() > 0) {
             sent.add(new Sent(nowNs, nextNumber, due));
@@ -119,8 +117,8 @@ final class Backlog {
         }
     }
 
-    /** Forgets what has shown. If the rest is to go again, returns all of it as one round, which bounds its size. */
-    private Round takeBackSent(long graceNs, long nowNs) {
+    /** Forgets what has shown. If the rest is to go again, returns it, to be merged into one round of bounded size. */
+    private List<Round> takeBackSent(long graceNs, long nowNs) {
         while (!sent.isEmpty() && sent.getFirst().round.dropShown(table).size() == 0) {
             sent.removeFirst();
             fruitlessResends = 0;
@@ -130,12 +128,10 @@ final class Backlog {
             fruitlessResends++;
             resendWanted = true;
         }
-        Round again = new Round(0);
+        List<Round> again = new ArrayList<>();
         if (resendWanted) {
-            // Newest first, so that the one large round at the head is copied once.
-            while (!sent.isEmpty()) {
-                again = again.merge(sent.removeLast().round.dropShown(table));
-            }
+            sent.forEach(each -> again.add(each.round.dropShown(table)));
+            sent.clear();
             resendWanted = false;
             resentFromNumber = nextNumber;
             sentWatermarks = List.of();

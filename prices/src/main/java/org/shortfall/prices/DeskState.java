@@ -82,7 +82,7 @@ final class DeskState {
         long nowNs = clock.monotonicNs();
         time.tick(nowNs);
         cutIfDue();
-        if (nowNs - sealedAtNs >= EpochPacer.SHORTEST_NS) {
+        if (nowNs - sealedAtNs >= betweenSealsNs()) {
             sealedAtNs = nowNs;
             backlog.seal(hasFutureMark(nowNs) ? List.of() : intake.watermarks(), nowNs);
             backlog.cover(graceNs(), watermark -> journaled.isImprovedBy(watermark, nowNs), this::sendToLeader, nowNs);
@@ -202,6 +202,11 @@ final class DeskState {
             relayedMarks += cover.marks().size();
             output.send(leader, cover.encode());
         }
+    }
+
+    /** Long epochs mean many marks, which longer rounds conflate. A leader needs its rounds only once it is deposed. */
+    private long betweenSealsNs() {
+        return Math.max(EpochPacer.SHORTEST_NS, leadersIntervalNs() / (cutter == null ? 4 : 1));
     }
 
     /** Time for the leader to get a tick, cut it, commit it (through this site, at worst) and say so. */

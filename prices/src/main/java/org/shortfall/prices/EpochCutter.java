@@ -59,7 +59,7 @@ final class EpochCutter {
         long feeds = chooseFeeds(vouched, nowNs);
         List<Watermark> advanced = new ArrayList<>();
         for (Watermark watermark : vouched) {
-            if (includes(feeds, watermark.feed()) && proposed.offer(watermark, nowNs)) {
+            if ((feeds >>> watermark.feed() & 1) != 0 && proposed.offer(watermark, nowNs)) {
                 advanced.removeIf(earlier -> earlier.feed() == watermark.feed());
                 advanced.add(watermark);
             }
@@ -78,27 +78,19 @@ final class EpochCutter {
             feedsWithNews |= proposed.isImprovedBy(watermark, nowNs) ? 1L << watermark.feed() : 0;
         }
         BitSet uncut = table.uncut;
-        for (int id = uncut.nextSetBit(0); id >= 0; id = uncut.nextSetBit(id + 1)) {
-            feedsWithNews |= 1L << rosters.feedOf(id);
-        }
+        feedsWithNews |= rosters.feedsOf(uncut);
         // A new leader's prices are already old, so no feed can wait for its turn.
         long feeds = turns.next(feedsWithNews, pacer.isFirstOfTerm() ? 0 : uncut.cardinality());
         pacer.divideInto(turns.turns());
         return feeds;
     }
 
-    /** An instrument that this desk has yet to hear of may be on any feed. */
-    private static boolean includes(long feeds, int feed) {
-        return feed == Rosters.NO_FEED || (feeds >>> feed & 1) != 0;
-    }
-
     private void cutMarks(long feeds, List<Watermark> watermarks, boolean wanted, long nowNs) {
-        BitSet uncut = table.uncut;
-        for (int id = uncut.nextSetBit(0); id >= 0; id = uncut.nextSetBit(id + 1)) {
-            if (!includes(feeds, rosters.feedOf(id))) {
-                continue;
-            }
-            uncut.clear(id);
+        BitSet chosen = rosters.on(feeds, table.uncut);
+        table.uncut.andNot(chosen);
+        int[] ids = chosen.stream().toArray();
+        table.fetch(row -> ids[row], ids.length);
+        for (int id : ids) {
             if (table.isShown(id)) {
                 continue;
             }

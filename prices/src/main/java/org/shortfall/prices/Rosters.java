@@ -1,7 +1,9 @@
 package org.shortfall.prices;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.stream.Stream;
 import org.shortfall.model.Limits;
 
 /**
@@ -13,6 +15,8 @@ final class Rosters {
     static final int NO_FEED = -1;
 
     private final AtomicIntegerArray digests = new AtomicIntegerArray(Limits.MAX_FEEDS);
+    private final BitSet[] members =
+            Stream.generate(BitSet::new).limit(Limits.MAX_FEEDS).toArray(BitSet[]::new);
     private byte[] feedPlusOne = new byte[0];
     private long moves;
 
@@ -29,6 +33,26 @@ final class Rosters {
         return id < feedPlusOne.length ? feedPlusOne[id] - 1 : NO_FEED;
     }
 
+    /** A mask of the feeds that these instruments are on. */
+    long feedsOf(BitSet ids) {
+        long feeds = 0;
+        for (int feed = 0; feed < members.length; feed++) {
+            feeds |= members[feed].intersects(ids) ? 1L << feed : 0;
+        }
+        return feeds;
+    }
+
+    /** Those of the instruments that are on a feed of the mask. One that is not known yet may be on any. */
+    BitSet on(long feeds, BitSet ids) {
+        BitSet chosen = (BitSet) ids.clone();
+        for (int feed = 0; feed < members.length; feed++) {
+            if ((feeds >>> feed & 1) == 0) {
+                chosen.andNot(members[feed]);
+            }
+        }
+        return chosen;
+    }
+
     void assign(int id, int feed) {
         int oldFeed = feedOf(id);
         if (oldFeed == feed) {
@@ -38,9 +62,11 @@ final class Rosters {
             feedPlusOne = Arrays.copyOf(feedPlusOne, 2 * id + 16);
         }
         feedPlusOne[id] = (byte) (feed + 1);
+        members[feed].set(id);
         digests.addAndGet(feed, scramble(id));
         if (oldFeed != NO_FEED) {
             moves++;
+            members[oldFeed].clear(id);
             digests.addAndGet(oldFeed, -scramble(id));
         }
     }

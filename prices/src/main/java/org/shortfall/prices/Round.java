@@ -2,6 +2,7 @@ package org.shortfall.prices;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Tick;
 import org.shortfall.protocol.Marks;
@@ -68,8 +69,17 @@ final class Round {
         return this;
     }
 
-    /** The later mark of each instrument. May return either round itself. */
-    Round merge(Round other) {
+    /** The latest mark of each instrument. Merging by halves keeps a desk that is behind from falling further. */
+    static Round merge(List<Round> rounds) {
+        if (rounds.size() <= 1) {
+            return rounds.isEmpty() ? new Round(0) : rounds.getFirst();
+        }
+        int half = rounds.size() / 2;
+        return merge(rounds.subList(0, half)).merge(merge(rounds.subList(half, rounds.size())));
+    }
+
+    /** May return either round itself. */
+    private Round merge(Round other) {
         if (size == 0 || other.size == 0) {
             return size == 0 ? other : this;
         }
