@@ -2,18 +2,14 @@ package org.shortfall.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -22,40 +18,33 @@ import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.fix.Counterparty;
 import org.shortfall.fix.Messages;
-import org.shortfall.provision.Topologies;
 
 /** Drop copies, busts and corrections on real processes, set up as the manual says. ACME is at 50. */
 class DropCopyIT {
     private static final int FILLS = 3000;
-    private static final Map<String, Process> nodes = new HashMap<>();
 
     @TempDir
     static Path folder;
 
-    private static Path path;
+    private static UpCluster nodes;
     private static ClusterFolder cluster;
     private static String token;
 
     @BeforeAll
     static void start() throws Exception {
-        path = folder.resolve("cluster");
-        Shell.output("init", path, "--local", "--base-port", Topologies.freeBasePort());
-        output("fix-session", "old", "--sender", "OLD", "--fix-version", "4.2");
-        output("fix-session", "new", "--sender", "NEW");
-        cluster = ClusterFolder.open(path);
-        for (String node : List.of("a1", "b1", "c1")) {
-            startNode(node);
-        }
-        Shell.await(
-                "the cluster", () -> Shell.run("suspense", "--cluster", path).exitCode() == 0);
-        load("instruments", "instrument,kind,price\nACME,stock,50");
-        load("accounts", "account\nKILLED\nTWICE\nFILES");
-        token = output("token", "issue", "venue", "--roles", "fills").strip();
+        nodes = new UpCluster(folder, 1);
+        nodes.output("fix-session", "old", "--sender", "OLD", "--fix-version", "4.2");
+        nodes.output("fix-session", "new", "--sender", "NEW");
+        cluster = ClusterFolder.open(nodes.path);
+        nodes.up();
+        nodes.load("instruments", "instrument,kind,price\nACME,stock,50");
+        nodes.load("accounts", "account\nKILLED\nTWICE\nFILES");
+        token = nodes.output("token", "issue", "venue", "--roles", "fills").strip();
     }
 
     @AfterAll
     static void stop() {
-        nodes.values().forEach(node -> node.destroyForcibly().onExit().join());
+        nodes.close();
     }
 
     @Test
@@ -68,11 +57,11 @@ class DropCopyIT {
                 if (i == FILLS / 3) {
                     venue.awaitSaved();
                 } else if (i == 2 * FILLS / 3) {
-                    nodes.get("a1").destroyForcibly().onExit().join();
+                    nodes.kill("a1");
                 }
             }
             venue.send(buy.bust("B", "E0"));
-            startNode("a1");
+            nodes.start("a1.log", "node", "a1");
             venue.awaitSaved();
             assertThat(venue.logons()).isGreaterThan(1);
             assertThat(venue.rejects()).isEmpty();
@@ -106,17 +95,19 @@ class DropCopyIT {
         String text = "source,trade_date,account,side,exec_id,";
         String restated = "source,sequence,fill_sequence,account,instrument,quantity,price,fill_time";
         for (int round = 0; round < 2; round++) {
-            load("execution-busts", text + "ref_exec_id\ns,2026-03-02,FILES,buy,B,T1");
-            load("busts", restated + "\nn,3,1,FILES,ACME,1000,1,2026-03-02T15:00:00Z");
-            load(
+            nodes.load("execution-busts", text + "ref_exec_id\ns,2026-03-02,FILES,buy,B,T1");
+            nodes.load("busts", restated + "\nn,3,1,FILES,ACME,1000,1,2026-03-02T15:00:00Z");
+            nodes.load(
                     "executions",
                     text
                             + "instrument,quantity,price\ns,2026-03-02,FILES,buy,T1,ACME,1000,1\ns,2026-03-02,FILES,sell,T1,ACME,5,50");
-            load(
+            nodes.load(
                     "fills",
                     "source,sequence,account,instrument,quantity,price\nn,1,FILES,ACME,1000,1\nn,2,FILES,ACME,9,50");
-            load("execution-corrections", text + "ref_exec_id,quantity,price\ns,2026-03-02,FILES,sell,C,T1,4,52");
-            load("corrections", restated + ",new_quantity,new_price\nn,4,2,FILES,ACME,9,50,2026-03-02T15:00:00Z,10,49");
+            nodes.load("execution-corrections", text + "ref_exec_id,quantity,price\ns,2026-03-02,FILES,sell,C,T1,4,52");
+            nodes.load(
+                    "corrections",
+                    restated + ",new_quantity,new_price\nn,4,2,FILES,ACME,9,50,2026-03-02T15:00:00Z,10,49");
         }
         assertAccount("FILES", "18.00,75.00");
     }
@@ -132,10 +123,10 @@ class DropCopyIT {
 
     private static void assertAccount(String account, String equityAndRequirement) throws Exception {
         String row = account + "," + equityAndRequirement + ",";
-        assertThat(output("export")).contains(row);
+        assertThat(nodes.output("export")).contains(row);
         Shell.await(
                 "the files to give " + row,
-                () -> Shell.run("recompute", path.resolve("data/b1")).out().contains(row));
+                () -> Shell.run("recompute", nodes.data("b1")).out().contains(row));
     }
 
     private static double counted(String node, String result) throws Exception {
@@ -155,20 +146,5 @@ class DropCopyIT {
         try (HttpClient http = HttpClient.newHttpClient()) {
             return http.send(request, HttpResponse.BodyHandlers.ofString()).body();
         }
-    }
-
-    private static void startNode(String node) throws IOException {
-        long self = ProcessHandle.current().pid();
-        nodes.put(
-                node, Shell.start(folder.resolve(node + ".log"), "node", node, "--cluster", path, "--stop-with", self));
-    }
-
-    private static void load(String kind, String csv) throws IOException {
-        output("load", kind, Files.writeString(folder.resolve(kind + ".csv"), csv + "\n"));
-    }
-
-    private static String output(Object... arguments) {
-        return Shell.output(Stream.concat(Stream.of(arguments), Stream.of("--cluster", path))
-                .toArray());
     }
 }
