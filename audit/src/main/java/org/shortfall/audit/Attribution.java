@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
+import org.shortfall.ledger.FrozenMarket;
 import org.shortfall.margin.Holdings;
 import org.shortfall.margin.Listing;
 import org.shortfall.margin.Market;
@@ -26,7 +27,7 @@ final class Attribution {
     private final Tag from;
     private final Holdings opening;
     private final Supplier<Holdings> untraded;
-    private final Market openingMarket;
+    private final FrozenMarket openingMarket;
     private final IntUnaryOperator openingSplits;
     private final List<Reconstruction.Payment> payments;
 
@@ -46,10 +47,7 @@ final class Attribution {
     Movement finish(Holdings closing) {
         Market market = reconstruction.state().presentMarket();
         IntUnaryOperator splits = reconstruction.state().splitCounts();
-        Market laterMarks = id -> splits.applyAsInt(id) == openingSplits.applyAsInt(id)
-                ? openingMarket.listing(id).withMark(market.listing(id).mark())
-                : withRates(
-                        market.listing(id), openingMarket.listing(id).terms().rates());
+        Market laterMarks = id -> atLaterMark(id, market.listing(id), splits);
         Holdings held = untraded.get();
         Holdings onLaterMethod = new Holdings(closing.method(), held.incomplete(), held.cash(), held.lots());
         Holdings paid = onLaterMethod;
@@ -71,6 +69,17 @@ final class Attribution {
                 Change.between(afterPrices, afterTerms),
                 Change.between(afterTerms, afterCash),
                 Change.between(afterCash, after));
+    }
+
+    private Listing atLaterMark(int id, Listing later, IntUnaryOperator splits) {
+        // The later terms of an instrument that has split may name an underlying or currency that is newer still.
+        if (!openingMarket.isListed(id)) {
+            return later;
+        }
+        Listing earlier = openingMarket.listing(id);
+        return splits.applyAsInt(id) == openingSplits.applyAsInt(id)
+                ? earlier.withMark(later.mark())
+                : withRates(later, earlier.terms().rates());
     }
 
     /** An instrument that has split can only be valued in its new shares. */

@@ -79,6 +79,23 @@ class ActionsAuditTest {
         assertThat(equityByCause(audit.why("A", OPENED, 11))).containsExactly(-598, 0, 0, 14);
     }
 
+    @Test
+    void aSplitOptionMayMoveToAnUnderlyingThatIsNewerThanTheStart(@TempDir Path renamed) {
+        try (NodeFiles files = new NodeFiles(renamed, StorageOptions.DEFAULTS)) {
+            files.commit(new Records(
+                    1,
+                    List.of(
+                            stock("ACME", 90),
+                            Instrument.option("CALL", Kind.CALL, 6 * ONE, "ACME", 120 * ONE),
+                            account("A", 0),
+                            new OpeningPosition("A", "", "CALL", -2),
+                            Split.now("actions", 1, "ACME", 2, 1, 50),
+                            stock("NEWCO", 45),
+                            Instrument.option("CALL", Kind.CALL, 3 * ONE, "NEWCO", 60 * ONE))));
+        }
+        assertThat(equityByCause(Audit.of(renamed, null).why("A", 4, 7))).containsOnly(0);
+    }
+
     private static List<Integer> equityByCause(Movement movement) {
         return List.of(movement.prices(), movement.terms(), movement.cash(), movement.trades()).stream()
                 .map(Movement.Change::equity)

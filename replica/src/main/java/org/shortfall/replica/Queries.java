@@ -32,9 +32,18 @@ final class Queries {
     private final StatusReport report;
     private final Commands commands;
     private final Stages stages;
+    private final Consumer<String> log;
     private final Semaphore room = new Semaphore(MOST_RUNNING);
 
-    Queries(ReadGates gates, Answers answers, PastQueries past, StatusReport report, Commands commands, Stages stages) {
+    Queries(
+            ReadGates gates,
+            Answers answers,
+            PastQueries past,
+            StatusReport report,
+            Commands commands,
+            Stages stages,
+            Consumer<String> log) {
+        this.log = log;
         this.gates = gates;
         this.answers = answers;
         this.past = past;
@@ -152,6 +161,11 @@ final class Queries {
                     reply.fail(e.failure());
                 } catch (InvalidInputException e) {
                     reply.fail(Failure.invalid(String.valueOf(e.getMessage())));
+                } catch (RuntimeException e) {
+                    // The work only reads copies and files. Were it to stop the node, its retries would stop the
+                    // others.
+                    stages.sequencer().execute(() -> log.accept("a query failed: " + e));
+                    reply.fail(Failure.unavailable("this node could not answer: " + e));
                 } finally {
                     room.release();
                 }

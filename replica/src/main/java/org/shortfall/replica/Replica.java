@@ -114,7 +114,13 @@ public final class Replica {
         report = new StatusReport(settings, sequencer, intake, progress, hashes, desk, surroundings, clock);
         gates = new ReadGates(sequencer, progress, stages.sequencer(), clock, report::explanation);
         Queries queries = new Queries(
-                gates, answers, new PastQueries(files), report, new Commands(sequencer, report, surroundings), stages);
+                gates,
+                answers,
+                new PastQueries(files),
+                report,
+                new Commands(sequencer, report, surroundings),
+                stages,
+                surroundings::log);
         service = new Service(
                 settings.shard(), stages, clock, progress, submissions, gates, answers, desk, stream, queries);
         applier.restore(recovered.snapshot());

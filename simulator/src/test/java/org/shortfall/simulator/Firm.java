@@ -36,6 +36,10 @@ final class Firm {
         return "account-" + account;
     }
 
+    static boolean hasAccount(String name) {
+        return name.startsWith("account-");
+    }
+
     static int accountNumber(String name) {
         return Integer.parseInt(name.substring("account-".length()));
     }

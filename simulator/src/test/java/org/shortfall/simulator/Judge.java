@@ -11,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Outcome;
@@ -29,6 +30,9 @@ final class Judge {
     private final List<List<Long>> tickTimesNs = new ArrayList<>();
     private final List<NavigableMap<Long, Answer>> answersByPosition = new ArrayList<>();
     private final Map<Long, List<String>> crossingsByEpoch = new HashMap<>();
+    /** For accounts whose answers only a recomputation can judge. */
+    private final List<Answer> otherAnswers = new ArrayList<>();
+
     private long newestPosition;
     private long lastAcknowledgedNs;
     /** A share that a feed leaves out without a word, or -1. Its age is understated until another site supplies it. */
@@ -63,8 +67,8 @@ final class Judge {
     }
 
     List<Answer> answers() {
-        return answersByPosition.stream()
-                .flatMap(answers -> answers.values().stream())
+        return Stream.concat(
+                        answersByPosition.stream().flatMap(answers -> answers.values().stream()), otherAnswers.stream())
                 .toList();
     }
 
@@ -107,6 +111,10 @@ final class Judge {
                 answer.tag().position() >= leastPosition,
                 "Ordered",
                 () -> answer + " is older than position " + leastPosition);
+        if (!Firm.hasAccount(answer.account())) {
+            otherAnswers.add(answer);
+            return;
+        }
         int account = Firm.accountNumber(answer.account());
         checkFills(account, answer);
         checkAgainstOtherAnswers(answersByPosition.get(account), answer);

@@ -44,6 +44,7 @@ final class Machine implements Surroundings {
     /** Its disk was damaged, or it skipped ahead to a peer's snapshot. */
     boolean historyHasHoles;
 
+    boolean historyIsUnreadable;
     int rebuilds;
 
     private final Timeline timeline;
@@ -65,6 +66,9 @@ final class Machine implements Surroundings {
     }
 
     Audit audit() {
+        if (historyIsUnreadable) {
+            throw new IllegalStateException("a fault that nobody foresaw");
+        }
         return new Audit(History.open(disk, null));
     }
 

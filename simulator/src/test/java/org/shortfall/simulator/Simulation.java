@@ -188,7 +188,11 @@ final class Simulation {
                                     reply.succeed(result);
                                 },
                                 reply::fail)));
-        Judge.require(listing.answers().size() == Firm.ACCOUNTS, "Saved", () -> "accounts are missing from " + listing);
+        long accounts = listing.answers().stream()
+                .map(Answer::account)
+                .filter(Firm::hasAccount)
+                .count();
+        Judge.require(accounts == Firm.ACCOUNTS, "Saved", () -> "accounts are missing from " + listing);
         return listing.answers();
     }
 

@@ -1,0 +1,60 @@
+package org.shortfall.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.shortfall.ledger.MixedJournal;
+import org.shortfall.ledger.Rig;
+import org.shortfall.ledger.Valuation;
+import org.shortfall.protocol.Body;
+import org.shortfall.protocol.service.AccountAt;
+import org.shortfall.storage.StorageOptions;
+
+/** After each body of a journal of every kind of input, the live answers are those recomputed from the files. */
+class MixedAuditTest {
+    @TempDir
+    Path data;
+
+    static IntStream seeds() {
+        return IntStream.range(0, Integer.getInteger("seeds", 16));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void liveAnswersEqualTheRecomputation(int seed) {
+        Rig live = new Rig(1 + seed % 3, seed);
+        List<AccountAt> asked = new ArrayList<>();
+        List<Valuation> answers = new ArrayList<>();
+        try (NodeFiles files = new NodeFiles(data, StorageOptions.DEFAULTS)) {
+            for (Body body : MixedJournal.of(seed, 200)) {
+                long position = files.commit(body);
+                live.apply(body);
+                MixedJournal.ACCOUNTS.forEach(account -> asked.add(new AccountAt(account, position)));
+                answers.addAll(
+                        live.<List<Valuation>>await(done -> live.ledger.read(MixedJournal.ACCOUNTS, position, done)));
+                if (asked.size() % 400 == 0) {
+                    files.snapshot();
+                }
+            }
+        }
+        Audit audit = Audit.of(data, null);
+        List<Valuation> recomputed = audit.asOf(asked);
+        for (int i = 0; i < asked.size(); i++) {
+            assertThat(answers.get(i)).isEqualTo(recomputed.get(i));
+        }
+        for (int back = 1; back <= MixedJournal.ACCOUNTS.size(); back++) {
+            Valuation last = answers.get(answers.size() - back);
+            if (last != null) {
+                long to = last.tag().position();
+                assertThat(audit.why(last.account(), to * back / 10, to).after())
+                        .isEqualTo(last.margin());
+            }
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package org.shortfall.simulator;
+
+import static org.shortfall.simulator.Timeline.MS;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import org.shortfall.ledger.MixedJournal;
+import org.shortfall.model.Answer;
+import org.shortfall.model.Decimals;
+import org.shortfall.protocol.Body;
+import org.shortfall.protocol.Epoch;
+import org.shortfall.protocol.FeedMessage;
+import org.shortfall.protocol.service.Receipt;
+import org.shortfall.protocol.service.Reply;
+
+/** Sends every kind of input to one or two sites at random, for accounts of its own, and feeds their prices. */
+final class Clerk {
+    private static final long STEP_NS = 15 * MS;
+
+    private final Timeline timeline;
+    private final List<Machine> machines;
+    private final Judge judge;
+    private final Queue<Body> unsent;
+    private long sequence;
+    int receipts;
+
+    Clerk(Simulation simulation, long seed, long durationNs) {
+        timeline = simulation.timeline;
+        machines = simulation.machines;
+        judge = simulation.judge;
+        unsent = new ArrayDeque<>(MixedJournal.of(seed, (int) (durationNs / STEP_NS), wallNs(), STEP_NS));
+        timeline.every(STEP_NS, STEP_NS + 1, this::work);
+    }
+
+    private void work() {
+        Body body = unsent.poll();
+        if (body != null && !(body instanceof Epoch)) {
+            for (long copies = timeline.between(1, 2); copies > 0; copies--) {
+                timeline.any(machines).call(service -> service.submit(body, true, Reply.of(this::accept, _ -> {})));
+            }
+        }
+        sequence++;
+        for (String feed : MixedJournal.FEEDS) {
+            FeedMessage image = FeedMessage.whole(feed, sequence, true, wallNs(), body == null ? noTicks() : tick());
+            machines.forEach(machine -> machine.call(service -> service.publish(image, _ -> {})));
+        }
+    }
+
+    private void accept(Receipt receipt) {
+        receipts++;
+        for (Answer answer : receipt.answers()) {
+            if (answer != null) {
+                judge.onAnswer(answer, receipt.position());
+            }
+        }
+    }
+
+    private FeedMessage.Ticks tick() {
+        return new FeedMessage.Ticks(
+                new int[] {~0},
+                List.of(timeline.any(MixedJournal.INSTRUMENTS)),
+                new long[] {timeline.between(0, 60 * Decimals.ONE)},
+                new long[] {wallNs()});
+    }
+
+    private static FeedMessage.Ticks noTicks() {
+        return new FeedMessage.Ticks(new int[0], List.of(), new long[0], new long[0]);
+    }
+
+    private long wallNs() {
+        return Timeline.START_WALL_NS + timeline.nowNs();
+    }
+}
