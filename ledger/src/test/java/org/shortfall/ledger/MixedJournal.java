@@ -45,7 +45,7 @@ import org.shortfall.protocol.Records;
 
 /**
  * Every kind of input on a few names, so that they meet: early, late and repeated. Odd seeds also change what
- * instruments are, and every fourth draws figures at the limits.
+ * instruments are, and some draw figures at the limits or use hundreds of names.
  */
 public final class MixedJournal {
     public static final List<String> ACCOUNTS = List.of("A", "B", "C", "D", "E");
@@ -54,11 +54,15 @@ public final class MixedJournal {
     public static final List<String> FEEDS = List.of("main", "other");
     public static final List<String> INSTRUMENTS = List.of("ACME", "BETA", "SAP", "CALL", "PUT", "OIL", "BOND", "EUR");
 
+    /** Enough names of each kind to fill several pages of an account, and several slices of an epoch. */
+    private static final int WIDE = 50;
+
     private final Random random;
     private final long startNs;
     private final long stepNs;
     private final boolean changesKinds;
     private final boolean reachesLimits;
+    private final int breadth;
     private final List<Body> bodies = new ArrayList<>();
     private final List<Fill> fills = new ArrayList<>();
     private final List<Input> records = new ArrayList<>();
@@ -69,6 +73,7 @@ public final class MixedJournal {
         random = new Random(seed * 0x9E3779B97F4A7C15L);
         changesKinds = seed % 2 == 1;
         reachesLimits = seed % 4 >= 2;
+        breadth = seed % 5 == 4 ? WIDE : 1;
     }
 
     public static List<Body> of(long seed, int bodies) {
@@ -101,14 +106,14 @@ public final class MixedJournal {
     private Input record() {
         return switch (random.nextInt(bodies.size() < 15 ? 8 : 26)) {
             case 0, 1 -> new Account(pick(ACCOUNTS), pick(List.of(Method.values())), amount());
-            case 2, 3, 4, 5 -> instrument(pick(INSTRUMENTS));
+            case 2, 3, 4, 5 -> instrument(anyOf(INSTRUMENTS));
             case 6 -> fill();
             case 7 -> opening();
             case 8 -> scenarios();
-            case 9, 10 -> new Tick(pick(INSTRUMENTS), price(), timeNs());
+            case 9, 10 -> new Tick(anyOf(INSTRUMENTS), price(), timeNs());
             case 11 -> new CashMovement(source(), sequence(), pick(ACCOUNTS), amount(), currency());
             case 12, 13, 14 -> action();
-            case 15, 16, 17 -> new Execution(executionId(), book(), pick(INSTRUMENTS), size(), price(), timeNs());
+            case 15, 16, 17 -> new Execution(executionId(), book(), anyOf(INSTRUMENTS), size(), price(), timeNs());
             case 18, 19, 20 -> textAmendment();
             case 21, 22 -> numberedAmendment();
             case 23 -> housekeeping();
@@ -119,9 +124,9 @@ public final class MixedJournal {
     private Input action() {
         return switch (random.nextInt(12)) {
             case 0, 1, 2, 3 -> split();
-            case 4 -> random.nextBoolean() ? split() : new Expiry(pick(INSTRUMENTS), price());
-            case 5, 6, 7 -> new PriceOverride(pick(INSTRUMENTS), price(), "ann", "bad print", timeNs());
-            default -> new PriceRelease(pick(INSTRUMENTS), "ann", "it was right");
+            case 4 -> random.nextBoolean() ? split() : new Expiry(anyOf(INSTRUMENTS), price());
+            case 5, 6, 7 -> new PriceOverride(anyOf(INSTRUMENTS), price(), "ann", "bad print", timeNs());
+            default -> new PriceRelease(anyOf(INSTRUMENTS), "ann", "it was right");
         };
     }
 
@@ -131,7 +136,7 @@ public final class MixedJournal {
         newShares = newShares == oldShares ? newShares % 7 + 1 : newShares;
         long effectiveNs = timeNs();
         long sentNs = random.nextBoolean() ? effectiveNs : nowNs();
-        return new Split("actions", sequence(), pick(STOCKS), newShares, oldShares, effectiveNs, sentNs);
+        return new Split("actions", sequence(), anyOf(STOCKS), newShares, oldShares, effectiveNs, sentNs);
     }
 
     private Input textAmendment() {
@@ -141,7 +146,7 @@ public final class MixedJournal {
         return random.nextInt(3) == 0
                 ? new ExecutionBust(id, ref)
                 : new ExecutionCorrection(
-                        id, ref, random.nextBoolean() ? "" : pick(INSTRUMENTS), size(), price(), timeNs());
+                        id, ref, random.nextBoolean() ? "" : anyOf(INSTRUMENTS), size(), price(), timeNs());
     }
 
     /** The fill that it restates may be one that was sent, one that is still to come, or one at another time. */
@@ -182,7 +187,7 @@ public final class MixedJournal {
                 kind,
                 kind == Kind.FUTURE ? price() : Math.abs(price()),
                 odd || kind.expires() ? upTo(100, Limits.MAX_MULTIPLIER) : 1,
-                kind.isOption() ? pick(odd ? INSTRUMENTS : STOCKS) : null,
+                kind.isOption() ? anyOf(odd ? INSTRUMENTS : STOCKS) : null,
                 kind.isOption() ? Math.max(1, Math.abs(price())) : 0,
                 null,
                 kind == Kind.FUTURE ? Math.abs(price()) : 0,
@@ -193,7 +198,7 @@ public final class MixedJournal {
     }
 
     private static Kind usualKind(String name) {
-        return switch (name) {
+        return switch (name.replaceFirst("-.*", "")) {
             case "CALL" -> Kind.CALL;
             case "PUT" -> Kind.PUT;
             case "OIL" -> Kind.FUTURE;
@@ -205,7 +210,7 @@ public final class MixedJournal {
 
     private Scenarios scenarios() {
         return new Scenarios(
-                pick(changesKinds ? INSTRUMENTS : List.of("CALL", "PUT")),
+                anyOf(changesKinds ? INSTRUMENTS : List.of("CALL", "PUT")),
                 Stream.generate(() -> signed(price())).limit(Scenarios.POINTS).toList());
     }
 
@@ -214,17 +219,17 @@ public final class MixedJournal {
             return pick(fills);
         }
         fills.add(new Fill(
-                source(), sequence(), pick(ACCOUNTS), book(), pick(INSTRUMENTS), quantity(), price(), timeNs()));
+                source(), sequence(), pick(ACCOUNTS), book(), anyOf(INSTRUMENTS), quantity(), price(), timeNs()));
         return fills.getLast();
     }
 
     private OpeningPosition opening() {
-        return new OpeningPosition(pick(ACCOUNTS), book(), pick(INSTRUMENTS), quantity());
+        return new OpeningPosition(pick(ACCOUNTS), book(), anyOf(INSTRUMENTS), quantity());
     }
 
     private Epoch epoch() {
         Marks.Builder marks = new Marks.Builder(8);
-        for (int id = 0; id <= INSTRUMENTS.size(); id++) {
+        for (int id = 0; id <= INSTRUMENTS.size() * breadth; id++) {
             if (random.nextBoolean()) {
                 marks.add(id, price(), Math.min(nowNs(), timeNs()));
             }
@@ -302,7 +307,12 @@ public final class MixedJournal {
     }
 
     private <T> List<T> some(Supplier<T> maker) {
-        return Stream.generate(maker).limit(random.nextInt(7)).toList();
+        return Stream.generate(maker).limit(random.nextInt(7 + breadth)).toList();
+    }
+
+    private String anyOf(List<String> names) {
+        int variant = random.nextInt(breadth);
+        return variant == 0 ? pick(names) : pick(names) + "-" + variant;
     }
 
     private <T> T pick(List<T> choices) {
