@@ -86,7 +86,7 @@ public final class Node implements AutoCloseable {
     private synchronized void rebuild(String reason) {
         if (!ended.isDone()) {
             running.close();
-            Path evidence = DataFolders.setAside(cluster, config);
+            Path evidence = DataFolders.setAside(cluster, config, "diverged");
             LOG.error(
                     "{} rebuilds from its peers, because {}. Its old files are in {}", config.name(), reason, evidence);
             rebuilding.set(false);

@@ -130,10 +130,8 @@ final class Faults {
     }
 
     private void flipBit(SimulatedDisk disk) {
-        // A damaged identity file stops the node for an operator, whose remedy is the empty disk above.
-        List<String> files = disk.list().stream()
-                .filter(name -> !name.startsWith("identity") && disk.sizeOf(name) > 0)
-                .toList();
+        List<String> files =
+                disk.list().stream().filter(name -> disk.sizeOf(name) > 0).toList();
         if (!files.isEmpty()) {
             String file = timeline.any(files);
             disk.flipBit(

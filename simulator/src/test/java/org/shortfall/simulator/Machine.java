@@ -21,6 +21,7 @@ import org.shortfall.replica.Surroundings;
 import org.shortfall.storage.DataFolder;
 import org.shortfall.storage.FolderIdentity;
 import org.shortfall.storage.History;
+import org.shortfall.storage.LostIdentityException;
 import org.shortfall.storage.SimulatedDisk;
 import org.shortfall.storage.StorageException;
 import org.shortfall.storage.StorageOptions;
@@ -121,6 +122,10 @@ final class Machine implements Surroundings {
             return true;
         } catch (SimulatedDisk.Crash e) {
             losePowerDuringDiskCall();
+        } catch (LostIdentityException e) {
+            kill();
+            disk.wipe();
+            timeline.after(10 * MS, this::start);
         } catch (StorageException e) {
             if (!diskMayFail) {
                 throw e;

@@ -25,7 +25,7 @@ public final class DataFolder implements AutoCloseable {
         if (!disk.exists(IdentityFile.NAME)) {
             create(disk, identity, supply);
         }
-        this.origin = IdentityFile.readOwn(disk, identity).origin();
+        this.origin = readOrigin(disk, identity);
         if (origin == Origin.ARCHIVE) {
             throw new StorageException(disk + " is an archive, not a data folder");
         }
@@ -96,10 +96,17 @@ public final class DataFolder implements AutoCloseable {
         lock.close();
     }
 
+    private static Origin readOrigin(Disk disk, FolderIdentity identity) {
+        try {
+            return IdentityFile.readOwn(disk, identity).origin();
+        } catch (DamagedFileException e) {
+            throw new LostIdentityException(String.valueOf(e.getMessage()));
+        }
+    }
+
     private static void create(Disk disk, FolderIdentity identity, SegmentSupply supply) {
         if (!Segment.list(disk).isEmpty() || !SnapshotFile.list(disk).isEmpty()) {
-            throw new StorageException(disk + " holds data but no identity file, so it could be anyone's."
-                    + " Move the folder away, and the node rebuilds from its peers");
+            throw new LostIdentityException(disk + " holds data but no identity file, so it could be anyone's");
         }
         new IdentityFile(identity, Origin.REBUILT).write(disk);
         supply.deleteSpares();

@@ -21,8 +21,7 @@ record IdentityFile(FolderIdentity identity, Origin origin) {
         String text = UTF_8.decode(bytes.flip()).toString();
         String body = text.substring(0, Math.max(0, text.lastIndexOf("checksum ")));
         if (body.isEmpty() || !text.equals(withChecksum(body))) {
-            throw new DamagedFileException("The identity file in " + disk
-                    + " is damaged. Move the folder away, and the node rebuilds from its peers");
+            throw new DamagedFileException("The identity file in " + disk + " is damaged");
         }
         List<String> lines = body.lines().toList();
         if (!lines.getFirst().equals(FORMAT_LINE)) {

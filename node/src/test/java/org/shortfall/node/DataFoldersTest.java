@@ -1,0 +1,36 @@
+package org.shortfall.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.cluster.NodeConfig;
+import org.shortfall.provision.Provisioner;
+import org.shortfall.provision.Topologies;
+import org.shortfall.storage.DataFolder;
+import org.shortfall.storage.Origin;
+
+class DataFoldersTest {
+    @Test
+    void aFolderWhoseIdentityIsDamagedOrGoneIsSetAsideAndRebuilt(@TempDir Path dir) throws IOException {
+        ClusterFolder cluster = Provisioner.create(dir, Topologies.local(1, Topologies.DEFAULT_BASE_PORT, false));
+        NodeConfig emptied = cluster.config().node("a1");
+        NodeConfig deleted = cluster.config().node("b1");
+        DataFolders.initialise(cluster, emptied);
+        DataFolders.initialise(cluster, deleted);
+        Files.writeString(cluster.dataFolder(emptied).resolve("identity"), "");
+        Files.delete(cluster.dataFolder(deleted).resolve("identity"));
+
+        for (NodeConfig node : List.of(emptied, deleted)) {
+            try (DataFolder folder = DataFolders.open(cluster, node)) {
+                assertThat(folder.origin()).isEqualTo(Origin.REBUILT);
+            }
+            assertThat(cluster.dataFolder(node).resolve("damaged")).isDirectoryContaining("glob:**/journal-*");
+        }
+    }
+}
