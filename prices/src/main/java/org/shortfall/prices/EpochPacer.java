@@ -11,6 +11,9 @@ final class EpochPacer {
 
     static final long LONGEST_NS = 50 * Durations.MS;
 
+    /** For a book so wide that its feeds take more turns than usual. A failover still fits within freshness, just. */
+    private static final long LONGEST_IF_WIDE_NS = 80 * Durations.MS;
+
     /** Well above the 10 or so that are in flight when every commit crosses the far link. */
     private static final int CONGESTED_EPOCHS = 20;
 
@@ -27,7 +30,9 @@ final class EpochPacer {
     private final IntSupplier unsweptEpochs;
     private final ArrayDeque<Long> uncommittedCutsNs = new ArrayDeque<>();
     private long intervalNs = SHORTEST_NS;
+    private long overrunNs;
     private int turns = 1;
+    private int turnsAtLastCut = 1;
     private long samples;
     private long busySamples;
     private long cutAtNs;
@@ -37,8 +42,12 @@ final class EpochPacer {
         this.unsweptEpochs = unsweptEpochs;
     }
 
+    /**
+     * How long a round of the feeds really takes. Other sites wait by this. If they took a slow leader for one without
+     * feeds, they would send it all their marks and slow it further.
+     */
     long intervalNs() {
-        return intervalNs;
+        return intervalNs + overrunNs;
     }
 
     boolean isFirstOfTerm() {
@@ -53,6 +62,8 @@ final class EpochPacer {
     void beginTerm(long nowNs) {
         uncommittedCutsNs.clear();
         intervalNs = SHORTEST_NS;
+        overrunNs = 0;
+        turnsAtLastCut = 1;
         cutAtNs = nowNs - LONGEST_NS;
         firstOfTerm = true;
     }
@@ -74,13 +85,24 @@ final class EpochPacer {
         if (nowNs == cutAtNs) {
             return;
         }
+        noteOverrun(nowNs);
         double busyShare =
                 uncommittedCutsNs.size() > CONGESTED_EPOCHS ? 1 : (double) busySamples / Math.max(1, samples);
         long wantedNs = (long) (intervalNs * (1 + STEP * (busyShare - WANTED_BUSY_SHARE) / turns));
         samples = 0;
         busySamples = 0;
-        intervalNs = Math.clamp(wantedNs, Math.max(SHORTEST_NS, turns * SHORTEST_TURN_NS), LONGEST_NS);
+        intervalNs = Math.clamp(
+                wantedNs,
+                Math.max(SHORTEST_NS, turns * SHORTEST_TURN_NS),
+                turns > FeedTurns.USUAL_TURNS ? LONGEST_IF_WIDE_NS : LONGEST_NS);
         cutAtNs = nowNs;
+    }
+
+    /** After one turn of several, other feeds are waiting, so a late cut was held up and not idle. */
+    private void noteOverrun(long nowNs) {
+        long lateNs = turnsAtLastCut == 1 ? 0 : (nowNs - cutAtNs) * turnsAtLastCut - intervalNs;
+        overrunNs += (Math.clamp(lateNs, 0, Durations.FRESH) - overrunNs) / turnsAtLastCut;
+        turnsAtLastCut = turns;
     }
 
     void committed(long epochCutAtNs) {

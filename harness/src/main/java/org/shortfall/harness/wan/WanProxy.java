@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.shortfall.cluster.Address;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.ClusterFolder;
@@ -32,12 +33,18 @@ public final class WanProxy implements AutoCloseable {
 
     private final ClusterFolder original;
     private final ClusterFolder routed;
-    private final NetworkLoop loop = new NetworkLoop("wan-proxy");
+
+    /** One for each shard: a single thread can't carry many shards' packets. */
+    private final List<NetworkLoop> loops;
+
     private final Map<SitePair, Direction> directions = new HashMap<>();
 
     private WanProxy(ClusterFolder folder, WanProfile profile) {
         ClusterConfig config = folder.config();
         original = folder;
+        loops = Stream.generate(() -> new NetworkLoop("wan-proxy"))
+                .limit(config.shardCount())
+                .toList();
         for (Site from : config.sites()) {
             for (Site to : config.sites()) {
                 directions.put(new SitePair(from.name(), to.name()), new Direction(profile.between(from, to)));
@@ -106,7 +113,7 @@ public final class WanProxy implements AutoCloseable {
     /** Closes every connection and takes its routes out of the configuration. */
     @Override
     public void close() {
-        loop.close();
+        loops.forEach(NetworkLoop::close);
         if (Files.isDirectory(original.path())) {
             ClusterFolder.save(original.path(), original.config());
         }
@@ -123,18 +130,24 @@ public final class WanProxy implements AutoCloseable {
     private Route route(String fromSite, NodeConfig node) {
         Direction out = direction(fromSite, node.site());
         Direction back = direction(node.site(), fromSite);
+        NetworkLoop loop = loops.get(node.shard() - 1);
         return new Route(
-                fromSite, node.name(), relay(node.peerAddress(), out, back), relay(node.clientAddress(), out, back));
+                fromSite,
+                node.name(),
+                relay(node.peerAddress(), out, back, loop),
+                relay(node.clientAddress(), out, back, loop));
     }
 
-    private Address relay(Address target, Direction out, Direction back) {
+    private Address relay(Address target, Direction out, Direction back, NetworkLoop loop) {
         Channel port = Sockets.listen(
-                new InetSocketAddress(target.host(), 0), List.of(loop), (caller, _) -> join(caller, target, out, back));
+                new InetSocketAddress(target.host(), 0),
+                List.of(loop),
+                (caller, _) -> join(caller, target, out, back, loop));
         return new Address(target.host(), ((InetSocketAddress) port.localAddress()).getPort());
     }
 
     /** A call made during a cut goes unanswered and then fails, as a connect that times out does. */
-    private void join(Channel caller, Address target, Direction out, Direction back) {
+    private void join(Channel caller, Address target, Direction out, Direction back, NetworkLoop loop) {
         caller.config().setAutoRead(false);
         if (out.isCut() || back.isCut()) {
             var _ = loop.schedule(() -> Sockets.close(caller), UNANSWERED_NS);

@@ -1,0 +1,63 @@
+package org.shortfall.prices;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.shortfall.model.Limits;
+
+class WideBookTest {
+    private static final long TWELVE_FEEDS = 0xfff;
+
+    @Test
+    void manyFeedsTakeMoreTurnsOnlyWhenEpochsWouldBeLong() {
+        assertThat(round(FeedTurns.BUSY_MARKS, 4)).containsExactly(0x7, 0x38, 0x1c0, 0xe00);
+        assertThat(round(12 * FeedTurns.LONG_EPOCH_MARKS, 12))
+                .containsExactly(LongStream.range(0, 12).map(feed -> 1L << feed).toArray());
+    }
+
+    private static long[] round(int waitingMarks, int epochs) {
+        FeedTurns turns = new FeedTurns();
+        return LongStream.generate(() -> turns.next(TWELVE_FEEDS, waitingMarks))
+                .limit(epochs)
+                .toArray();
+    }
+
+    @Test
+    void aLeaderThatIsHeldUpTellsHowLongItsRoundsReallyTake() {
+        EpochPacer pacer = new EpochPacer(() -> 0);
+        pacer.beginTerm(0);
+        pacer.divideInto(12);
+        long nowNs = 0;
+        for (int epoch = 0; epoch < 100; epoch++) {
+            pacer.proposed(nowNs += 12 * Durations.MS);
+            pacer.committed(nowNs);
+        }
+        assertThat(pacer.intervalNs()).isBetween(140 * Durations.MS, 145 * Durations.MS);
+        pacer.divideInto(1);
+        for (int epoch = 0; epoch < 100; epoch++) {
+            pacer.proposed(nowNs += Durations.SECOND);
+            pacer.committed(nowNs);
+        }
+        assertThat(pacer.intervalNs()).isEqualTo(EpochPacer.SHORTEST_NS);
+    }
+
+    @Test
+    void aWaitingMarkLimitsTheFeedThatItsInstrumentHasMovedTo() {
+        MarkTable table = new MarkTable();
+        Rosters rosters = new Rosters();
+        Backlog backlog = new Backlog(1, table, rosters);
+        rosters.assign(7, 0);
+        table.tick(7, 1, 100);
+        backlog.seal(List.of(), 0);
+        rosters.assign(7, 1);
+        long[] earliestNs = new long[Limits.MAX_FEEDS];
+        Arrays.fill(earliestNs, Long.MAX_VALUE);
+        long[] limitsNs = new long[Limits.MAX_FEEDS];
+        limitsNs[1] = 200;
+        backlog.lowerToEarliestUnshown(earliestNs, limitsNs);
+        assertThat(earliestNs).startsWith(Long.MAX_VALUE, 100);
+    }
+}
