@@ -34,7 +34,6 @@ final class Feed implements FeedPublisher, Dispatcher.Standing {
         flushedNs = System.nanoTime() - 2 * flushIntervalNs;
         parts = new TickParts(table, context.dictionary());
         targets = dispatcher.lanes().stream()
-                .filter(lane -> lane.shard() == Integer.getInteger("shortfall.priceShard", lane.shard()))
                 .map(lane -> new FeedTarget(name, parts, lane))
                 .toList();
     }

@@ -70,7 +70,6 @@ final class RunningReplica implements AutoCloseable {
                 links.connect(mesh, replica);
                 tick();
             });
-            PriceRelay.start(cluster.config(), node, replica);
             List<NetworkLoop> clientLoops = IntStream.range(0, sizing.clientLoops())
                     .mapToObj(i -> keep(new NetworkLoop(node.name() + "-clients-" + i)))
                     .toList();

@@ -19,7 +19,6 @@ import org.shortfall.protocol.FeedOutcome;
  */
 public final class PriceDesk {
     public static final int NO_LEADER = -1;
-    public static final long SAME_MACHINE = 2;
 
     /**
      * Where the desk stands in its shard.

@@ -79,7 +79,7 @@ final class Timekeeper {
 
     /** The watermarks with local stamps, or none if they were stamped by a process that has not answered a ping. */
     List<Watermark> localise(long boot, List<Watermark> watermarks, long nowNs) {
-        if (boot == options.bootId() || boot == PriceDesk.SAME_MACHINE) {
+        if (boot == options.bootId()) {
             return watermarks;
         }
         List<Watermark> local = new ArrayList<>(watermarks.size());

@@ -21,7 +21,7 @@ import org.shortfall.model.InvalidInputException;
 public final class Topologies {
     public static final int DEFAULT_BASE_PORT = 7400;
     static final int PORTS_PER_NODE = 4;
-    private static final int LOCAL_PORTS = 200;
+    private static final int LOCAL_PORTS = 100;
     private static final int MAX_LOCAL_SHARDS = LOCAL_PORTS / (PORTS_PER_NODE * ClusterConfig.REPLICAS);
 
     private Topologies() {}
@@ -49,16 +49,7 @@ public final class Topologies {
             }
         }
         return new ClusterConfig(
-                UUID.randomUUID(),
-                tls,
-                sites,
-                nodes,
-                List.of(),
-                null,
-                null,
-                null,
-                SlotTable.even(shards == Integer.getInteger("shortfall.priceShard", 0) ? shards - 1 : shards),
-                List.of());
+                UUID.randomUUID(), tls, sites, nodes, List.of(), null, null, null, SlotTable.even(shards), List.of());
     }
 
     /** The cluster that a topology file describes. It always uses TLS. */
@@ -69,7 +60,7 @@ public final class Topologies {
     /** The start of 100 loopback ports that are free now, below those that systems give to outgoing connections. */
     public static int freeBasePort() {
         return ThreadLocalRandom.current()
-                .ints(1000, 50, 160)
+                .ints(1000, 100, 320)
                 .map(block -> block * LOCAL_PORTS)
                 .filter(base -> IntStream.range(base, base + LOCAL_PORTS).allMatch(Topologies::isFree))
                 .findFirst()

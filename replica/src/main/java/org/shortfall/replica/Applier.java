@@ -1,6 +1,5 @@
 package org.shortfall.replica;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Executor;
@@ -21,9 +20,6 @@ final class Applier {
     private static final long CAUGHT_UP_WITHIN_ENTRIES = 200;
     private static final int MOST_CONTACTS = 1024;
 
-    private final SharedPrices sharedPrices;
-    private @Nullable Entry awaitingPrices;
-    private long givenPriceEpoch;
     private final Sequencer sequencer;
     private final Submissions submissions;
     private final SnapshotTaker snapshots;
@@ -53,7 +49,6 @@ final class Applier {
     }
 
     Applier(
-            SharedPrices sharedPrices,
             Sequencer sequencer,
             Submissions submissions,
             SnapshotTaker snapshots,
@@ -64,7 +59,6 @@ final class Applier {
             Executor sequencerThread,
             Clock clock) {
         this.clock = clock;
-        this.sharedPrices = sharedPrices;
         this.sequencer = sequencer;
         this.submissions = submissions;
         this.snapshots = snapshots;
@@ -111,7 +105,7 @@ final class Applier {
             return;
         }
         Entry entry;
-        while (!current.backlog.isFull() && (entry = nextWithItsPrices()) != null) {
+        while (!current.backlog.isFull() && (entry = sequencer.nextCommitted()) != null) {
             give(entry, current);
         }
         choosePace(current);
@@ -121,27 +115,9 @@ final class Applier {
         noteContact(current);
     }
 
-    /** Nothing after a reference can be applied before its marks have come from the price node. */
-    private @Nullable Entry nextWithItsPrices() {
-        Entry entry = awaitingPrices != null ? awaitingPrices : sequencer.nextCommitted();
-        boolean waits = entry != null
-                && SharedPrices.PRICE_SHARD != 0
-                && Parcel.unpack(entry.payload()).stream()
-                        .anyMatch(parcel -> SharedPrices.referredToBy(parcel) > sharedPrices.latest());
-        awaitingPrices = waits ? entry : null;
-        return waits ? null : entry;
-    }
-
     private void give(Entry entry, Run current) {
         long inputBytes = 0;
         for (Parcel parcel : Parcel.unpack(entry.payload())) {
-            long referred = SharedPrices.referredToBy(parcel);
-            if (referred > 0) {
-                while (givenPriceEpoch < referred) {
-                    current.ledger.apply(ByteBuffer.wrap(sharedPrices.get(++givenPriceEpoch)));
-                }
-                continue;
-            }
             Submissions.Pending waiting = trusted ? submissions.claim(parcel) : null;
             if (waiting == null) {
                 current.ledger.apply(parcel.body());

@@ -9,7 +9,6 @@ import org.shortfall.ledger.LedgerListener;
 import org.shortfall.model.Tag;
 import org.shortfall.prices.PriceDesk;
 import org.shortfall.protocol.Epoch;
-import org.shortfall.protocol.Marks;
 import org.shortfall.storage.DataFolder;
 
 /** Makes each ledger that a replica runs, and connects the newest to the price desk and the shortfall stream. */
@@ -21,7 +20,6 @@ final class Ledgers {
     private final Answers answers;
     private final ShortfallStream stream;
     private final WarmUp warmUp;
-    private final SharedPrices sharedPrices;
     private volatile @Nullable LedgerListener newest;
 
     Ledgers(
@@ -31,9 +29,7 @@ final class Ledgers {
             PriceDesk desk,
             Answers answers,
             ShortfallStream stream,
-            WarmUp warmUp,
-            SharedPrices sharedPrices) {
-        this.sharedPrices = sharedPrices;
+            WarmUp warmUp) {
         this.shard = shard;
         this.stages = stages;
         this.folder = folder;
@@ -62,17 +58,6 @@ final class Ledgers {
         }
     }
 
-    /** A desk that takes no ticks needs only the watermarks. Processes on one machine share a monotonic clock. */
-    private static Epoch withoutMarks(Epoch epoch) {
-        return new Epoch(
-                epoch.timeNs(),
-                PriceDesk.SAME_MACHINE,
-                epoch.cutAtNs(),
-                epoch.undateAfterNs(),
-                new Marks.Builder(0).build(),
-                epoch.watermarks());
-    }
-
     /** A ledger that has been replaced may still be working off its queue, and is not listened to. */
     private final class Connections implements LedgerListener {
         @Override
@@ -86,10 +71,7 @@ final class Ledgers {
         @Override
         public void epoch(Tag tag, Epoch epoch) {
             if (equals(newest)) {
-                if (shard == SharedPrices.PRICE_SHARD) {
-                    sharedPrices.add(tag.epoch(), epoch.encode());
-                }
-                desk.committed(tag.epoch(), SharedPrices.isUsedBy(shard) ? withoutMarks(epoch) : epoch);
+                desk.committed(tag.epoch(), epoch);
                 warmUp.onEpoch(epoch);
             }
         }

@@ -36,8 +36,6 @@ public final class Replica {
     private final Surroundings surroundings;
     private final Journal journal;
     private final Progress progress = new Progress();
-    private final SharedPrices sharedPrices = new SharedPrices();
-    private final boolean usesSharedPrices;
     private final Sequencer sequencer;
     private final Admission admission;
     private final FlowControl flow;
@@ -74,7 +72,6 @@ public final class Replica {
             java.util.random.RandomGenerator random,
             Surroundings surroundings) {
         this.self = settings.self();
-        usesSharedPrices = SharedPrices.isUsedBy(settings.shard());
         this.sequencerThread = given.sequencer();
         this.stages = given.withSequencer(task -> sequencerThread.execute(() -> runAndStep(task)));
         this.clock = clock;
@@ -108,20 +105,11 @@ public final class Replica {
         Answers answers = new Answers(desk.freshness(), progress, clock);
         stream = new ShortfallStream(answers);
         warmUp = new WarmUp(desk.freshness(), progress, clock);
-        Ledgers ledgers = new Ledgers(settings.shard(), stages, folder, desk, answers, stream, warmUp, sharedPrices);
+        Ledgers ledgers = new Ledgers(settings.shard(), stages, folder, desk, answers, stream, warmUp);
         SnapshotTaker taker =
                 new SnapshotTaker(folder, writer, stages, settings.snapshotEveryBytes(), this::onSnapshotTaken);
-        applier = new Applier(
-                sharedPrices,
-                sequencer,
-                submissions,
-                taker,
-                ledgers,
-                desk,
-                answers,
-                progress,
-                stages.sequencer(),
-                clock);
+        applier =
+                new Applier(sequencer, submissions, taker, ledgers, desk, answers, progress, stages.sequencer(), clock);
         hashes = new StateHashes(self);
         report = new StatusReport(settings, sequencer, intake, progress, hashes, desk, surroundings, clock);
         gates = new ReadGates(sequencer, progress, stages.sequencer(), clock, report::explanation);
@@ -136,16 +124,6 @@ public final class Replica {
         service = new Service(
                 settings.shard(), stages, clock, progress, submissions, gates, answers, desk, stream, queries);
         applier.restore(recovered.snapshot());
-    }
-
-    public SharedPrices sharedPrices() {
-        return sharedPrices;
-    }
-
-    /** From any thread: the price group has committed this epoch. */
-    public void onPriceEpoch(long number, byte[] epoch) {
-        sharedPrices.add(number, epoch);
-        stages.sequencer().execute(() -> intake.addEpoch(sequencer.term(), SharedPrices.reference(number)));
     }
 
     public ShardService service() {
@@ -318,7 +296,7 @@ public final class Replica {
             }
             intake.onLeaderChanged();
             submissions.onLeaderChanged(leader);
-            desk.leadership(term, leader == Sequencer.NOBODY || usesSharedPrices ? PriceDesk.NO_LEADER : leader);
+            desk.leadership(term, leader == Sequencer.NOBODY ? PriceDesk.NO_LEADER : leader);
         }
 
         @Override

@@ -38,7 +38,7 @@ import org.shortfall.protocol.service.Query;
  */
 public final class BookLoader {
     private static final int BATCH = 4_096;
-    private static final int MAX_CLIENTS = 1; // The price group's instrument ids must be the same as every shard's.
+    private static final int MAX_CLIENTS = 4;
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
 

@@ -1,6 +1,5 @@
 package org.shortfall.harness.bench;
 
-import java.util.List;
 import org.shortfall.harness.local.LocalCluster;
 
 /** A way to lose a site of a local cluster, and to get it back. */
@@ -8,14 +7,11 @@ public enum Outage {
     /** Its nodes are killed, and later started again. Its clients move to another site. */
     KILL,
     /** Its links go silent, for its nodes and its clients alike. */
-    DARK,
-    /** Only the leader of the last shard is killed. */
-    NODE;
+    DARK;
 
     public void begin(LocalCluster cluster, String site) {
         switch (this) {
             case KILL -> cluster.killSite(site);
-            case NODE -> cluster.killLastShardsLeader();
             case DARK -> cluster.wan().darken(site);
         }
     }
@@ -23,7 +19,6 @@ public enum Outage {
     public void end(LocalCluster cluster, String site) {
         switch (this) {
             case KILL -> cluster.startSite(site);
-            case NODE -> List.of("a", "b", "c").forEach(cluster::startSite);
             case DARK -> cluster.wan().restore(site);
         }
     }

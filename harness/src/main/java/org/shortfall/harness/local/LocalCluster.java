@@ -102,14 +102,6 @@ public final class LocalCluster implements AutoCloseable {
         nodes.stream().filter(process -> process.node().site().equals(site)).forEach(NodeProcess::kill);
     }
 
-    public void killLastShardsLeader() {
-        String site = leaderSite(folder().config().shardCount());
-        nodes.stream()
-                .filter(process -> process.node().site().equals(site)
-                        && process.node().shard() == folder().config().shardCount())
-                .forEach(NodeProcess::kill);
-    }
-
     public void startSite(String site) {
         startNodes(node -> node.site().equals(site));
     }
@@ -120,16 +112,12 @@ public final class LocalCluster implements AutoCloseable {
 
     /** The site whose node leads the first shard, by the latest term that any node knows. */
     public String leaderSite() {
-        return leaderSite(1);
-    }
-
-    private String leaderSite(int shard) {
         return awaitStatus(
                 "a leader",
                 reports -> reports.stream()
                         .map(NodeReport::status)
                         .filter(status -> status != null
-                                && status.shard() == shard
+                                && status.shard() == 1
                                 && status.role().equals("leader"))
                         .max(Comparator.comparingLong(NodeStatus::term))
                         .map(NodeStatus::site));

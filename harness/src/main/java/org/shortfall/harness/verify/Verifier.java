@@ -42,10 +42,7 @@ public final class Verifier {
             ClusterFolder folder, Site site, Workload workload, Results results, Wrongs wrongs) {
         try (ShortfallClient client = open(folder, site)) {
             SampleAudit audit = new SampleAudit(client, wrongs);
-            // A shard's files alone can't be replayed when its marks are in another journal.
-            audit.check(
-                    workload.accounts(),
-                    Integer.getInteger("shortfall.priceShard") == null ? results.samples() : List.of());
+            audit.check(workload.accounts(), results.samples());
             return audit;
         }
     }
