@@ -13,14 +13,23 @@ final class Changes {
     private static final int OTHER = -2;
 
     /** Rows of: kind or an opening's input index, with the account; book, with the instrument; quantity; price. */
-    private long[] rows;
+    private long[] rows = new long[WIDTH];
 
     private int size;
-    private final List<Consumer<Book>> others = new ArrayList<>();
+    private List<Consumer<Book>> others = new ArrayList<>();
     private boolean movesMarket;
 
-    Changes(int expectedRows) {
-        rows = new long[WIDTH * Math.max(expectedRows, 1)];
+    /** Moves everything to a copy with no spare room. This one keeps its room for the next body. */
+    Changes take() {
+        Changes taken = new Changes();
+        taken.rows = Arrays.copyOf(rows, size);
+        taken.size = size;
+        taken.others = others;
+        taken.movesMarket = movesMarket;
+        size = 0;
+        others = new ArrayList<>();
+        movesMarket = false;
+        return taken;
     }
 
     int rowCount() {

@@ -21,8 +21,7 @@ import org.shortfall.protocol.Epoch;
 final class Dispatcher implements Effects {
     private final Partitions partitions;
     private final LedgerListener listener;
-    private final @Nullable Changes[] changes;
-    private final int[] latestRowCounts;
+    private final Changes[] changes;
     private final IntArrayList markedInstruments = new IntArrayList();
     private final LongArrayList marks = new LongArrayList();
     private Settlements expiries = new Settlements();
@@ -37,7 +36,7 @@ final class Dispatcher implements Effects {
         this.partitions = partitions;
         this.listener = listener;
         changes = new Changes[partitions.all().size()];
-        latestRowCounts = new int[changes.length];
+        Arrays.setAll(changes, _ -> new Changes());
     }
 
     /**
@@ -51,19 +50,17 @@ final class Dispatcher implements Effects {
             expiries = new Settlements();
         }
         for (int index = 0; index < changes.length; index++) {
-            Changes share = changes[index];
-            if (share != null) {
+            if (changes[index].rowCount() > 0) {
+                Changes share = changes[index].take();
                 provisional |= share.movesMarket();
                 Partition partition = partitions.all().get(index);
                 if (willSweep && epochMarks != null && share.rowCount() == 1) {
                     partition.reprice(before, after, epochMarks.instruments(), epochMarks.prices());
                 } else {
-                    latestRowCounts[index] = share.rowCount();
                     partition.submit(before, after, share.movesMarket(), book -> share.applyTo(book, verdicts));
                 }
             }
         }
-        Arrays.fill(changes, null);
         epochMarks = null;
         input = -1;
         hasOpenings = false;
@@ -169,21 +166,12 @@ final class Dispatcher implements Effects {
     }
 
     private void toEveryMarket(Consumer<Book> change) {
-        for (int index = 0; index < changes.length; index++) {
-            changesAt(index).toMarket(change);
+        for (Changes share : changes) {
+            share.toMarket(change);
         }
     }
 
     private Changes changesOf(int account) {
-        return changesAt(partitions.indexOf(account));
-    }
-
-    private Changes changesAt(int index) {
-        Changes share = changes[index];
-        if (share == null) {
-            share = new Changes(latestRowCounts[index] + latestRowCounts[index] / 4);
-            changes[index] = share;
-        }
-        return share;
+        return changes[partitions.indexOf(account)];
     }
 }

@@ -336,9 +336,10 @@ public final class Book {
         passes.forEach(Pass::beforeTermsChange);
     }
 
+    /** By index, as an iterator would be garbage for every fill. */
     private AccountState toChange(int account) {
-        for (Pass pass : passes) {
-            pass.settle(account);
+        for (int i = 0; i < passes.size(); i++) {
+            passes.get(i).settle(account);
         }
         return account(account);
     }

@@ -95,6 +95,11 @@ public final class ByteReader {
         return Arrays.copyOfRange(bytes, from, at);
     }
 
+    /** Copies the next bytes to the start of {@code into}. */
+    void raw(byte[] into, int length) {
+        System.arraycopy(bytes, take(length), into, 0, length);
+    }
+
     /** A reader over the next bytes, without a copy. */
     public ByteReader slice(long length) {
         return new ByteReader(bytes, take(length), (int) length);

@@ -62,12 +62,12 @@ final class SkewedColumn {
         }
         int header = in.u8();
         int floor = (int) Limits.whole("a column's width", header & ~FIXED_WIDTH, 0, MAX_WIDTH);
-        byte[] bytes = in.raw(in.count("a column's size", count * Long.BYTES));
-        System.arraycopy(bytes, 0, packed, 0, bytes.length);
+        int bytes = in.count("a column's size", count * Long.BYTES);
+        in.raw(packed, bytes);
         bitAt = 0;
         for (int i = 0; i < count; i++) {
             into[i] = least + divisor * (header == floor ? takeSkewed(floor) : take(floor));
-            if (bitAt > bytes.length * Byte.SIZE) {
+            if (bitAt > bytes * Byte.SIZE) {
                 throw new InvalidInputException("a column ends too early");
             }
         }
