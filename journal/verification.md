@@ -56,6 +56,25 @@ promise.
 | Lifting a throttle resets the link's queue | The transfer only had to finish after the lift, so chasing snapshots would pass. New messages also overtook old ones | It must finish while throttled, with newer snapshots taken meanwhile. The lift drops the old connection |
 | Answers are taken before waiting for the commit mark | The recomputation could stop short, and was skipped if the disk drawn had holes | It must reach every position heard of, on a whole disk if there is one |
 
+## Every kind of input together
+
+Splits, expiries, overrides, busts, text identities, tokens and currencies each had tests of their own, but had never met
+each other or a fault: the simulator's firm only trades and ticks. `MixedJournal` now draws all of them on a few names, early,
+late and repeated, with changes of kind and figures at the limits.
+
+| Held to | Seeds run once | Failed |
+|---|---|---|
+| A steady ledger's hashes, outcomes and answers, on one that lags and restarts with other partition counts | 1,500 | 0 |
+| The recomputation, after every body | 200, then 1,500 after the fix | 1, then 0 |
+| Both, on whole replicas under random faults | 800 | 0 |
+
+I expected forked hashes from state that a snapshot leaves out, and found none. The one failure was a read: `why` threw if an
+option had split and then moved to an underlying newer than the first position. Any exception on a stage stops the node, which
+is right for a write but let a reader stop it. A query that breaks now fails alone, and is logged.
+
+These tests share the ledger's front with the recomputation, so they can't see a rule that both misread. `DayIT` and the
+tests of each input, with figures worked by hand, cover that.
+
 ## Mistakes in the checker
 
 - A partition that was made up, to prove the Minority check, passed. It had most likely ended before the checker began, and
