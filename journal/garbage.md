@@ -1,0 +1,59 @@
+# Collector pauses
+
+## The problem
+
+On 8-core machines at peak, seconds without a collection had a fill-to-answer p99 of 13 to 15 ms, and seconds with one
+had 25 to 40. G1 paused for 14 to 22 ms every 2 to 4 s. [Concurrent collectors](wait-to-know.md) had measured worse.
+
+## What a pause is
+
+From `-Xlog:gc+phases=debug` at scale 1, with a 3 GiB heap and 8 collector threads:
+
+- Nearly all of it is copying survivors, and scanning 20,000 to 50,000 cards of the old generation that point at them.
+- Survivors grow by about 12 MB a second. Most of them survived a second collection too, and so were copied twice.
+- After a slow pause, and for mixed collections, G1 shrank eden to about 100 MB to meet its goal. It then paused five
+  times in 2 s, and each pause was hardly shorter.
+
+I expected the allocation rate to be the lever. But a profile was flat, with no site over 6%, and a pause's work follows
+what survives, not what was allocated.
+
+## Options
+
+One run each of 60 s, on 16 cores of a quiet machine for the three nodes and the load. All four were overloaded, and
+acknowledged only 127,000 to 167,000 fills a second. Ranges are over the three nodes, and times are in ms.
+
+| Least young size, survivals before promotion, marking threshold | Pauses | Median | Longest | Sum | Longest before the run |
+|---|---|---|---|---|---|
+| G1's choice, 1, adaptive | 16-17 | 14-18 | 21-31 | 254-279 | 55 |
+| 768 MiB, 1, 60% | 11-14 | 14-16 | 22-27 | 180-224 | 89 |
+| 768 MiB, 0, 60% | 12-15 | 12-14 | 19-26 | 151-195 | 83 |
+| 1,152 MiB, 0, 50% | 8-11 | 13-14 | 18-19 | 108-150 | 77 |
+
+Promoting at once with no least young size was tried on a busy machine. Eden stayed small, so short-lived data was
+promoted, and the old generation reached 2.0 GB where it had reached 1.4. So nodes that share a machine keep the old flags.
+
+## Chosen
+
+A node with a machine of its own has a young generation of at least a third of its first heap, promotes at once, and
+marks at 55%. Three needless allocations went too: spare room in a partition's share of a body, a copy of each column of
+marks, and an iterator for each fill. Their effect was not measured apart.
+
+Two runs each of 36 s, on 32 quiet cores, with 300,000 fills a second offered:
+
+| | Pauses a minute | Median | Longest | Paused, ms a minute | Longest before the run |
+|---|---|---|---|---|---|
+| Before | 20-22, 20-23 | 14-16, 13-15 | 20, 22 | 285-312, 303-343 | 42, 43 |
+| After | 10-15, 10-12 | 14-16, 11-13 | 19, 17 | 128-213, 125-150 | 57, 51 |
+
+Pauses are half as frequent and barely shorter. The price is longer pauses during start-up and a bulk load, where they
+can pass the election timeout. Resident memory stayed at 3.3 GiB.
+
+These runs show no effect on fill to answer. The second pair acknowledged only 200,000 fills a second, with or without
+the change, and the first pair was stopped before it reported. They are also too short for the new flags to reach a mixed
+collection. Heaps above 3 GiB were not measured.
+
+## Not done
+
+- Unloading classes took 19 ms of one 31 ms remark on a busy machine. Turning it off would also stop marking from
+  freeing old compiled code.
+- A log entry is still copied several times on its way to a peer, and `Postings` keeps its references as longs.
