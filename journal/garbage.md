@@ -49,8 +49,9 @@ Pauses are half as frequent and barely shorter. The price is longer pauses durin
 can pass the election timeout. Resident memory stayed at 3.3 GiB.
 
 These runs show no effect on fill to answer. The second pair acknowledged only 200,000 fills a second, with or without
-the change, and the first pair was stopped before it reported. They are also too short for the new flags to reach a mixed
-collection. Heaps above 3 GiB were not measured.
+the change, and the first pair was stopped before it reported. That was my mistake, in every run here: I told each node
+that the machine had 8 cores, and as three shared it, each started one book thread instead of five. The runs are also too
+short for the new flags to reach a mixed collection. Heaps above 3 GiB were not measured.
 
 ## Not done
 
