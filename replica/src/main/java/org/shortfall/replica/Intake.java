@@ -23,6 +23,8 @@ final class Intake {
     private final Deque<Parcel> epochs = new ArrayDeque<>();
     private final FairQueue inputs = new FairQueue();
     private final Spacing spacing;
+    /** Prices are at their oldest after an election, and inputs ahead of the term's first epoch would be valued at them. */
+    private boolean termHasEpoch;
 
     Intake(Sequencer sequencer, Admission admission, Clock clock, Spacing.Timer timer) {
         this.sequencer = sequencer;
@@ -48,6 +50,7 @@ final class Intake {
     void onLeaderChanged() {
         epochs.clear();
         inputs.clear();
+        termHasEpoch = false;
         admission.onLeaderChanged();
     }
 
@@ -62,8 +65,12 @@ final class Intake {
     }
 
     private boolean canPropose() {
-        return (!epochs.isEmpty() || (!inputs.isEmpty() && admission.roomBytes(clock.monotonicNs()) > 0))
+        return (!epochs.isEmpty() || (!inputs.isEmpty() && roomBytes(clock.monotonicNs()) > 0))
                 && sequencer.canPropose();
+    }
+
+    private long roomBytes(long nowNs) {
+        return termHasEpoch ? admission.roomBytes(nowNs) : 0;
     }
 
     private long proposeNow() {
@@ -76,7 +83,7 @@ final class Intake {
     /** Within an entry the inputs come first, so that their answers don't wait for its epoch. */
     private void proposeEntry(long nowNs) {
         List<Parcel> parcels = new ArrayList<>();
-        long roomBytes = Math.min(ENTRY_BYTES, admission.roomBytes(nowNs));
+        long roomBytes = Math.min(ENTRY_BYTES, roomBytes(nowNs));
         long inputBytes = 0;
         while (!inputs.isEmpty() && inputBytes < roomBytes) {
             parcels.add(inputs.remove());
@@ -84,6 +91,7 @@ final class Intake {
         }
         if (!epochs.isEmpty()) {
             parcels.add(epochs.remove());
+            termHasEpoch = true;
         }
         if (sequencer.propose(Parcel.pack(parcels)) != Sequencer.Proposal.ACCEPTED) {
             throw new IllegalStateException("the sequencer refused an entry that it had room for");
