@@ -11,6 +11,7 @@ final class Standing {
     private final AwakeClock clock;
     private long term;
     private long termWrite;
+    private long repairWrite;
     private long spentTerm;
     private boolean floorKnown;
     private Trust trust;
@@ -74,8 +75,13 @@ final class Standing {
         boolean wasDamaged = trust == Trust.DAMAGED;
         trust = Trust.VERIFIED;
         if (wasDamaged) {
-            writeHardState();
+            repairWrite = writeHardState();
         }
+    }
+
+    /** Until this holds, a restart would find the disk marked as damaged still. */
+    boolean repairIsDurable() {
+        return disk.isDurable(repairWrite);
     }
 
     long writeHardState() {

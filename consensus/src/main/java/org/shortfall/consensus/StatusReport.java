@@ -18,7 +18,7 @@ record StatusReport(Voter voter, Roles roles, SnapshotServer snapshots, Snapshot
                 role(),
                 standing.term(),
                 roles.leader(),
-                standing.verified(),
+                standing.verified() && standing.repairIsDurable(),
                 standing.trust() == Trust.DAMAGED,
                 caughtUp(),
                 voter.log().lastIndex(),
@@ -58,6 +58,9 @@ record StatusReport(Voter voter, Roles roles, SnapshotServer snapshots, Snapshot
         if (!voter.standing().floorKnown()) {
             return members(link -> !link.everHeard()) + ": after a start this node must hear from both other members; "
                     + OVERRIDE;
+        }
+        if (!voter.standing().repairIsDurable()) {
+            return "its disk, to record that it has been repaired";
         }
         if (download != null) {
             return "a snapshot from %s: %d of %d bytes have come"
