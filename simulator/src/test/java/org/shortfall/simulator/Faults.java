@@ -38,7 +38,7 @@ final class Faults {
                 _ -> during(() -> network.setLoss(0.05), () -> network.setLoss(0.001)),
                 machine -> damage(machine, machine.disk::wipe),
                 this::restoreBackup,
-                machine -> damage(machine, () -> flipBit(machine.disk)),
+                machine -> damage(machine, () -> flipBit(machine)),
                 this::failDisk,
                 this::slowDisk,
                 this::stepClocks,
@@ -129,11 +129,13 @@ final class Faults {
         }
     }
 
-    private void flipBit(SimulatedDisk disk) {
+    private void flipBit(Machine machine) {
+        SimulatedDisk disk = machine.disk;
         List<String> files =
                 disk.list().stream().filter(name -> disk.sizeOf(name) > 0).toList();
         if (!files.isEmpty()) {
             String file = timeline.any(files);
+            machine.identityWasDamaged |= file.equals("identity");
             disk.flipBit(
                     file,
                     timeline.random.nextLong(

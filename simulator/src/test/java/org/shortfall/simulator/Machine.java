@@ -41,6 +41,8 @@ final class Machine implements Surroundings {
     long diskStalledUntilNs;
     /** A storage error is a bug unless the disk was told to fail. */
     boolean diskMayFail;
+    /** A lost identity is a bug unless that file was damaged, here or in a backup. */
+    boolean identityWasDamaged;
 
     /** Its disk was damaged, or it skipped ahead to a peer's snapshot. */
     boolean historyHasHoles;
@@ -123,6 +125,9 @@ final class Machine implements Surroundings {
         } catch (SimulatedDisk.Crash e) {
             losePowerDuringDiskCall();
         } catch (LostIdentityException e) {
+            if (!identityWasDamaged) {
+                throw e;
+            }
             kill();
             disk.wipe();
             timeline.after(10 * MS, this::start);
