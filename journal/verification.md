@@ -75,6 +75,29 @@ is right for a write but let a reader stop it. A query that breaks now fails alo
 These tests share the ledger's front with the recomputation, so they can't see a rule that both misread. `DayIT` and the
 tests of each input, with figures worked by hand, cover that.
 
+## The checks repeated on the final code
+
+Admission control, feed turns, warm-up and the rebuild after a lost identity all came after the long runs above, so the
+checks were run again on the product as of b089835, with the simulator of 8cb87a0. They shared one 32-core machine (load
+up to 86), so their outage times say nothing: a restarted node took 4 to 13 s to be fresh.
+
+| Check | Seeds | Covered | Failed |
+|---|---|---|---|
+| `RandomFaultsTest` | 1,000,001 to 1,100,000 | 3 s of overlapping faults each | 0 |
+| `check`, one shard, 240 s | 9101 | 22 faults of all 15 kinds; 165,998 answers, 18,141 fills saved, 37,930 stream changes | 0 |
+| `check`, two shards, 240 s | 9102 | 23 faults of all 15 kinds; 274,439 answers, 17,167 fills saved, 77,891 stream changes | 0 |
+| `plant-bugs` | | 7 bugs in the simulator, 6 in the checker | None survived |
+| By hand, on three processes | | A node killed and its identity file emptied. It rebuilt, and gave the same answer at the same tag | 0 |
+
+In the two runs of `check`, 11 sampled recomputations were passed over as "not found", the answer for history that a node
+lacks. 7,600 answers were recomputed.
+
+One test had been loosened. When the simulator began to flip bits in the identity file (1ff8024), its machines wiped their
+disks on any lost identity. A bug that lost the file on a sound disk had failed the run before, and would now have passed
+as a rebuild. Only a machine whose identity file was damaged on purpose is excused now. With that excuse taken away, ten of
+the first 500 seeds failed before the test stopped counting, so the path is well used. The simulator still wipes in one
+step where a node moves its files one by one, so nothing tests a crash in the middle of that move.
+
 ## Mistakes in the checker
 
 - A partition that was made up, to prove the Minority check, passed. It had most likely ended before the checker began, and
