@@ -98,6 +98,23 @@ as a rebuild. Only a machine whose identity file was damaged on purpose is excus
 the first 500 seeds failed before the test stopped counting, so the path is well used. The simulator still wipes in one
 step where a node moves its files one by one, so nothing tests a crash in the middle of that move.
 
+## On real machines
+
+One shard ran at peak on three sites of virtual machines, with the checker on a fourth host and faults drawn at random.
+
+The first such run, at 5ee8fd3, stuck. A node that had been restored from a backup lost power before the copy was on disk,
+which left its identity file damaged, and it refused to start. No answer was wrong, but the shard did not heal. The
+simulator had never damaged that file. A node now sets such a folder aside and rebuilds (1ff8024). Once the simulator
+did damage it, seed 347 showed that a repair was reported before it was on disk (b089835).
+
+At b089835 the same kind of run took 111 faults in 13 minutes, 20 of them power cuts, and every promise held.
+
+Two results there are still unexplained. In one of twelve losses of the leader's site, the far site got nothing for 230 ms,
+just after the new leader had sent it the backlog. Its node was running, for it answered reads, as stale. My guess, not
+tested, is that the lanes from a follower to the far site carry almost nothing until that follower leads, and so start with
+small congestion windows. And a node with an empty disk was verified in 6 s but took 30 s to give a fresh answer, in a run
+whose machines barely held peak. A node catches up only by the margin between its ceiling and the traffic.
+
 ## Mistakes in the checker
 
 - A partition that was made up, to prove the Minority check, passed. It had most likely ended before the checker began, and
