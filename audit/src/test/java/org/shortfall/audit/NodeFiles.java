@@ -28,7 +28,7 @@ final class NodeFiles implements AutoCloseable {
 
     NodeFiles(Path path, StorageOptions options) {
         DataFolder.initialise(FileDisk.open(path), IDENTITY);
-        folder = DataFolder.open(FileDisk.open(path), IDENTITY, options.withSegmentBytes(64 * 1024));
+        folder = DataFolder.open(FileDisk.open(path), IDENTITY, options.withSegmentBytes(64 * 1024), _ -> {});
         journal = folder.recoverJournal(0, Runnable::run, _ -> {}).journal();
     }
 

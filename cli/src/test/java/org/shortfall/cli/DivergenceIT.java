@@ -77,7 +77,7 @@ class DivergenceIT {
     private void forge(Path data, NodeProcess node) {
         FolderIdentity identity = new FolderIdentity(
                 cluster.folder().config().id().toString(), 1, node.node().name());
-        try (DataFolder folder = DataFolder.open(FileDisk.open(data), identity, StorageOptions.DEFAULTS)) {
+        try (DataFolder folder = DataFolder.open(FileDisk.open(data), identity, StorageOptions.DEFAULTS, _ -> {})) {
             Snapshots snapshots = folder.snapshots();
             SnapshotId newest = snapshots.list().getLast();
             List<byte[]> chunks;

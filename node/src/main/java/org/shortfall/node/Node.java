@@ -1,6 +1,5 @@
 package org.shortfall.node;
 
-import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -85,10 +84,8 @@ public final class Node implements AutoCloseable {
 
     private synchronized void rebuild(String reason) {
         if (!ended.isDone()) {
+            LOG.error("{} starts again, because {}", config.name(), reason);
             running.close();
-            Path evidence = DataFolders.setAside(cluster, config, "diverged");
-            LOG.error(
-                    "{} rebuilds from its peers, because {}. Its old files are in {}", config.name(), reason, evidence);
             rebuilding.set(false);
             running = startReplica();
         }

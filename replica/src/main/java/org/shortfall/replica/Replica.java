@@ -34,6 +34,7 @@ public final class Replica {
     private final Stages stages;
     private final Clock clock;
     private final Surroundings surroundings;
+    private final DataFolder folder;
     private final Journal journal;
     private final Progress progress = new Progress();
     private final Sequencer sequencer;
@@ -76,6 +77,7 @@ public final class Replica {
         this.stages = given.withSequencer(task -> sequencerThread.execute(() -> runAndStep(task)));
         this.clock = clock;
         this.surroundings = surroundings;
+        this.folder = folder;
         Recovered recovered = Recovered.from(folder, stages.snapshots(), surroundings::log);
         journal = recovered.journal();
         JournalWriter writer = new JournalWriter(journal, stages.journal(), this::onDurable);
@@ -261,6 +263,7 @@ public final class Replica {
             stages.front().execute(() -> stream.interrupt("this node's state differs from a peer's"));
         }
         if (hashes.verdict() == StateHashes.Verdict.DIVERGED) {
+            folder.condemnAsDiverged();
             surroundings.rebuild("its state differs from the one that both peers have at the same position");
         }
     }

@@ -27,6 +27,6 @@ public interface Surroundings {
     /** Records an operator's override durably, before it takes effect. */
     void audit(String event);
 
-    /** The other two replicas agree on a state that this one does not have. Stop it, and start it on an empty disk. */
+    /** The other two replicas agree on a state that this one does not have. Its folder is condemned: restart it. */
     void rebuild(String reason);
 }

@@ -1,6 +1,5 @@
 package org.shortfall.simulator;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.simulator.Scenario.play;
 import static org.shortfall.simulator.Timeline.MS;
@@ -10,8 +9,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.shortfall.model.Answer;
-import org.shortfall.model.CloseSource;
-import org.shortfall.protocol.Records;
 import org.shortfall.protocol.service.Gate;
 import org.shortfall.protocol.service.NodeStatus;
 import org.shortfall.protocol.service.Query;
@@ -98,15 +95,7 @@ class DarkSiteTest {
     @Test
     void aReplicaWhoseStateDiffersRebuildsFromItsPeers() {
         play(s -> {
-            s.network.corruptTo(
-                    s.c.site,
-                    message -> new String(message, ISO_8859_1)
-                            .replace("source-x", "source-y")
-                            .getBytes(ISO_8859_1));
-            s.simulation.submit(new Records(2, List.of(new CloseSource("source-x"))));
-            s.run(200);
-            s.network.corruptTo(s.c.site, message -> message);
-            s.simulation.await("the rebuild", () -> s.c.rebuilds > 0);
+            s.diverge(s.c);
             s.simulation.awaitServing();
             s.awaitSnapshots(s.c, 2);
             assertThat(s.simulation.machines)

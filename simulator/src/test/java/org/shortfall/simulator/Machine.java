@@ -21,7 +21,6 @@ import org.shortfall.replica.Surroundings;
 import org.shortfall.storage.DataFolder;
 import org.shortfall.storage.FolderIdentity;
 import org.shortfall.storage.History;
-import org.shortfall.storage.LostIdentityException;
 import org.shortfall.storage.SimulatedDisk;
 import org.shortfall.storage.StorageException;
 import org.shortfall.storage.StorageOptions;
@@ -96,7 +95,8 @@ final class Machine implements Surroundings {
         stages = process.stages();
         survive(() -> {
             StorageOptions options = new StorageOptions(timeline.chance(0.5) ? 0 : 4096 * KIB, 128 << 10, null);
-            DataFolder folder = DataFolder.open(disk, identity, options);
+            DataFolder folder = DataFolder.open(disk, identity, options, this::log);
+            Judge.require(identityWasDamaged || !disk.exists("damaged"), "Saved", () -> "an identity file was lost");
             replica = new Replica(settings(), folder, this::audit, stages, process, timeline.random.split(), this);
             tick(process, stages, replica);
             network.reportBreak(site, (site + 1) % 3);
@@ -124,13 +124,6 @@ final class Machine implements Surroundings {
             return true;
         } catch (SimulatedDisk.Crash e) {
             losePowerDuringDiskCall();
-        } catch (LostIdentityException e) {
-            if (!identityWasDamaged) {
-                throw e;
-            }
-            kill();
-            disk.wipe();
-            timeline.after(10 * MS, this::start);
         } catch (StorageException e) {
             if (!diskMayFail) {
                 throw e;
@@ -229,7 +222,6 @@ final class Machine implements Surroundings {
     public void rebuild(String reason) {
         rebuilds++;
         kill();
-        disk.wipe();
         timeline.after(10 * MS, this::start);
     }
 }

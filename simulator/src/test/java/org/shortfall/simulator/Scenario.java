@@ -1,11 +1,14 @@
 package org.shortfall.simulator;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.simulator.Timeline.MS;
 import static org.shortfall.simulator.Timeline.SECOND;
 
 import java.util.List;
 import java.util.function.Consumer;
+import org.shortfall.model.CloseSource;
+import org.shortfall.protocol.Records;
 
 /** A scripted run. It starts with {@code a} leading, and ends by healing everything and checking every promise. */
 final class Scenario {
@@ -85,6 +88,19 @@ final class Scenario {
         machine.historyHasHoles = true;
         whileDown.run();
         machine.start();
+    }
+
+    /** Makes a machine apply an input that its peers never see, and returns once it has found that out. */
+    void diverge(Machine machine) {
+        int before = machine.rebuilds;
+        network.corruptTo(
+                machine.site,
+                message -> new String(message, ISO_8859_1)
+                        .replace("source-x", "source-y")
+                        .getBytes(ISO_8859_1));
+        simulation.submit(new Records(2, List.of(new CloseSource("source-x"))));
+        simulation.await("the rebuild", () -> machine.rebuilds > before);
+        network.corruptTo(machine.site, message -> message);
     }
 
     void cutAllPower() {

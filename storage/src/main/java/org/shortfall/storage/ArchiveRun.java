@@ -59,6 +59,16 @@ record ArchiveRun(Disk archive, int number) implements Disk {
     }
 
     @Override
+    public Disk subfolder(String name) {
+        return archive.subfolder(prefix() + name);
+    }
+
+    @Override
+    public long freeBytes() {
+        return archive.freeBytes();
+    }
+
+    @Override
     public Lock lock() {
         return archive.lock();
     }

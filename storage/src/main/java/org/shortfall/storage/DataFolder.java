@@ -17,15 +17,21 @@ public final class DataFolder implements AutoCloseable {
     private final SegmentSupply supply;
     private final @Nullable Archive archive;
 
-    private DataFolder(Disk disk, Disk.Lock lock, FolderIdentity identity, StorageOptions options) {
+    private DataFolder(
+            Disk disk, Disk.Lock lock, FolderIdentity identity, StorageOptions options, Consumer<String> events) {
         this.disk = disk;
         this.lock = lock;
         this.options = options;
         this.supply = new SegmentSupply(disk, options);
+        // One more damaged disk: waiting for an operator could stop the shard.
+        if (!SetAside.isCondemned(disk) && hasLostIdentity(disk)) {
+            SetAside.DAMAGED.condemn(disk);
+        }
+        SetAside.finish(disk, events);
         if (!disk.exists(IdentityFile.NAME)) {
             create(disk, identity, supply);
         }
-        this.origin = readOrigin(disk, identity);
+        this.origin = IdentityFile.readOwn(disk, identity).origin();
         if (origin == Origin.ARCHIVE) {
             throw new StorageException(disk + " is an archive, not a data folder");
         }
@@ -43,16 +49,24 @@ public final class DataFolder implements AutoCloseable {
                 throw new StorageException(disk + " already holds the data of "
                         + IdentityFile.read(disk).identity());
             }
+            if (holdsData(disk)) {
+                throw new StorageException(disk + " holds data but no identity file, so it could be anyone's");
+            }
             create(disk, identity, new SegmentSupply(disk, StorageOptions.DEFAULTS));
             new IdentityFile(identity, Origin.INITIALISED).write(disk);
         }
     }
 
-    /** Opens a node's folder. An empty one becomes {@link Origin#REBUILT}; anyone else's is refused. */
-    public static DataFolder open(Disk disk, FolderIdentity identity, StorageOptions options) {
+    /**
+     * Opens a node's folder, and refuses anyone else's. One that is empty becomes {@link Origin#REBUILT}. So does one
+     * that was condemned or has lost its identity file, once its files are set aside.
+     *
+     * @param events hears what was set aside, for the operator's log
+     */
+    public static DataFolder open(Disk disk, FolderIdentity identity, StorageOptions options, Consumer<String> events) {
         Disk.Lock lock = disk.lock();
         try {
-            return new DataFolder(disk, lock, identity, options);
+            return new DataFolder(disk, lock, identity, options, events);
         } catch (RuntimeException e) {
             lock.close();
             throw e;
@@ -90,24 +104,34 @@ public final class DataFolder implements AutoCloseable {
         new Retention(disk, options.historyBytes(), supply, archive).trim();
     }
 
+    /** Durably marks the folder's state as wrong, so that the next start sets it aside. Any thread may call it. */
+    public void condemnAsDiverged() {
+        SetAside.DIVERGED.condemn(disk);
+    }
+
     /** Unlocks the folder. Close the journal first. */
     @Override
     public void close() {
         lock.close();
     }
 
-    private static Origin readOrigin(Disk disk, FolderIdentity identity) {
+    private static boolean hasLostIdentity(Disk disk) {
+        if (!disk.exists(IdentityFile.NAME)) {
+            return holdsData(disk);
+        }
         try {
-            return IdentityFile.readOwn(disk, identity).origin();
+            IdentityFile.read(disk);
+            return false;
         } catch (DamagedFileException e) {
-            throw new LostIdentityException(String.valueOf(e.getMessage()));
+            return true;
         }
     }
 
+    private static boolean holdsData(Disk disk) {
+        return !Segment.list(disk).isEmpty() || !SnapshotFile.list(disk).isEmpty();
+    }
+
     private static void create(Disk disk, FolderIdentity identity, SegmentSupply supply) {
-        if (!Segment.list(disk).isEmpty() || !SnapshotFile.list(disk).isEmpty()) {
-            throw new LostIdentityException(disk + " holds data but no identity file, so it could be anyone's");
-        }
         new IdentityFile(identity, Origin.REBUILT).write(disk);
         supply.deleteSpares();
         JournalRecovery.create(new Segment(disk, 1), SegmentHeader.FIRST, supply);

@@ -4,11 +4,11 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
- * One flat folder of files. Creating, renaming and deleting are durable only after {@link #syncFolder()}. Any failure
+ * One folder of files. Creating, renaming and deleting are durable only after {@link #syncFolder()}. Any failure
  * is thrown as a {@link StorageException}.
  */
 public interface Disk {
-    /** The files' names, sorted. */
+    /** The files' names, sorted. Subfolders and the lock are left out. */
     List<String> list();
 
     boolean exists(String name);
@@ -19,12 +19,17 @@ public interface Disk {
     /** Opens an existing file. It stays usable after it is renamed or deleted. */
     DiskFile open(String name);
 
-    /** Renames atomically, replacing any file named {@code to}. */
+    /** Renames atomically, replacing any file named {@code to}, which may be {@code SUBFOLDER/NAME}. */
     void rename(String from, String to);
 
     void delete(String name);
 
     void syncFolder();
+
+    /** Opens a folder inside this one, creating it durably if it is missing. */
+    Disk subfolder(String name);
+
+    long freeBytes();
 
     /** A block of zeros that need not survive the process. A real disk keeps it out of the heap. */
     default ByteBuffer scratch(int sizeBytes) {

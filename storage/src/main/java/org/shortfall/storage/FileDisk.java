@@ -51,7 +51,11 @@ public final class FileDisk implements Disk {
     public List<String> list() {
         return call("list", folder, () -> {
             try (Stream<Path> files = Files.list(folder)) {
-                return files.map(file -> file.getFileName().toString()).sorted().toList();
+                return files.filter(file -> !Files.isDirectory(file))
+                        .map(file -> file.getFileName().toString())
+                        .filter(name -> !name.equals(LOCK_FILE))
+                        .sorted()
+                        .toList();
             }
         });
     }
@@ -91,6 +95,16 @@ public final class FileDisk implements Disk {
     @Override
     public void syncFolder() {
         sync(folder);
+    }
+
+    @Override
+    public Disk subfolder(String name) {
+        return open(toChange(name));
+    }
+
+    @Override
+    public long freeBytes() {
+        return call("measure", folder, () -> Files.getFileStore(folder).getUsableSpace());
     }
 
     @Override

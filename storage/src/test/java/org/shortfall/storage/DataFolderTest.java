@@ -50,17 +50,30 @@ class DataFolderTest {
     }
 
     @Test
-    void dataWithADamagedOrMissingIdentityIsRefused() throws IOException {
+    void dataWithADamagedOrMissingIdentityIsNeverInitialised() throws IOException {
         DataFolder.initialise(disk(), IDENTITY);
         Path identity = root.resolve("data/a1/identity");
         Files.writeString(identity, Files.readString(identity).replace("a1", "a3"));
-        assertThatThrownBy(() -> open(IDENTITY)).hasMessageContaining("is damaged");
+        assertThatThrownBy(() -> DataFolder.initialise(disk(), IDENTITY)).hasMessageContaining("is damaged");
         Files.delete(identity);
-        assertThatThrownBy(() -> open(IDENTITY)).hasMessageContaining("no identity file");
+        assertThatThrownBy(() -> DataFolder.initialise(disk(), IDENTITY)).hasMessageContaining("no identity file");
+    }
+
+    @Test
+    void aFolderStaysLockedWhileItIsSetAsideAndItsSubfoldersStay() throws IOException {
+        Path fix = Files.createDirectories(root.resolve("data/a1/fix"));
+        try (DataFolder folder = open(IDENTITY)) {
+            folder.condemnAsDiverged();
+            assertThatThrownBy(() -> open(IDENTITY)).hasMessageContaining("in use");
+        }
+        open(IDENTITY).close();
+        assertThat(fix).isDirectory();
+        assertThat(root.resolve("data/a1/lock")).exists();
+        assertThat(disk().subfolder("diverged").list()).containsExactly("identity", "journal-000000000001");
     }
 
     private DataFolder open(FolderIdentity identity) {
-        return DataFolder.open(disk(), identity, StorageOptions.DEFAULTS);
+        return DataFolder.open(disk(), identity, StorageOptions.DEFAULTS, _ -> {});
     }
 
     private Disk disk() {

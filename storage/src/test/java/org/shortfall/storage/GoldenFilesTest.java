@@ -3,8 +3,6 @@ package org.shortfall.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.storage.TestNode.SMALL;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -24,7 +22,7 @@ class GoldenFilesTest {
     }
 
     @Test
-    void sameStepsWriteTheSameBytes(@TempDir Path folder) throws IOException {
+    void sameStepsWriteTheSameBytes(@TempDir Path folder) {
         try (TestNode node = new TestNode(FileDisk.open(folder), SMALL.withSegmentBytes(4 * Block.BYTES))) {
             node.saveState(3);
             node.write(1);
@@ -32,7 +30,6 @@ class GoldenFilesTest {
             node.journal.appendNote();
             node.write(1);
         }
-        Files.delete(folder.resolve("lock"));
         List<String> names = FileDisk.readOnly(GOLDEN).list();
         assertThat(FileDisk.readOnly(folder).list()).isEqualTo(names);
         for (String name : names) {

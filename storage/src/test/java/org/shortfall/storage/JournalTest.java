@@ -43,7 +43,8 @@ class JournalTest {
             }
         }
         List<ByteBuffer> read = new ArrayList<>();
-        DataFolder.open(disk, TestNode.IDENTITY, SMALL).recoverJournal(0, Runnable::run, r -> read.add(r.bytes()));
+        DataFolder.open(disk, TestNode.IDENTITY, SMALL, _ -> {})
+                .recoverJournal(0, Runnable::run, r -> read.add(r.bytes()));
         assertThat(read).isEqualTo(written);
     }
 

@@ -13,13 +13,16 @@ public final class SimulatedDisk implements Disk {
     private final Random random;
     private Map<String, SimulatedFile> files = new TreeMap<>();
     private Map<String, SimulatedFile> durableFiles = new TreeMap<>();
-    private final List<Consumer<Map<String, SimulatedFile>>> unsyncedChanges = new ArrayList<>();
+    private final List<Change> unsyncedChanges = new ArrayList<>();
     private long operations;
     private long crashAt = Long.MAX_VALUE;
     private long capacityBytes = Long.MAX_VALUE;
     private boolean failNextSync;
     private boolean locked;
     private int process;
+
+    /** Only a sync of the folder in which it was made makes a change durable. A subfolder is a prefix of names. */
+    private record Change(String folder, Consumer<Map<String, SimulatedFile>> effect) {}
 
     /** The simulated process died. Every call throws this until the disk's owner says how. */
     public static final class Crash extends Error {
@@ -50,7 +53,9 @@ public final class SimulatedDisk implements Disk {
     /** Ends the process, and keeps any subset of the unsynced pages and folder changes. */
     public void losePower() {
         killProcess();
-        unsyncedChanges.stream().filter(_ -> random.nextBoolean()).forEach(change -> change.accept(durableFiles));
+        unsyncedChanges.stream()
+                .filter(_ -> random.nextBoolean())
+                .forEach(change -> change.effect.accept(durableFiles));
         unsyncedChanges.clear();
         durableFiles.values().forEach(file -> file.losePower(random));
         files = new TreeMap<>(durableFiles);
@@ -101,12 +106,12 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public List<String> list() {
-        return List.copyOf(files.keySet());
+        return list("");
     }
 
     @Override
     public boolean exists(String name) {
-        return files.containsKey(name);
+        return files.containsKey(name) || !list(name + "/").isEmpty();
     }
 
     @Override
@@ -115,7 +120,7 @@ public final class SimulatedDisk implements Disk {
             throw new StorageException("Can't create " + name + ": it exists");
         }
         SimulatedFile file = new SimulatedFile();
-        change(folder -> folder.put(name, file));
+        change(name, folder -> folder.put(name, file));
         return new Handle(file);
     }
 
@@ -127,7 +132,7 @@ public final class SimulatedDisk implements Disk {
     @Override
     public void rename(String from, String to) {
         SimulatedFile file = find(from);
-        change(folder -> {
+        change(from, folder -> {
             folder.values().remove(file);
             folder.put(to, file);
         });
@@ -136,15 +141,22 @@ public final class SimulatedDisk implements Disk {
     @Override
     public void delete(String name) {
         SimulatedFile file = find(name);
-        change(folder -> folder.remove(name, file));
+        change(name, folder -> folder.remove(name, file));
     }
 
     @Override
     public void syncFolder() {
-        operate();
-        failSyncIfDue(() -> {});
-        unsyncedChanges.clear();
-        durableFiles = new TreeMap<>(files);
+        sync("");
+    }
+
+    @Override
+    public Disk subfolder(String name) {
+        return new Subfolder(name + "/");
+    }
+
+    @Override
+    public long freeBytes() {
+        return Math.max(0, capacityBytes - usedBytes());
     }
 
     @Override
@@ -170,10 +182,30 @@ public final class SimulatedDisk implements Disk {
         return file;
     }
 
-    private void change(Consumer<Map<String, SimulatedFile>> change) {
+    private List<String> list(String folder) {
+        return files.keySet().stream()
+                .filter(name -> folderOf(name).equals(folder))
+                .map(name -> name.substring(folder.length()))
+                .toList();
+    }
+
+    private static String folderOf(String name) {
+        return name.substring(0, name.lastIndexOf('/') + 1);
+    }
+
+    private void change(String name, Consumer<Map<String, SimulatedFile>> effect) {
         operate();
-        change.accept(files);
-        unsyncedChanges.add(change);
+        effect.accept(files);
+        unsyncedChanges.add(new Change(folderOf(name), effect));
+    }
+
+    private void sync(String folder) {
+        operate();
+        failSyncIfDue(() -> {});
+        unsyncedChanges.stream()
+                .filter(change -> change.folder.equals(folder))
+                .forEach(change -> change.effect.accept(durableFiles));
+        unsyncedChanges.removeIf(change -> change.folder.equals(folder));
     }
 
     private void operate() {
@@ -188,6 +220,70 @@ public final class SimulatedDisk implements Disk {
             failNextSync = false;
             effect.run();
             throw new StorageException("Can't sync: Input/output error");
+        }
+    }
+
+    private final class Subfolder implements Disk {
+        private final SimulatedDisk disk = SimulatedDisk.this;
+        private final String prefix;
+
+        Subfolder(String prefix) {
+            this.prefix = prefix;
+        }
+
+        @Override
+        public List<String> list() {
+            return disk.list(prefix);
+        }
+
+        @Override
+        public boolean exists(String name) {
+            return disk.exists(prefix + name);
+        }
+
+        @Override
+        public DiskFile create(String name) {
+            return disk.create(prefix + name);
+        }
+
+        @Override
+        public DiskFile open(String name) {
+            return disk.open(prefix + name);
+        }
+
+        @Override
+        public void rename(String from, String to) {
+            disk.rename(prefix + from, prefix + to);
+        }
+
+        @Override
+        public void delete(String name) {
+            disk.delete(prefix + name);
+        }
+
+        @Override
+        public void syncFolder() {
+            disk.sync(prefix);
+        }
+
+        @Override
+        public Disk subfolder(String name) {
+            return disk.subfolder(prefix + name);
+        }
+
+        @Override
+        public long freeBytes() {
+            return disk.freeBytes();
+        }
+
+        @Override
+        public Lock lock() {
+            return disk.lock();
+        }
+
+        @Override
+        public String toString() {
+            return prefix + " on " + disk;
         }
     }
 

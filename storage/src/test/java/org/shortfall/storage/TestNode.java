@@ -21,11 +21,12 @@ final class TestNode implements AutoCloseable {
     final Recovery recovery;
     final Journal journal;
     final Queue<Runnable> background = new ArrayDeque<>();
+    final List<String> events = new ArrayList<>();
     long lastIndex;
     long state;
 
     TestNode(Disk disk, StorageOptions options) {
-        folder = DataFolder.open(disk, IDENTITY, options);
+        folder = DataFolder.open(disk, IDENTITY, options, events::add);
         List<SnapshotId> snapshots = folder.snapshots().list();
         long snapshotIndex = snapshots.isEmpty() ? 0 : snapshots.getLast().index();
         if (snapshotIndex > 0) {

@@ -1,0 +1,101 @@
+package org.shortfall.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.shortfall.consensus.LogFold;
+import org.shortfall.storage.DataFolder;
+import org.shortfall.storage.FileDisk;
+import org.shortfall.storage.History;
+import org.shortfall.storage.Recovery;
+import org.shortfall.storage.SnapshotId;
+import org.shortfall.storage.StorageOptions;
+
+/** Today's code makes of a released version's files what that version did. See the README beside them. */
+@ParameterizedClass
+@ValueSource(strings = "src/test/resources/released/0.1.0")
+class ReleasedFolderTest {
+    @Parameter
+    Path release;
+
+    @TempDir
+    Path data;
+
+    private History history;
+
+    @BeforeEach
+    void unpack() throws IOException {
+        try (FileSystem zip = FileSystems.newFileSystem(release.resolve("data.zip"));
+                Stream<Path> files = Files.list(zip.getPath("/"))) {
+            for (Path file : files.toList()) {
+                Files.copy(file, data.resolve(file.getFileName().toString()));
+            }
+        }
+        history = History.open(FileDisk.readOnly(data), null);
+    }
+
+    @Test
+    void theJournalGivesTheSameOutcomesAnswersAndStateHashes() throws IOException {
+        requireSameLines(Transcript.of(data, 0, 3), released("transcript.txt"));
+    }
+
+    @Test
+    void eachSnapshotLeadsOnToTheSame() throws IOException {
+        List<String> released = released("transcript.txt");
+        assertThat(history.snapshots()).hasSizeGreaterThan(1);
+        for (SnapshotId snapshot : history.snapshots()) {
+            List<String> after = released.stream()
+                    .dropWhile(line -> !line.startsWith(snapshot.position() + " "))
+                    .skip(1)
+                    .dropWhile(line -> line.startsWith(" "))
+                    .toList();
+            assertThat(after).isNotEmpty();
+            requireSameLines(Transcript.of(data, snapshot.position(), 2), after);
+        }
+    }
+
+    @Test
+    void aNodeRecoversAllOfItAndTheRecomputationEqualsTheReleasedExport() throws IOException {
+        try (DataFolder folder =
+                DataFolder.open(FileDisk.open(data), history.identity(), StorageOptions.DEFAULTS, _ -> {})) {
+            SnapshotId newest = folder.snapshots().list().getLast();
+            assertThat(folder.snapshots().isIntact(newest)).isTrue();
+            LogFold log = new LogFold(newest.index(), newest.term(), _ -> {});
+            Recovery recovery =
+                    folder.recoverJournal(newest.index(), Runnable::run, record -> log.accept(record.bytes()));
+            recovery.journal().close();
+            assertThat(recovery.condition()).isEqualTo(Recovery.Condition.CLEAN);
+            assertThat(log.hasGap()).isFalse();
+        }
+        List<String> exported = released("export.csv");
+        assertThat(Audit.of(data, null).recompute().accounts())
+                .map(it -> it.account() + "," + it.margin().equity() + ","
+                        + it.margin().requirement())
+                .containsExactlyInAnyOrderElementsOf(exported.subList(1, exported.size()));
+    }
+
+    private List<String> released(String file) throws IOException {
+        return Files.readAllLines(release.resolve(file));
+    }
+
+    private static void requireSameLines(List<String> today, List<String> released) {
+        for (int line = 0; line < Math.min(today.size(), released.size()); line++) {
+            assertThat(today.get(line))
+                    .as("after %s", released.subList(Math.max(0, line - 3), line))
+                    .isEqualTo(released.get(line));
+        }
+        assertThat(today).hasSameSizeAs(released);
+    }
+}
