@@ -120,7 +120,14 @@ public final class ByteReader {
         }
         long bit = 8L * take(Packing.packedBytes(count, width));
         long mask = -1L >>> (Long.SIZE - width);
-        for (int i = 0; i < count; i++, bit += width) {
+        // While a value lies within one word, and that within the array, it needs no checks.
+        long wholeWordsBits = 8L * (bytes.length - Long.BYTES) - bit;
+        int plain = width > Long.SIZE - 7 ? 0 : Math.clamp(wholeWordsBits / width, 0, count);
+        int i = 0;
+        for (; i < plain; i++, bit += width) {
+            into[i] = (base + ((long) Packing.LONG.get(bytes, (int) (bit >>> 3)) >>> (bit & 7) & mask)) * scale;
+        }
+        for (; i < count; i++, bit += width) {
             int index = (int) (bit >>> 3);
             int shift = (int) (bit & 7);
             long word = wordAt(index) >>> shift;

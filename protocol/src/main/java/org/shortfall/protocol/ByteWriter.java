@@ -103,36 +103,33 @@ public final class ByteWriter {
         }
         long least = values[0];
         long most = values[0];
-        int exponent = Packing.MAX_EXPONENT;
+
         for (int i = 0; i < count; i++) {
             least = Math.min(least, values[i]);
             most = Math.max(most, values[i]);
-            while (exponent > 0 && values[i] % Packing.powerOfTen(exponent) != 0) {
-                exponent--;
-            }
         }
-        long scale = Packing.powerOfTen(exponent);
-        long base = least / scale;
-        int width = Long.SIZE - Long.numberOfLeadingZeros(most / scale - base);
+        int exponent = Packing.sharedExponent(values, count);
+        long base = Packing.exactQuotient(least, exponent);
+        int width = Long.SIZE - Long.numberOfLeadingZeros(Packing.exactQuotient(most, exponent) - base);
         u8(exponent == 0 ? width : width | Packing.SCALED);
         if (exponent != 0) {
             u8(exponent);
         }
         signed(base);
         if (width != 0) {
-            pack(values, count, scale, base, width);
+            pack(values, count, exponent, base, width);
         }
         return this;
     }
 
-    private void pack(long[] values, int count, long scale, long base, int width) {
+    private void pack(long[] values, int count, int exponent, long base, int width) {
         int length = Math.toIntExact(Packing.packedBytes(count, width));
         reserve(length + Long.BYTES);
         int at = size;
         long word = 0;
         int used = 0;
         for (int i = 0; i < count; i++) {
-            long offset = (scale == 1 ? values[i] : values[i] / scale) - base;
+            long offset = Packing.exactQuotient(values[i], exponent) - base;
             word |= offset << used;
             used += width;
             if (used >= Long.SIZE) {

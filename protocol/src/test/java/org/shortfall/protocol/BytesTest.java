@@ -29,6 +29,23 @@ class BytesTest {
     }
 
     @Test
+    void aColumnsExponentIsTheLargestThatDividesIt() {
+        SplittableRandom random = new SplittableRandom(2);
+        for (int trial = 0; trial < 100_000; trial++) {
+            long power = Packing.powerOfTen(random.nextInt(Packing.MAX_EXPONENT + 1));
+            long any = trial == 0 ? Long.MIN_VALUE : random.nextLong() >> random.nextInt(Long.SIZE);
+            long value = random.nextBoolean() ? any / power * power : any << random.nextInt(12);
+            int expected = Packing.MAX_EXPONENT;
+            while (value % Packing.powerOfTen(expected) != 0) {
+                expected--;
+            }
+
+            assertThat(Packing.sharedExponent(new long[] {0, value}, 2)).isEqualTo(expected);
+            assertThat(Packing.exactQuotient(value, expected)).isEqualTo(value / Packing.powerOfTen(expected));
+        }
+    }
+
+    @Test
     void scalarsRoundTripAndEveryTruncationIsRefused() {
         byte[] bytes = new ByteWriter(0)
                 .varint(-1)
