@@ -22,25 +22,27 @@ import org.shortfall.protocol.wire.Wire;
 /** Gathers one shard's inputs and reads into batches. A change of kind ends a batch, so that inputs keep their order. */
 final class Batcher {
     private static final int MAX_RECORDS = 256;
-    private static final int FIRST_CAPACITY = 8;
 
     private final Context context;
     private final Lane lane;
     private final SettledRanges settled;
+    private final Dictionary dictionary;
 
     private @Nullable Postings postings;
     private final List<Input> records = new ArrayList<>();
-    private Waiters<Ack> acks = new Waiters<>();
+    private Waiters<Ack> acks = new Waiters<>(0);
     private boolean withAnswers;
-    private int expectedRows = FIRST_CAPACITY;
+    private int expectedRows;
+    private boolean sentInputs;
 
-    private Waiters<Optional<Answer>> sessionReads = new Waiters<>();
+    private Waiters<Optional<Answer>> sessionReads = new Waiters<>(0);
     private final Map<Gate, Waiters<Optional<Answer>>> gatedReads = new HashMap<>();
 
     Batcher(Context context, Lane lane, SettledRanges settled) {
         this.context = context;
         this.lane = lane;
         this.settled = settled;
+        dictionary = context.dictionary();
     }
 
     void submit(Input input, boolean answer, Handler<Ack> handler, int index) {
@@ -48,17 +50,20 @@ final class Batcher {
             sendInputs();
             withAnswers = answer;
         }
+        String account = input instanceof Input.ForAccount owned ? owned.account() : "";
+        int number;
         try {
+            number = account.isEmpty() ? NameNumbers.UNKNOWN : dictionary.accountNumber(account);
             switch (input) {
-                case Fill fill -> add(fill);
-                case OpeningPosition position -> add(position);
+                case Fill fill -> add(fill, number);
+                case OpeningPosition position -> add(position, number);
                 default -> addRecord(input);
             }
         } catch (InvalidInputException e) {
             handler.onFailure(index, ShortfallException.invalid(e));
             return;
         }
-        acks.add(handler, index, input instanceof Input.ForAccount owned ? owned.account() : "");
+        acks.add(handler, index, account, number);
         if (acks.size() == (postings == null ? MAX_RECORDS : Wire.MAX_POSTINGS)) {
             sendInputs();
         }
@@ -72,32 +77,45 @@ final class Batcher {
     }
 
     void readInSession(String account, Handler<Optional<Answer>> handler, int index) {
-        sessionReads.add(handler, index, account);
+        addRead(sessionReads, account, handler, index);
         if (sessionReads.size() == Wire.MAX_NAMES_IN_FRAME) {
             sendSessionReads();
         }
     }
 
     void read(String account, Gate gate, Handler<Optional<Answer>> handler) {
-        Waiters<Optional<Answer>> reads = gatedReads.computeIfAbsent(gate, _ -> new Waiters<>());
-        reads.add(handler, 0, account);
+        Waiters<Optional<Answer>> reads = gatedReads.computeIfAbsent(gate, _ -> new Waiters<>(0));
+        addRead(reads, account, handler, 0);
         if (reads.size() == Wire.MAX_NAMES_IN_FRAME) {
             sendGatedReads();
         }
     }
 
-    void sendAll() {
+    /** Returns whether any inputs have been sent since the last call. */
+    boolean sendAll() {
         sendInputs();
         sendSessionReads();
         sendGatedReads();
+        boolean sent = sentInputs;
+        sentInputs = false;
+        return sent;
     }
 
-    private void add(Fill fill) {
+    private void addRead(
+            Waiters<Optional<Answer>> reads, String account, Handler<Optional<Answer>> handler, int index) {
+        try {
+            reads.add(handler, index, account, dictionary.find(NameSpace.ACCOUNT, account));
+        } catch (InvalidInputException e) {
+            handler.onFailure(index, ShortfallException.invalid(e));
+        }
+    }
+
+    private void add(Fill fill, int accountNumber) {
         Postings batch = postings(Postings.Type.FILLS);
         batch.addFill(
                 ref(batch, NameSpace.SOURCE, fill.source()),
                 fill.sequence(),
-                ref(batch, NameSpace.ACCOUNT, fill.account()),
+                accountRef(batch, accountNumber),
                 ref(batch, NameSpace.BOOK, fill.book()),
                 ref(batch, NameSpace.INSTRUMENT, fill.instrument()),
                 fill.quantity(),
@@ -105,10 +123,10 @@ final class Batcher {
                 fill.timeNs());
     }
 
-    private void add(OpeningPosition position) {
+    private void add(OpeningPosition position, int accountNumber) {
         Postings batch = postings(Postings.Type.OPENING_POSITIONS);
         batch.addOpeningPosition(
-                ref(batch, NameSpace.ACCOUNT, position.account()),
+                accountRef(batch, accountNumber),
                 ref(batch, NameSpace.BOOK, position.book()),
                 ref(batch, NameSpace.INSTRUMENT, position.instrument()),
                 position.quantity());
@@ -129,8 +147,13 @@ final class Batcher {
         return postings;
     }
 
+    private int accountRef(Postings batch, int number) {
+        int ref = dictionary.refOf(NameSpace.ACCOUNT, number);
+        return ref == Dictionary.FULL ? batch.addLiteral(dictionary.name(NameSpace.ACCOUNT, number)) : ref;
+    }
+
     private int ref(Postings batch, NameSpace space, String name) {
-        int ref = lane.dictionary().ref(space, name);
+        int ref = dictionary.ref(space, name);
         return ref == Dictionary.FULL ? batch.addLiteral(name) : ref;
     }
 
@@ -142,9 +165,10 @@ final class Batcher {
                     ? batch
                     : new Records(ThreadLocalRandom.current().nextLong(), records);
             Call call = new SubmitCall(context, lane, settled, body, withAnswers, acks);
-            expectedRows = Math.max(FIRST_CAPACITY, acks.size());
+            expectedRows = withRoomToSpare(acks.size());
+            sentInputs = true;
             records.clear();
-            acks = new Waiters<>();
+            acks = new Waiters<>(expectedRows);
             lane.start(call);
         }
     }
@@ -153,14 +177,23 @@ final class Batcher {
         if (sessionReads.size() > 0) {
             Gate gate = Consistency.SESSION.gate(context.token().position(lane.shard()));
             lane.start(new ReadCall(context, lane, gate, true, sessionReads));
-            sessionReads = new Waiters<>();
+            sessionReads = new Waiters<>(withRoomToSpare(sessionReads.size()));
         }
     }
 
     private void sendGatedReads() {
         if (!gatedReads.isEmpty()) {
-            gatedReads.forEach((gate, reads) -> lane.start(new ReadCall(context, lane, gate, false, reads)));
+            gatedReads.forEach((gate, reads) -> {
+                if (reads.size() > 0) {
+                    lane.start(new ReadCall(context, lane, gate, false, reads));
+                }
+            });
             gatedReads.clear();
         }
+    }
+
+    /** The next batch is likely to be about as long as the last. */
+    private static int withRoomToSpare(int rows) {
+        return Math.min(Wire.MAX_POSTINGS, rows + rows / 2);
     }
 }

@@ -49,11 +49,6 @@ abstract class Call {
         return false;
     }
 
-    /** No answer that it brings, and that must keep the client's order, is older than this position. */
-    long oldestAnswerPosition() {
-        return Long.MAX_VALUE;
-    }
-
     final long sinceSentNs(Link link) {
         return System.nanoTime() - sentNs[link.member()];
     }

@@ -16,6 +16,7 @@ final class Context {
     private final Dialer dialer;
     private final NetworkLoop loop;
     private final Dictionary dictionary = new Dictionary(Wire.MAX_NAMES);
+    private final LatestAnswers latest = new LatestAnswers();
     private final Token emptyToken;
     private final AtomicReference<Token> token;
 
@@ -52,6 +53,11 @@ final class Context {
     /** Only for the loop. */
     Dictionary dictionary() {
         return dictionary;
+    }
+
+    /** Only for the loop. */
+    LatestAnswers latest() {
+        return latest;
     }
 
     Token emptyToken() {

@@ -1,9 +1,9 @@
 package org.shortfall.client;
 
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
+import org.shortfall.model.Fill;
+import org.shortfall.model.Input;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.protocol.NameSpace;
 import org.shortfall.protocol.wire.Wire;
@@ -13,47 +13,94 @@ import org.shortfall.protocol.wire.Wire;
  * needs it. So a batch can move to another site as it is, and one encoding of some ticks serves every shard.
  */
 final class Dictionary {
-    /** The dictionary has no room for the name, which must travel as a literal. */
+    /** The connections have no room for the name, which must travel as a literal. */
     static final int FULL = -1;
 
-    private final List<Map<String, Integer>> refs = new ArrayList<>();
-    private final List<List<String>> names = new ArrayList<>();
+    private final NameNumbers[] tables = new NameNumbers[NameSpace.ALL.size()];
+
+    /** For each space, how many of its numbers are also references. */
+    private final int[] refCounts = new int[tables.length];
+
+    private final int[] accountHashes = new int[Window.MAX_RUN];
+    private final int[] instrumentHashes = new int[Window.MAX_RUN];
     private final int maxNames;
     private long chars;
 
     Dictionary(int maxNames) {
         this.maxNames = maxNames;
-        for (int space = 0; space < NameSpace.ALL.size(); space++) {
-            refs.add(new HashMap<>());
-            names.add(new ArrayList<>());
-        }
+        Arrays.setAll(tables, _ -> new NameNumbers());
     }
 
     int ref(NameSpace space, String name) {
-        Integer known = refs.get(space.index()).get(name);
-        return known != null ? known : add(space, name);
+        int number = find(space, name);
+        return refOf(space, number == NameNumbers.UNKNOWN && hasRoom(space, name) ? add(space, name) : number);
+    }
+
+    /** Numbers an account even if there is no room for it as a reference. */
+    int accountNumber(String account) {
+        int number = find(NameSpace.ACCOUNT, account);
+        return number == NameNumbers.UNKNOWN ? add(NameSpace.ACCOUNT, account) : number;
+    }
+
+    /** The name's number, or {@link NameNumbers#UNKNOWN}. It refuses a name that can't be sent. */
+    int find(NameSpace space, String name) {
+        int number = tables[space.index()].find(name);
+        if (number == NameNumbers.UNKNOWN) {
+            requireUnicode(space, name);
+        }
+        return number;
+    }
+
+    int refOf(NameSpace space, int number) {
+        return number >= 0 && number < refCounts[space.index()] ? number : FULL;
     }
 
     String name(NameSpace space, int ref) {
-        return names.get(space.index()).get(ref);
+        return tables[space.index()].name(ref);
+    }
+
+    /** Only makes the look-ups for these inputs faster. */
+    void expectInputs(List<? extends Input> inputs) {
+        int count = 0;
+        for (int i = 0; i < inputs.size() && count < accountHashes.length; i++) {
+            if (inputs.get(i) instanceof Fill fill) {
+                accountHashes[count] = fill.account().hashCode();
+                instrumentHashes[count++] = fill.instrument().hashCode();
+            }
+        }
+        tables[NameSpace.ACCOUNT.index()].fetch(accountHashes, count);
+        tables[NameSpace.INSTRUMENT.index()].fetch(instrumentHashes, count);
+    }
+
+    /** Only makes the look-ups for these accounts faster. */
+    void expectAccounts(List<String> accounts) {
+        int count = Math.min(accounts.size(), accountHashes.length);
+        for (int i = 0; i < count; i++) {
+            accountHashes[i] = accounts.get(i).hashCode();
+        }
+        tables[NameSpace.ACCOUNT.index()].fetch(accountHashes, count);
     }
 
     /** UTF-8 would turn half a surrogate pair into a question mark, and so the name into another. */
     static void requireUnicode(NameSpace space, String name) {
-        if (name.codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {
-            throw new InvalidInputException(space.label() + " '" + name + "' is not valid Unicode");
+        for (int at = 0; at < name.length(); at += Character.charCount(name.codePointAt(at))) {
+            if (Character.getType(name.codePointAt(at)) == Character.SURROGATE) {
+                throw new InvalidInputException(
+                        space.label() + " '" + name + "' is not valid Unicode: it has half a surrogate pair");
+            }
         }
     }
 
+    private boolean hasRoom(NameSpace space, String name) {
+        int size = tables[space.index()].size();
+        return size == refCounts[space.index()] && size < maxNames && chars + name.length() <= Wire.MAX_NAME_CHARS;
+    }
+
     private int add(NameSpace space, String name) {
-        requireUnicode(space, name);
-        List<String> ofSpace = names.get(space.index());
-        if (ofSpace.size() == maxNames || chars + name.length() > Wire.MAX_NAME_CHARS) {
-            return FULL;
+        if (hasRoom(space, name)) {
+            chars += name.length();
+            refCounts[space.index()]++;
         }
-        chars += name.length();
-        refs.get(space.index()).put(name, ofSpace.size());
-        ofSpace.add(name);
-        return ofSpace.size() - 1;
+        return tables[space.index()].add(name);
     }
 }

@@ -1,5 +1,6 @@
 package org.shortfall.client;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -27,8 +28,14 @@ final class Dispatcher {
     private static final long IDLE_AFTER_NS = MILLISECONDS.toNanos(250);
     private static final long SETTLE_EVERY_NS = SECONDS.toNanos(1);
 
-    /** Less than a commit between sites takes, so a caller that waits for each acknowledgement is not held. */
-    private static final long INPUT_SPACING_NS = MILLISECONDS.toNanos(1);
+    /**
+     * Packets are dear, so inputs are held this long after a send for each shard that it went to. It is less than a
+     * commit between sites takes, so a caller that waits for each acknowledgement is not held.
+     */
+    private static final long INPUT_SPACING_NS = MICROSECONDS.toNanos(Long.getLong("shortfall.inputSpacingUs", 500));
+
+    private static final int MOST_SPACINGS = 4;
+
     /** A later tick means that this process was held up, which says nothing about a node's silence. */
     private static final long MAX_LISTENED_NS = 2 * BUSY_TICK_NS;
 
@@ -48,7 +55,7 @@ final class Dispatcher {
     private Future<?> nextTick = CompletableFuture.completedFuture(null);
     private boolean idle = true;
     private boolean closed;
-    private boolean hasInputs;
+
     private long tickedNs = System.nanoTime();
     private long busyNs = tickedNs;
     private long settledNs = tickedNs;
@@ -84,6 +91,7 @@ final class Dispatcher {
     }
 
     void submit(List<? extends Input> inputs, boolean withAnswers, Handler<Ack> handler) {
+        context.dictionary().expectInputs(inputs);
         for (int index = 0; index < inputs.size(); index++) {
             Input input = inputs.get(index);
             if (input instanceof Input.ForAccount owned) {
@@ -95,11 +103,12 @@ final class Dispatcher {
                 }
             }
         }
-        hasInputs |= !inputs.isEmpty();
+
         batchers.forEach(Batcher::endOfCaller);
     }
 
     void read(List<String> accounts, Handler<Optional<Answer>> handler) {
+        context.dictionary().expectAccounts(accounts);
         for (int index = 0; index < accounts.size(); index++) {
             batcherOf(accounts.get(index)).readInSession(accounts.get(index), handler, index);
         }
@@ -116,10 +125,11 @@ final class Dispatcher {
     }
 
     private long sendBatches() {
-        batchers.forEach(Batcher::sendAll);
-        long holdNs = hasInputs ? INPUT_SPACING_NS : 0;
-        hasInputs = false;
-        return holdNs;
+        int shards = 0;
+        for (Batcher batcher : batchers) {
+            shards += batcher.sendAll() ? 1 : 0;
+        }
+        return Math.min(shards, MOST_SPACINGS) * INPUT_SPACING_NS;
     }
 
     void close() {

@@ -23,12 +23,15 @@ final class Lane {
     private final int shard;
     private final List<Link> links = new ArrayList<>();
     private final SiteChoice choice;
-    private final LatestAnswers latest = new LatestAnswers();
+
     private final Map<Long, Call> calls = new LinkedHashMap<>();
     private long lastId;
 
     /** The links that a call is waiting to write to, as a mask. Later calls must not pass it. */
     private int backedUp;
+
+    /** Whether some call may be anywhere but on its chosen link. Until one is, a tick need not look at them all. */
+    private boolean unsettled;
 
     Lane(Context context, int shard) {
         this.context = context;
@@ -60,10 +63,6 @@ final class Lane {
         return context.dictionary();
     }
 
-    LatestAnswers latest() {
-        return latest;
-    }
-
     boolean isBusy() {
         return !calls.isEmpty();
     }
@@ -81,19 +80,35 @@ final class Lane {
     }
 
     void tick(long nowNs, long listenedNs) {
-        long oldestInputWaitNs = calls.values().stream()
-                .filter(Call::keepsOrder)
-                .mapToLong(call -> nowNs - call.startedNs)
-                .findFirst()
-                .orElse(0);
+        long oldestInputWaitNs = oldestInputWaitNs(nowNs);
         for (Link link : links) {
             link.tick(nowNs, listenedNs, oldestInputWaitNs, choice.watches(link) ? WATCHED_PING_NS : STANDBY_PING_NS);
         }
-        review();
-        latest.forgetUpTo(calls.values().stream()
-                .mapToLong(Call::oldestAnswerPosition)
-                .min()
-                .orElse(Long.MAX_VALUE));
+        Link chosen = choice.current();
+        choice.review(nowNs);
+        if (unsettled || choice.current() != chosen || hasOverdueCall(nowNs)) {
+            review();
+        }
+    }
+
+    private long oldestInputWaitNs(long nowNs) {
+        for (Call call : calls.values()) {
+            if (call.keepsOrder()) {
+                return nowNs - call.startedNs;
+            }
+        }
+        return 0;
+    }
+
+    private boolean hasOverdueCall(long nowNs) {
+        for (Call call : calls.values()) {
+            if (nowNs - call.startedNs <= context.timeoutNs()) {
+                return false;
+            } else if (isOverdue(call, nowNs)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Chooses a site afresh, and moves or ends the calls that need it, oldest first. */
@@ -101,6 +116,7 @@ final class Lane {
         long nowNs = System.nanoTime();
         choice.review(nowNs);
         backedUp = 0;
+        unsettled = false;
         for (Call call : calls.values().toArray(Call[]::new)) {
             if (calls.containsKey(call.id)) {
                 dispatch(call, nowNs);
@@ -170,6 +186,7 @@ final class Lane {
         } else if (needsCopyOn(link, call)) {
             send(call, link);
         }
+        unsettled |= link == null || call.declined != 0 || (call.holders & link.bit()) == 0;
     }
 
     private boolean needsCopyOn(Link link, Call call) {
@@ -198,7 +215,12 @@ final class Lane {
     }
 
     private boolean isHeld(Call call, Predicate<Link> by) {
-        return links.stream().anyMatch(link -> (call.holders & link.bit()) != 0 && by.test(link));
+        for (Link link : links) {
+            if ((call.holders & link.bit()) != 0 && by.test(link)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private ShortfallException timedOut(Call call) {

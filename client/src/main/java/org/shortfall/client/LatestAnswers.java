@@ -1,48 +1,74 @@
 package org.shortfall.client;
 
-import java.util.HashMap;
-import java.util.Map;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Answer;
+import org.shortfall.model.PackedMargins;
+import org.shortfall.model.Tag;
+import org.shortfall.protocol.service.AnswerRows;
 
 /**
- * Keeps one shard's answers from going back. The token orders a call after all that was seen before it began, but calls
- * in flight together can overtake each other. So an account's latest answer is kept while such a call remains, and is
- * given in place of an older one.
+ * Keeps answers from going back. The token orders a call after all that was seen before it began, but calls in flight
+ * together can overtake each other. So each account's latest answer is kept, by its number in the {@link Dictionary}, and
+ * is given in place of an older one.
  */
 final class LatestAnswers {
-    private record Given(Answer answer, long atNs) {}
+    private static final int PAGE_ROWS = 1024;
 
-    /** Fewer than this are not worth a scan. */
-    static final int MIN_SCANNED = 4096;
+    private static final int POSITION = 0;
+    private static final int EPOCH = 1;
+    private static final int AGE_AND_STALE = 2;
+    private static final int VALUED_NS = 3;
+    private static final int NOTES = 4;
 
-    private Map<String, Given> latest = new HashMap<>();
-    private long newestPosition;
-    private int scanAtSize = MIN_SCANNED;
+    private @Nullable PackedMargins[] pages = new PackedMargins[0];
 
-    Answer inOrder(Answer answer, long nowNs) {
-        newestPosition = Math.max(newestPosition, answer.tag().position());
-        Given given = new Given(answer, nowNs);
-        Given earlier = latest.put(answer.account(), given);
-        if (earlier == null || earlier.answer.tag().position() <= answer.tag().position()) {
-            return answer;
-        }
-        latest.put(answer.account(), earlier);
-        return earlier.answer.agedBy(Call.toMs(nowNs - earlier.atNs));
-    }
-
-    /** No call in flight can bring an answer older than {@code position}. */
-    void forgetUpTo(long position) {
-        if (position >= newestPosition && !latest.isEmpty()) {
-            // A new map, because one that a stall has grown would stay slow to clear.
-            latest = HashMap.newHashMap(Math.min(latest.size(), MIN_SCANNED));
-            scanAtSize = MIN_SCANNED;
-        } else if (latest.size() >= scanAtSize) {
-            latest.values().removeIf(given -> given.answer.tag().position() <= position);
-            scanAtSize = Math.max(MIN_SCANNED, 2 * latest.size());
+    /**
+     * Replaces each answer that is older than one given before, and remembers the others.
+     *
+     * @param accounts the number of each answered row's account
+     * @param valuedNs no later than when the answers' ages were right
+     */
+    void putInOrder(AnswerRows answers, int[] accounts, long valuedNs) {
+        for (int row = 0; row < answers.size(); row++) {
+            if (answers.has(row)) {
+                PackedMargins page = pageOf(accounts[row]);
+                int at = accounts[row] % PAGE_ROWS;
+                if (page.note(at, POSITION) <= answers.tag(row).position()) {
+                    remember(answers, row, page, at, valuedNs);
+                } else {
+                    recall(answers, row, page, at, valuedNs);
+                }
+            }
         }
     }
 
-    int size() {
-        return latest.size();
+    private static void remember(AnswerRows answers, int row, PackedMargins page, int at, long valuedNs) {
+        page.set(at, answers.margins(), row);
+        page.setNote(at, POSITION, answers.tag(row).position());
+        page.setNote(at, EPOCH, answers.tag(row).epoch());
+        page.setNote(at, AGE_AND_STALE, (long) answers.priceAgeMs(row) << 1 | (answers.isStale(row) ? 1 : 0));
+        page.setNote(at, VALUED_NS, valuedNs);
+    }
+
+    /** The age is made right as of {@code valuedNs}, like the rest of the batch. */
+    private static void recall(AnswerRows answers, int row, PackedMargins page, int at, long valuedNs) {
+        Tag tag = new Tag(answers.tag(row).shard(), page.note(at, POSITION), page.note(at, EPOCH));
+        long ageMs = (page.note(at, AGE_AND_STALE) >> 1) + Call.toMs(Math.max(0, valuedNs - page.note(at, VALUED_NS)));
+        answers.margins().set(row, page, at);
+        answers.complete(row, tag, (int) Math.min(Answer.UNKNOWN_AGE, ageMs), (page.note(at, AGE_AND_STALE) & 1) != 0);
+    }
+
+    private PackedMargins pageOf(int account) {
+        int index = account / PAGE_ROWS;
+        if (index >= pages.length) {
+            pages = Arrays.copyOf(pages, 2 * index + 1);
+        }
+        PackedMargins page = pages[index];
+        if (page == null) {
+            page = new PackedMargins(PAGE_ROWS, NOTES);
+            pages[index] = page;
+        }
+        return page;
     }
 }

@@ -80,6 +80,11 @@ final class Link {
         return isOpen() && connection().isWritable();
     }
 
+    /** Whether a read may name its accounts by reference. Only while it is open. */
+    boolean takesRefsInReads() {
+        return Objects.requireNonNull(attempt).takesRefsInReads;
+    }
+
     /** Only while it is open. */
     Health health() {
         return Objects.requireNonNull(Objects.requireNonNull(attempt).health);
@@ -164,6 +169,7 @@ final class Link {
         private @Nullable Connection connection;
         private @Nullable Health health;
         private ByteWriter parts = new ByteWriter(0);
+        private boolean takesRefsInReads;
 
         Attempt(long startedNs) {
             this.startedNs = startedNs;
@@ -221,6 +227,7 @@ final class Link {
                 pingedNs = pong.clientNs();
                 refusal = null;
                 lane.review();
+                lane.start(new RefsProbe(Link.this, () -> takesRefsInReads = true));
             } else {
                 boolean changed = health.isServing() != pong.serving();
                 health.onPong(pong, System.nanoTime());

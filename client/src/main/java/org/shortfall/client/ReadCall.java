@@ -1,8 +1,12 @@
 package org.shortfall.client;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Answer;
+import org.shortfall.protocol.NameSpace;
+import org.shortfall.protocol.service.AccountRefs;
+import org.shortfall.protocol.service.AnswerRows;
 import org.shortfall.protocol.service.Gate;
 import org.shortfall.protocol.wire.Request;
 import org.shortfall.protocol.wire.Response;
@@ -24,42 +28,50 @@ final class ReadCall extends Call {
         this.waiters = waiters;
     }
 
-    static long newestPosition(@Nullable Answer[] answers) {
-        long newest = 0;
-        for (Answer answer : answers) {
-            newest = answer == null ? newest : Math.max(newest, answer.tag().position());
-        }
-        return newest;
-    }
-
     @Override
     void sendOn(Link link) {
-        link.send(new Request.Read(id, gate, waiters.accounts()));
+        boolean byRef = link.takesRefsInReads();
+        Dictionary dictionary = context.dictionary();
+        int[] numbers = waiters.accountNumbers();
+        int[] refs = new int[waiters.size()];
+        List<String> literals = new ArrayList<>();
+        for (int row = 0; row < refs.length; row++) {
+            refs[row] = byRef ? dictionary.refOf(NameSpace.ACCOUNT, numbers[row]) : Dictionary.FULL;
+            if (refs[row] == Dictionary.FULL) {
+                refs[row] = ~literals.size();
+                literals.add(waiters.account(row));
+            }
+        }
+        link.introduce(NameSpace.ACCOUNT, refs.length, row -> refs[row]);
+        link.send(new Request.Read(id, gate, new AccountRefs(refs, literals)));
     }
 
     @Override
     void onResponse(Link from, Response response) {
-        @Nullable Answer[] answers = ((Response.Answered) response).answers();
-        context.saw(lane.shard(), gate, newestPosition(answers));
-        long nowNs = System.nanoTime();
+        AnswerRows answers = ((Response.Answered) response).answers();
+        context.saw(lane.shard(), gate, answers.newestPosition());
+        numberAccountsThatExist(answers);
+        if (session) {
+            context.latest().putInOrder(answers, waiters.accountNumbers(), sentNs[from.member()]);
+        }
         long elapsedMs = toMs(sinceSentNs(from));
         for (int row = 0; row < waiters.size(); row++) {
-            Answer answer = answers[row];
-            if (answer != null) {
-                answer = waiters.named(row, answer, elapsedMs);
-                answer = session ? lane.latest().inOrder(answer, nowNs) : answer;
+            waiters.deliver(row, Optional.ofNullable(waiters.answer(answers, row, elapsedMs)));
+        }
+    }
+
+    /** No others, or asking for unknown accounts could fill the dictionary. */
+    private void numberAccountsThatExist(AnswerRows answers) {
+        int[] numbers = waiters.accountNumbers();
+        for (int row = 0; row < waiters.size(); row++) {
+            if (numbers[row] == NameNumbers.UNKNOWN && answers.has(row)) {
+                numbers[row] = context.dictionary().accountNumber(waiters.account(row));
             }
-            waiters.deliver(row, Optional.ofNullable(answer));
         }
     }
 
     @Override
     void fail(ShortfallException failure) {
         waiters.failAll(failure);
-    }
-
-    @Override
-    long oldestAnswerPosition() {
-        return session ? gate.position() : Long.MAX_VALUE;
     }
 }

@@ -1,12 +1,14 @@
 package org.shortfall.client;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Amendment;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.Outcome;
@@ -30,15 +32,26 @@ final class SettledRanges {
     /** A shorter run would cost more in the journal than it saves. */
     static final int MIN_RUN = 32;
 
+    private static final int RECENT_SOURCES = 64;
+
     private record Key(String source, long page) {}
 
     private static final class Page {
+        final Key key;
         final BitSet numbers = new BitSet(PAGE_NUMBERS);
         long touchedInRound;
+
+        Page(Key key) {
+            this.key = key;
+        }
     }
 
     private final boolean useful;
     private final Map<Key, Page> pages = new HashMap<>();
+
+    /** The page last used for a source, by its hash. A source's numbers mostly come in order. */
+    private final @Nullable Page[] recent = new Page[RECENT_SOURCES];
+
     private long round;
 
     /** A lone shard sees every number itself. */
@@ -64,14 +77,15 @@ final class SettledRanges {
     }
 
     void add(String source, long sequence) {
-        Key key = new Key(source, sequence / PAGE_NUMBERS);
-        Page page = pages.get(key);
-        if (page == null) {
-            if (pages.size() == MAX_PAGES) {
+        int slot = source.hashCode() & (RECENT_SOURCES - 1);
+        Page page = recent[slot];
+        if (page == null || page.key.page != sequence / PAGE_NUMBERS || !page.key.source.equals(source)) {
+            Key key = new Key(source, sequence / PAGE_NUMBERS);
+            page = pages.size() == MAX_PAGES ? pages.get(key) : pages.computeIfAbsent(key, Page::new);
+            if (page == null) {
                 return;
             }
-            page = new Page();
-            pages.put(key, page);
+            recent[slot] = page;
         }
         page.numbers.set((int) (sequence % PAGE_NUMBERS));
         page.touchedInRound = round;
@@ -80,6 +94,7 @@ final class SettledRanges {
     /** Ends a round, and gives up the runs in the pages that are full or idle. */
     List<SettledRange> take() {
         round++;
+        Arrays.fill(recent, null);
         List<SettledRange> runs = new ArrayList<>();
         pages.entrySet().stream()
                 .filter(entry -> isFinished(entry.getValue()))

@@ -7,6 +7,7 @@ import org.shortfall.model.Token;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.NameSpace;
 import org.shortfall.protocol.Postings;
+import org.shortfall.protocol.service.AnswerRows;
 import org.shortfall.protocol.service.Receipt;
 import org.shortfall.protocol.wire.Request;
 import org.shortfall.protocol.wire.Response;
@@ -19,7 +20,7 @@ final class SubmitCall extends Call {
     private final Body body;
     private final boolean withAnswers;
     private final Waiters<Ack> waiters;
-    private final long seenPosition;
+
     private int copies;
 
     SubmitCall(
@@ -31,7 +32,6 @@ final class SubmitCall extends Call {
         this.body = body;
         this.withAnswers = withAnswers;
         this.waiters = waiters;
-        seenPosition = context.token().position(lane.shard());
     }
 
     @Override
@@ -48,20 +48,21 @@ final class SubmitCall extends Call {
     @Override
     void onResponse(Link from, Response response) {
         Receipt receipt = ((Response.Acked) response).receipt();
-        var answers = receipt.answers();
-        long position = Math.max(receipt.position(), answers == null ? 0 : ReadCall.newestPosition(answers));
+        AnswerRows answers = receipt.answers();
+        long position = Math.max(receipt.position(), answers == null ? 0 : answers.newestPosition());
         context.saw(lane.shard(), position);
         settled.add(body, receipt.outcomes(), lane.dictionary());
         Ack plain =
                 new Ack(Outcome.SAVED, "", context.emptyToken().including(lane.shard(), position), null, copies > 1);
         long nowNs = System.nanoTime();
         // The answers were valued after the commit, so only their way back makes them older.
-        long elapsedMs = toMs(Math.min(sinceSentNs(from), from.health().sinceNs(receipt.agedAtNs(), nowNs)));
+        long elapsedNs = Math.min(nowNs - sentNs[from.member()], from.health().sinceNs(receipt.agedAtNs(), nowNs));
+        long elapsedMs = toMs(elapsedNs);
+        if (answers != null) {
+            context.latest().putInOrder(answers, waiters.accountNumbers(), nowNs - elapsedNs);
+        }
         for (int row = 0; row < waiters.size(); row++) {
-            Answer answer = answers == null ? null : answers[row];
-            if (answer != null) {
-                answer = lane.latest().inOrder(waiters.named(row, answer, elapsedMs), nowNs);
-            }
+            Answer answer = answers == null ? null : waiters.answer(answers, row, elapsedMs);
             boolean isPlain = answer == null && receipt.outcomes()[row] == Outcome.SAVED;
             waiters.deliver(row, isPlain ? plain : ack(receipt, row, plain.token(), answer));
         }
@@ -81,10 +82,5 @@ final class SubmitCall extends Call {
     @Override
     boolean keepsOrder() {
         return true;
-    }
-
-    @Override
-    long oldestAnswerPosition() {
-        return withAnswers ? seenPosition : Long.MAX_VALUE;
     }
 }

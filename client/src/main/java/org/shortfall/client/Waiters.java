@@ -3,35 +3,57 @@ package org.shortfall.client;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Answer;
+import org.shortfall.protocol.service.AnswerRows;
 
 /** Who waits for each row of a batch. One batch gathers the items of many callers. */
 final class Waiters<T> {
-    private final List<Handler<T>> handlers = new ArrayList<>();
-    private final List<String> accounts = new ArrayList<>();
-    private int[] indexes = new int[8];
+    private static final int LEAST_CAPACITY = 8;
 
-    void add(Handler<T> handler, int index, String account) {
-        if (size() == indexes.length) {
-            indexes = Arrays.copyOf(indexes, 4 * indexes.length);
+    private final List<Handler<T>> handlers;
+    private String[] accounts;
+    private int[] accountNumbers;
+    private int[] indexes;
+
+    Waiters(int expectedRows) {
+        int capacity = Math.max(LEAST_CAPACITY, expectedRows);
+        handlers = new ArrayList<>(capacity);
+        accounts = new String[capacity];
+        accountNumbers = new int[capacity];
+        indexes = new int[capacity];
+    }
+
+    void add(Handler<T> handler, int index, String account, int accountNumber) {
+        int row = size();
+        if (row == indexes.length) {
+            accounts = Arrays.copyOf(accounts, 2 * row);
+            accountNumbers = Arrays.copyOf(accountNumbers, 2 * row);
+            indexes = Arrays.copyOf(indexes, 2 * row);
         }
-        indexes[size()] = index;
+        accounts[row] = account;
+        accountNumbers[row] = accountNumber;
+        indexes[row] = index;
         handlers.add(handler);
-        accounts.add(account);
     }
 
     int size() {
         return handlers.size();
     }
 
-    List<String> accounts() {
-        return accounts;
+    String account(int row) {
+        return accounts[row];
     }
 
-    /** A row's answer as it came from the node, with its account's name and the time that it took. */
-    Answer named(int row, Answer unnamed, long elapsedMs) {
-        return new Answer(accounts.get(row), unnamed.margin(), unnamed.tag(), unnamed.priceAgeMs(), unnamed.stale())
-                .agedBy(elapsedMs);
+    /** By row, from the {@link Dictionary}, or {@link NameNumbers#UNKNOWN}. It is not a copy, and may be too long. */
+    int[] accountNumbers() {
+        return accountNumbers;
+    }
+
+    /** A row's answer with its account's name, and aged by the time that it took. */
+    @Nullable
+    Answer answer(AnswerRows answers, int row, long elapsedMs) {
+        return answers.has(row) ? answers.answer(row, accounts[row]).agedBy(elapsedMs) : null;
     }
 
     void deliver(int row, T result) {

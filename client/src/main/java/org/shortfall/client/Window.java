@@ -14,7 +14,7 @@ final class Window {
     private static final Logger LOG = LoggerFactory.getLogger(Window.class);
 
     /** A long list enters in runs of this many, so that it need not fit at once. */
-    private static final int MAX_RUN = 1024;
+    static final int MAX_RUN = 1024;
 
     private final Context context;
     private final Inbox inbox;

@@ -4,29 +4,54 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigDecimal;
 import java.util.List;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Margin;
 import org.shortfall.model.Tag;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.NameSpace;
+import org.shortfall.protocol.service.AnswerRows;
 
 class TablesTest {
     @Test
-    void anAnswerIsRememberedOnlyWhileAnOlderOneCanArrive() {
+    void anOlderAnswerIsReplacedByTheLatestGivenAndAged() {
         LatestAnswers latest = new LatestAnswers();
-        latest.inOrder(answer("A", 20), 0);
-        LongStream.range(0, LatestAnswers.MIN_SCANNED).forEach(i -> latest.inOrder(answer("B" + i, 10), 0));
-        latest.forgetUpTo(10);
-        assertThat(latest.size()).isEqualTo(1);
-        assertThat(latest.inOrder(answer("A", 15), 7_000_000))
+        assertThat(inOrder(latest, 5000, answer("A", 20), 0)).isEqualTo(answer("A", 20));
+        assertThat(inOrder(latest, 1, answer("B", 10), 0)).isEqualTo(answer("B", 10));
+
+        assertThat(inOrder(latest, 5000, answer("A", 15), 7_000_000))
                 .isEqualTo(answer("A", 20).agedBy(7));
-        assertThat(latest.inOrder(answer("A", 19), 8_000_000))
+        assertThat(inOrder(latest, 5000, answer("A", 19), 8_000_000))
                 .isEqualTo(answer("A", 20).agedBy(8));
-        assertThat(latest.inOrder(answer("A", 21), 9_000_000)).isEqualTo(answer("A", 21));
-        latest.forgetUpTo(21);
-        assertThat(latest.size()).isZero();
+        assertThat(inOrder(latest, 5000, answer("A", 18), -3_000_000)).isEqualTo(answer("A", 20));
+        assertThat(inOrder(latest, 5000, answer("A", 21), 9_000_000)).isEqualTo(answer("A", 21));
+    }
+
+    @Test
+    void namesKeepTheirNumbersThroughGrowthAndCollisions() {
+        NameNumbers numbers = new NameNumbers();
+        // "Aa" and "BB" have the same hash, and the empty name's is zero.
+        List<String> names = IntStream.range(0, 5000)
+                .mapToObj(i -> i == 0 ? "" : (i % 2 == 0 ? "Aa" : "BB") + i / 2)
+                .toList();
+        for (String name : names) {
+            assertThat(numbers.find(name)).isEqualTo(NameNumbers.UNKNOWN);
+            numbers.add(name);
+        }
+
+        assertThat(names.stream().mapToInt(numbers::find).toArray())
+                .isEqualTo(IntStream.range(0, 5000).toArray());
+    }
+
+    @Test
+    void accountsPastAFullDictionaryAreNumberedButGetNoReference() {
+        Dictionary dictionary = new Dictionary(1);
+
+        assertThat(Stream.of("A", "B", "A", "B").map(dictionary::accountNumber)).containsExactly(0, 1, 0, 1);
+        assertThat(dictionary.refOf(NameSpace.ACCOUNT, 0)).isZero();
+        assertThat(dictionary.refOf(NameSpace.ACCOUNT, 1)).isEqualTo(Dictionary.FULL);
     }
 
     @Test
@@ -55,6 +80,12 @@ class TablesTest {
         table.completeTo(150);
         assertThat(table.price(0)).isEqualTo(3);
         assertThat(table.watermarkNs()).isEqualTo(150);
+    }
+
+    private static Answer inOrder(LatestAnswers latest, int number, Answer answer, long valuedNs) {
+        AnswerRows rows = AnswerRows.of(null, answer);
+        latest.putInOrder(rows, new int[] {NameNumbers.UNKNOWN, number}, valuedNs);
+        return rows.answer(1, answer.account());
     }
 
     private static Answer answer(String account, long position) {

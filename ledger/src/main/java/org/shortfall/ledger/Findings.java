@@ -2,53 +2,125 @@ package org.shortfall.ledger;
 
 import java.math.BigDecimal;
 import java.util.AbstractList;
+import java.util.Arrays;
 import java.util.Comparator;
-import java.util.List;
 import java.util.RandomAccess;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.margin.Book;
+import org.shortfall.model.PackedMargins;
+import org.shortfall.model.Tag;
 
-/** What a pass found in all partitions. Sorting a whole shard takes many milliseconds, so its first reader does it. */
+/**
+ * What a pass found in all partitions, at one tag. It is packed, as objects that the stream's history kept would lengthen
+ * every collection's pause. Sorting can take many milliseconds, so its first reader does it.
+ */
 final class Findings extends AbstractList<Valuation> implements RandomAccess {
-    /** A valuation with the account's id, which orders accounts alike on every replica. */
-    record Row(int id, Valuation valuation, BigDecimal excess) {
-        Row(int id, Valuation valuation) {
-            this(id, valuation, valuation.margin().excess());
-        }
+    private static final int FEEDS = 0;
+    private static final int ID = 1;
+    private static final int NOTES = 2;
+
+    /** Each orders accounts alike on every replica. */
+    enum Order {
+        BY_ID,
+        WORST_FIRST
     }
 
-    static final Comparator<Row> BY_ID = Comparator.comparingInt(Row::id);
-    static final Comparator<Row> WORST_FIRST =
-            Comparator.comparing(Row::excess).thenComparing(row -> row.valuation.account());
+    /** One partition's part, filled on its executor. */
+    private static final class Part {
+        final PackedMargins margins = new PackedMargins(0, NOTES);
+        int capacity;
+        int size;
+        int inShortfall;
+    }
 
-    private final List<List<Row>> byPartition;
-    private final Comparator<Row> order;
-    private final int size;
-    private @Nullable List<Valuation> sorted;
+    private final Names names;
+    private final Tag tag;
+    private final Order order;
+    private final Part[] parts;
 
-    Findings(List<List<Row>> byPartition, Comparator<Row> order) {
-        this.byPartition = byPartition;
+    /** A place is a row times the number of parts, plus its part. */
+    private volatile int @Nullable [] sortedPlaces;
+
+    Findings(Names names, Tag tag, Order order, int partitions) {
+        this.names = names;
+        this.tag = tag;
         this.order = order;
-        size = byPartition.stream().mapToInt(List::size).sum();
+        parts = new Part[partitions];
+        Arrays.setAll(parts, _ -> new Part());
     }
 
-    synchronized List<Valuation> sorted() {
-        if (sorted == null) {
-            sorted = byPartition.stream()
-                    .flatMap(List::stream)
-                    .sorted(order)
-                    .map(Row::valuation)
-                    .toList();
+    Book.Listener listenerFor(int index, Partition partition) {
+        Part part = parts[index];
+        return (local, value) -> {
+            if (part.size == part.capacity) {
+                part.capacity += Math.max(16, part.capacity / 2);
+                part.margins.resize(part.capacity);
+            }
+            part.margins.set(part.size, value.margin());
+            part.margins.setNote(part.size, FEEDS, value.feedMask());
+            part.margins.setNote(part.size++, ID, partition.accountId(local));
+            part.inShortfall += value.margin().inShortfall() ? 1 : 0;
+        };
+    }
+
+    int inShortfall() {
+        int count = 0;
+        for (Part part : parts) {
+            count += part.inShortfall;
         }
-        return sorted;
-    }
-
-    @Override
-    public Valuation get(int index) {
-        return sorted().get(index);
+        return count;
     }
 
     @Override
     public int size() {
-        return size;
+        int count = 0;
+        for (Part part : parts) {
+            count += part.size;
+        }
+        return count;
+    }
+
+    @Override
+    public Valuation get(int index) {
+        int[] places = sortedPlaces;
+        if (places == null) {
+            places = order == Order.BY_ID ? placesById() : placesWorstFirst();
+            sortedPlaces = places;
+        }
+        return at(places[index]);
+    }
+
+    private Valuation at(int place) {
+        PackedMargins margins = parts[place % parts.length].margins;
+        int row = place / parts.length;
+        return new Valuation(names.name(idAt(place)), margins.get(row), margins.note(row, FEEDS), tag);
+    }
+
+    private int idAt(int place) {
+        return (int) parts[place % parts.length].margins.note(place / parts.length, ID);
+    }
+
+    private IntStream places() {
+        return IntStream.range(0, parts.length)
+                .flatMap(part -> IntStream.range(0, parts[part].size).map(row -> row * parts.length + part));
+    }
+
+    private int[] placesById() {
+        return places().mapToLong(place -> (long) idAt(place) << Integer.SIZE | place)
+                .sorted()
+                .mapToInt(key -> (int) key)
+                .toArray();
+    }
+
+    private int[] placesWorstFirst() {
+        record Key(BigDecimal excess, String account, int place) {}
+        return places().mapToObj(place -> {
+                    Valuation value = at(place);
+                    return new Key(value.margin().excess(), value.account(), place);
+                })
+                .sorted(Comparator.comparing(Key::excess).thenComparing(Key::account))
+                .mapToInt(Key::place)
+                .toArray();
     }
 }

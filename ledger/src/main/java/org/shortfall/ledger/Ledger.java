@@ -1,7 +1,6 @@
 package org.shortfall.ledger;
 
 import java.nio.ByteBuffer;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -16,6 +15,8 @@ import org.shortfall.model.ApiToken;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Role;
 import org.shortfall.model.Tag;
+import org.shortfall.protocol.Body;
+import org.shortfall.protocol.service.AccountRefs;
 
 /**
  * A shard's deterministic state machine: a front that runs {@link ShardState}, and partitions that hold the accounts.
@@ -30,43 +31,54 @@ public final class Ledger {
     private final Dispatcher dispatcher;
     private final ShardState state;
     private final ShortfallStream stream;
-    private volatile Tag applied;
+    private final Valuations noAnswers;
     private boolean catchingUp;
 
     public Ledger(int shard, Executor front, List<Executor> partitions, LedgerListener listener, Spill spill) {
         this.front = front;
-        applied = new Tag(shard, 0, 0);
-        this.partitions = new Partitions(partitions, applied);
+        this.partitions = new Partitions(front, partitions, new Tag(shard, 0, 0));
         dispatcher = new Dispatcher(this.partitions, listener);
         state = new ShardState(shard, dispatcher, spill);
         stream = new ShortfallStream(front, this.partitions, state.names().accounts(), listener);
+        noAnswers = new Valuations(state.names().accounts(), new int[0], this.partitions);
     }
 
     /** Applies the journal's next body, which must be backed by an array that nobody changes. */
     public void apply(ByteBuffer body) {
-        front.execute(() -> publish(state.judge(body)));
+        front.execute(() -> {
+            submitSteps(judge(body));
+            partitions.reach(state.tag());
+        });
     }
 
     /** The same, with a receipt. One that has answers, opening positions or changes of terms may be overtaken. */
     public void apply(ByteBuffer body, boolean withAnswers, Consumer<Receipt> done) {
         front.execute(() -> {
-            Verdicts verdicts = state.judge(body);
-            boolean provisional = publish(verdicts);
-            Tag tag = applied;
-            Consumer<List<@Nullable Valuation>> answered = answers -> done.accept(verdicts.receipt(tag, answers));
+            Verdicts verdicts = judge(body);
+            boolean provisional = submitSteps(verdicts);
+            Tag tag = state.tag();
+            Consumer<Valuations> answered = answers -> done.accept(verdicts.receipt(tag, answers));
             if (withAnswers) {
-                partitions.read(names().accounts(), verdicts.accounts(), tag, tag.position(), answered);
+                partitions.answer(names().accounts(), verdicts.accounts(), tag, answered);
             } else if (provisional) {
-                partitions.whenApplied(tag, () -> answered.accept(List.of()));
+                partitions.whenApplied(tag, () -> answered.accept(noAnswers));
             } else {
-                answered.accept(List.of());
+                answered.accept(noAnswers);
             }
+            partitions.reach(tag);
         });
     }
 
-    /** Steps go to the partitions before the tag is published, so a read that names the tag arrives behind them. */
-    private boolean publish(Verdicts verdicts) {
-        Tag before = applied;
+    /** An epoch takes the front long, so the fills before it go to the partitions first. */
+    private Verdicts judge(ByteBuffer body) {
+        if (Body.isEpoch(body)) {
+            partitions.handOver();
+        }
+        return state.judge(body);
+    }
+
+    private boolean submitSteps(Verdicts verdicts) {
+        Tag before = partitions.reached();
         Tag after = state.tag();
         boolean provisional = dispatcher.send(before, after, verdicts, !catchingUp);
         if (after.epoch() != before.epoch()) {
@@ -76,21 +88,20 @@ public final class Ledger {
                 stream.sweep(after);
             }
         }
-        applied = after;
         return provisional;
     }
 
     /** Calls back, in order, once every partition has applied all that came before. */
     public void whenApplied(Consumer<Tag> done) {
         front.execute(() -> {
-            Tag tag = applied;
+            Tag tag = partitions.reached();
             partitions.whenApplied(tag, () -> done.accept(tag));
         });
     }
 
     /** How far the front has applied. A read may ask for any position up to this one. */
     public Tag applied() {
-        return applied;
+        return partitions.sent();
     }
 
     /** Epochs that the front has applied and whose sweeps have not ended. An epoch cut while this is 0 never waits. */
@@ -125,24 +136,35 @@ public final class Ledger {
      * Values accounts at {@code atLeastPosition} or later. Null is an unknown account. The read goes straight to the
      * partitions, so the position may be no more than one that {@link #applied}, a receipt or an answer has shown.
      */
-    public void read(List<String> accounts, long atLeastPosition, Consumer<List<@Nullable Valuation>> done) {
-        Tag sent = applied;
+    public void read(AccountRefs accounts, long atLeastPosition, Consumer<? super Valuations> done) {
+        Tag sent = partitions.sent();
         if (sent.position() >= atLeastPosition) {
             read(accounts, sent, atLeastPosition, done);
         } else {
-            // A partition has answered from a body that the front is still handing out.
-            front.execute(() -> read(accounts, applied, atLeastPosition, done));
+            // An answer or a receipt has come from a body that the front has not finished handing over.
+            front.execute(() -> {
+                partitions.handOver();
+                read(accounts, partitions.sent(), atLeastPosition, done);
+            });
         }
     }
 
-    private void read(List<String> accounts, Tag sent, long atLeastPosition, Consumer<List<@Nullable Valuation>> done) {
+    /** The same, by name. */
+    public void read(List<String> accounts, long atLeastPosition, Consumer<? super Valuations> done) {
+        read(AccountRefs.named(accounts), atLeastPosition, done);
+    }
+
+    private void read(AccountRefs accounts, Tag sent, long atLeastPosition, Consumer<? super Valuations> done) {
         if (sent.position() < atLeastPosition) {
             throw new IllegalStateException("a read needs position " + atLeastPosition + " of a ledger at " + sent);
         }
         Names names = names().accounts();
-        int[] ids = new int[accounts.size()];
-        for (int i = 0; i < ids.length; i++) {
-            ids[i] = names.id(accounts.get(i));
+        int[] ids = accounts.refs();
+        if (!accounts.literals().isEmpty()) {
+            ids = ids.clone();
+            for (int row = 0; row < ids.length; row++) {
+                ids[row] = ids[row] < 0 ? names.id(accounts.literal(ids[row])) : ids[row];
+            }
         }
         partitions.read(names, ids, sent, atLeastPosition, done);
     }
@@ -155,7 +177,7 @@ public final class Ledger {
                 done.accept(null);
                 return;
             }
-            Tag tag = applied;
+            Tag tag = partitions.reached();
             FrozenMarket market = state.sections.instruments.frozenMarket();
             int local = partitions.localId(id);
             partitions
@@ -174,18 +196,17 @@ public final class Ledger {
 
     /** Every account, at the position reached by the calls before this one. */
     public void census(Consumer<Census> done) {
-        list(Book::valueEveryone, Findings.BY_ID, done);
+        list(Book::valueEveryone, Findings.Order.BY_ID, done);
     }
 
     /** The accounts in shortfall, worst first and then by name, at the position reached by the calls before this one. */
     public void shortfalls(Consumer<Census> done) {
-        list(Book::valueShortfalls, Findings.WORST_FIRST, done);
+        list(Book::valueShortfalls, Findings.Order.WORST_FIRST, done);
     }
 
-    private void list(
-            BiFunction<Book, Book.Listener, Pass> start, Comparator<Findings.Row> order, Consumer<Census> done) {
+    private void list(BiFunction<Book, Book.Listener, Pass> start, Findings.Order order, Consumer<Census> done) {
         front.execute(() -> {
-            Tag tag = applied;
+            Tag tag = partitions.reached();
             Consumer<Findings> listed = accounts -> done.accept(new Census(tag, accounts));
             partitions.collect(names().accounts(), tag, start, order, listed);
         });
@@ -223,7 +244,7 @@ public final class Ledger {
     public void counts(Consumer<Counts> done) {
         Sections sections = state.sections;
         front.execute(() -> done.accept(new Counts(
-                applied,
+                partitions.reached(),
                 sections.accounts.count(),
                 sections.instruments.count(),
                 sections.identities.openSources(),
@@ -241,8 +262,9 @@ public final class Ledger {
     public void restore(byte[] chunk, Runnable taken) {
         front.execute(() -> {
             state.restore(chunk);
-            dispatcher.send(applied, applied, new Verdicts(0), false);
-            partitions.whenApplied(applied, taken);
+            Tag tag = partitions.reached();
+            dispatcher.send(tag, tag, new Verdicts(0), false);
+            partitions.whenApplied(tag, taken);
         });
     }
 
@@ -253,7 +275,7 @@ public final class Ledger {
             Tag tag = state.tag();
             stream.skip();
             partitions.whenApplied(tag, () -> done.accept(tag));
-            applied = tag;
+            partitions.reach(tag);
         });
     }
 }

@@ -10,14 +10,15 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.margin.Book;
 import org.shortfall.margin.Pass;
 import org.shortfall.model.Tag;
 
 /**
- * A share of the accounts, on its own executor. It takes steps in journal order, each as a task of its own, so a read
- * waits only for the steps that it needs. A step that moves the market waits until no pass needs the marks as they are,
- * and later steps wait with it.
+ * A share of the accounts, on its own executor. It takes steps in journal order, each run of them as a task of its own, so a
+ * read waits only for the steps that it needs and for one run. A step that moves the market waits until no pass needs the
+ * marks as they are, and later steps wait with it.
  */
 final class Partition {
     /**
@@ -32,14 +33,23 @@ final class Partition {
     private final int index;
     private final int partitionCount;
     private final Book book = new Book();
-    private final Queue<Step> waiting = new ArrayDeque<>();
+    private final Queue<Queue<Step>> runs = new ArrayDeque<>();
     private final Queue<Read> reads = new PriorityQueue<>(Comparator.comparingLong(Read::atLeastPosition));
     private final List<Pass> passes = new ArrayList<>();
     private final Runnable work = this::work;
+    private final Runnable onFirstHeld;
     private Tag received;
     private boolean workScheduled;
 
-    Partition(Executor executor, int index, int partitionCount, Tag start) {
+    /** The front's: steps that have not been handed over, and the tag that they lead to. */
+    private @Nullable Queue<Step> held;
+
+    private Tag heldUpTo;
+
+    /** @param onFirstHeld must see to a later call of {@link #handOver} */
+    Partition(Executor executor, int index, int partitionCount, Tag start, Runnable onFirstHeld) {
+        this.onFirstHeld = onFirstHeld;
+        heldUpTo = start;
         this.executor = executor;
         this.index = index;
         this.partitionCount = partitionCount;
@@ -65,11 +75,26 @@ final class Partition {
     }
 
     private void submit(Tag after, Step step) {
-        executor.execute(() -> {
-            received = after;
-            waiting.add(step);
-            scheduleWork();
-        });
+        if (held == null) {
+            held = new ArrayDeque<>();
+            onFirstHeld.run();
+        }
+        held.add(step);
+        heldUpTo = after;
+    }
+
+    /** From the front: sends the steps submitted since the last call. */
+    void handOver() {
+        Queue<Step> run = held;
+        if (run != null) {
+            held = null;
+            Tag after = heldUpTo;
+            executor.execute(() -> {
+                received = after;
+                runs.add(run);
+                scheduleWork();
+            });
+        }
     }
 
     /** From any thread. The front had sent every step up to {@code sent} before this call. */
@@ -83,7 +108,7 @@ final class Partition {
     }
 
     private boolean answer(Read read) {
-        Step next = waiting.peek();
+        Step next = nextStep();
         if (next == null) {
             read.reader.accept(book, read.sent.position() > received.position() ? read.sent : received);
         } else if (next.before.position() >= read.atLeastPosition) {
@@ -122,15 +147,32 @@ final class Partition {
         }
     }
 
+    private @Nullable Step nextStep() {
+        return runs.isEmpty() ? null : runs.element().element();
+    }
+
     private boolean canWork() {
-        Step next = waiting.peek();
-        return next != null && !(next.movesMarket && passes.stream().anyMatch(Pass::usesMarks));
+        Step next = nextStep();
+        return next != null && !(next.movesMarket && isUsingMarks());
+    }
+
+    private boolean isUsingMarks() {
+        for (Pass pass : passes) {
+            if (pass.usesMarks()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void work() {
         workScheduled = false;
-        if (waiting.element().advance.getAsBoolean()) {
-            waiting.remove();
+        Queue<Step> run = runs.element();
+        while (!run.isEmpty() && canWork() && run.element().advance.getAsBoolean()) {
+            run.remove();
+            if (run.isEmpty()) {
+                runs.remove();
+            }
             while (!reads.isEmpty() && answer(reads.element())) {
                 reads.remove();
             }

@@ -1,33 +1,47 @@
 package org.shortfall.ledger;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.agrona.collections.Int2ObjectHashMap;
-import org.jspecify.annotations.Nullable;
 import org.shortfall.margin.Book;
 import org.shortfall.margin.Pass;
 import org.shortfall.model.Tag;
 
-/** Shares accounts out by id, asks the partitions together and joins their answers. It has no state of its own. */
+/**
+ * Shares accounts out by id, asks the partitions together and joins their answers. Waking a thread costs as much as
+ * dozens of fills, so the steps of all the bodies that reached the front together are handed over together.
+ */
 final class Partitions {
+    /** With this many, the partitions had better start than wait for the rest. */
+    private static final int MOST_INPUTS_HELD = 1024;
+
+    private final Executor front;
     private final List<Partition> all;
     private final int count;
+    private final Runnable scheduledHandOver;
+    private boolean handOverScheduled;
+    private Tag reached;
+    private volatile Tag sent;
 
-    Partitions(List<Executor> executors, Tag start) {
+    Partitions(Executor front, List<Executor> executors, Tag start) {
+        this.front = front;
         count = executors.size();
         if (count == 0) {
             throw new IllegalArgumentException("a ledger needs at least one partition");
         }
+        reached = start;
+        sent = start;
         all = IntStream.range(0, count)
-                .mapToObj(index -> new Partition(executors.get(index), index, count, start))
+                .mapToObj(index -> new Partition(executors.get(index), index, count, start, this::handOverSoon))
                 .toList();
+        scheduledHandOver = () -> {
+            handOverScheduled = false;
+            handOver();
+        };
     }
 
     List<Partition> all() {
@@ -43,45 +57,83 @@ final class Partitions {
         return account / count;
     }
 
+    /** On the front: every step up to this tag has been submitted. */
+    Tag reached() {
+        return reached;
+    }
+
+    /** On any thread: every step up to this tag has been handed over, so a read that names it arrives behind them. */
+    Tag sent() {
+        return sent;
+    }
+
+    /** From the front, once it has submitted every step up to the tag. */
+    void reach(Tag tag) {
+        reached = tag;
+        if (tag.position() - sent.position() >= MOST_INPUTS_HELD || tag.epoch() != sent.epoch()) {
+            handOver();
+        } else {
+            handOverSoon();
+        }
+    }
+
+    /** From the front, between bodies. */
+    void handOver() {
+        for (int index = 0; index < count; index++) {
+            all.get(index).handOver();
+        }
+        sent = reached;
+    }
+
+    private void handOverSoon() {
+        if (!handOverScheduled) {
+            handOverScheduled = true;
+            front.execute(scheduledHandOver);
+        }
+    }
+
     /** From the front, which is at {@code now}. */
     void whenApplied(Tag now, Runnable done) {
         Runnable arrive = afterAll(count, done);
         all.forEach(partition -> partition.submit(now, now, false, _ -> arrive.run()));
     }
 
-    /** From any thread. An id of {@link Names#UNKNOWN}, or one that no book has, is answered with null. */
-    void read(Names names, int[] accounts, Tag sent, long atLeastPosition, Consumer<List<@Nullable Valuation>> done) {
-        @Nullable Valuation[] answers = new Valuation[accounts.length];
-        boolean[] asked = new boolean[count];
-        int askedCount = 0;
-        for (int account : accounts) {
-            if (account != Names.UNKNOWN && !asked[indexOf(account)]) {
-                asked[indexOf(account)] = true;
-                askedCount++;
-            }
-        }
-        Runnable arrive = afterAll(askedCount + 1, () -> done.accept(Arrays.asList(answers)));
-        IntStream.range(0, count)
-                .filter(index -> asked[index])
-                .forEach(index -> all.get(index).read(sent, atLeastPosition, (book, tag) -> {
-                    answer(index, book, tag, names, accounts, answers);
-                    arrive.run();
-                }));
-        arrive.run();
+    /** From the front: values accounts at exactly {@code now}, which is where it is. */
+    void answer(Names names, int[] accounts, Tag now, Consumer<? super Valuations> done) {
+        ask(
+                names,
+                accounts,
+                done,
+                (partition, reader) -> partition.submit(now, now, false, book -> reader.accept(book, now)));
     }
 
-    /** A busy account has many rows in a batch, and is valued once. */
-    private void answer(int index, Book book, Tag tag, Names names, int[] accounts, @Nullable Valuation[] answers) {
-        Int2ObjectHashMap<Valuation> valued = new Int2ObjectHashMap<>(2 * accounts.length / count, 0.65f);
-        for (int row = 0; row < accounts.length; row++) {
-            int account = accounts[row];
-            if (account != Names.UNKNOWN && indexOf(account) == index && book.hasAccount(localId(account))) {
-                Valuation valuation = valued.get(account);
-                if (valuation == null) {
-                    valuation = Valuation.of(names.name(account), book.value(localId(account)), tag);
-                    valued.put(account, valuation);
-                }
-                answers[row] = valuation;
+    /** From any thread, which has seen {@code known} as {@link #sent}. */
+    void read(Names names, int[] accounts, Tag known, long atLeastPosition, Consumer<? super Valuations> done) {
+        ask(names, accounts, done, (partition, reader) -> partition.read(known, atLeastPosition, reader));
+    }
+
+    private void ask(
+            Names names,
+            int[] accounts,
+            Consumer<? super Valuations> done,
+            BiConsumer<Partition, BiConsumer<Book, Tag>> send) {
+        Valuations values = new Valuations(names, accounts, this);
+        int asked = 0;
+        for (int index = 0; index < count; index++) {
+            asked += values.share(index).size() > 0 ? 1 : 0;
+        }
+        if (asked == 0) {
+            done.accept(values);
+            return;
+        }
+        Runnable arrive = afterAll(asked, () -> done.accept(values));
+        for (int index = 0; index < count; index++) {
+            Valuations.Share share = values.share(index);
+            if (share.size() > 0) {
+                send.accept(all.get(index), (book, tag) -> {
+                    share.value(book, tag);
+                    arrive.run();
+                });
             }
         }
     }
@@ -91,18 +143,13 @@ final class Partitions {
             Names names,
             Tag now,
             BiFunction<Book, Book.Listener, Pass> start,
-            Comparator<Findings.Row> order,
+            Findings.Order order,
             Consumer<Findings> done) {
-        List<List<Findings.Row>> found =
-                all.stream().<List<Findings.Row>>map(_ -> new ArrayList<>()).toList();
-        Runnable arrive = afterAll(count, () -> done.accept(new Findings(found, order)));
+        Findings found = new Findings(names, now, order, count);
+        Runnable arrive = afterAll(count, () -> done.accept(found));
         for (int index = 0; index < count; index++) {
             Partition partition = all.get(index);
-            List<Findings.Row> rows = found.get(index);
-            Book.Listener listener = (local, value) -> {
-                int id = partition.accountId(local);
-                rows.add(new Findings.Row(id, Valuation.of(names.name(id), value, now)));
-            };
+            Book.Listener listener = found.listenerFor(index, partition);
             partition.submit(now, now, false, book -> partition.value(start.apply(book, listener), arrive));
         }
     }

@@ -2,7 +2,6 @@ package org.shortfall.ledger;
 
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Tag;
 
@@ -14,5 +13,4 @@ import org.shortfall.model.Tag;
  * @param reasons why each refused input was refused, by its index
  * @param answers empty unless asked for; then one for each input, null where it names no known account
  */
-public record Receipt(
-        Tag tag, List<Outcome> outcomes, Map<Integer, String> reasons, List<@Nullable Valuation> answers) {}
+public record Receipt(Tag tag, List<Outcome> outcomes, Map<Integer, String> reasons, Valuations answers) {}

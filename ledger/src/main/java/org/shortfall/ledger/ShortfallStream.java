@@ -67,12 +67,12 @@ final class ShortfallStream {
             unswept--;
             deliver(tag, crossed);
         });
-        partitions.collect(accounts, tag, Book::sweep, Findings.BY_ID, swept);
+        partitions.collect(accounts, tag, Book::sweep, Findings.Order.BY_ID, swept);
         if (!awaitingEpoch.isEmpty()) {
             List<Consumer<Census>> waiting = awaitingEpoch;
             awaitingEpoch = new ArrayList<>();
             Consumer<Findings> listed = inTurn(list -> waiting.forEach(done -> done.accept(new Census(tag, list))));
-            partitions.collect(accounts, tag, Book::valueShortfalls, Findings.WORST_FIRST, listed);
+            partitions.collect(accounts, tag, Book::valueShortfalls, Findings.Order.WORST_FIRST, listed);
         }
     }
 
@@ -100,17 +100,13 @@ final class ShortfallStream {
         return latestFirst.reversed();
     }
 
-    /** Findings are sorted by the partition that ends last, as the front would hold up every account meanwhile. */
-    private Consumer<Findings> inTurn(Consumer<List<Valuation>> delivery) {
+    private Consumer<Findings> inTurn(Consumer<Findings> delivery) {
         Turn turn = new Turn();
         turns.add(turn);
-        return findings -> {
-            List<Valuation> sorted = findings.sorted();
-            front.execute(() -> {
-                turn.delivery = () -> delivery.accept(sorted);
-                deliverFinished();
-            });
-        };
+        return findings -> front.execute(() -> {
+            turn.delivery = () -> delivery.accept(findings);
+            deliverFinished();
+        });
     }
 
     private void deliverFinished() {
@@ -122,8 +118,9 @@ final class ShortfallStream {
     }
 
     /** The first sweep after a break compares with an unknown past, so it only sets the baseline. */
-    private void deliver(Tag tag, List<Valuation> crossed) {
-        crossed.forEach(account -> inShortfall += account.margin().inShortfall() ? 1 : -1);
+    private void deliver(Tag tag, Findings crossed) {
+        int entered = crossed.inShortfall();
+        inShortfall += entered - (crossed.size() - entered);
         boolean isBaseline = knownAfterEpoch == NOT_KNOWN;
         Crossings crossings = new Crossings(tag, isBaseline ? List.of() : crossed);
         if (isBaseline) {
@@ -135,7 +132,7 @@ final class ShortfallStream {
     }
 
     private void remember(Crossings crossings) {
-        history.add(new Crossings(crossings.tag(), PackedValuations.of(crossings.tag(), crossings.accounts())));
+        history.add(crossings);
         crossingsInHistory += crossings.accounts().size();
         while (crossingsInHistory > REMEMBERED_CROSSINGS) {
             Crossings dropped = history.remove();

@@ -1,10 +1,8 @@
 package org.shortfall.ledger;
 
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Tag;
 
@@ -43,7 +41,7 @@ final class Verdicts {
         return accounts;
     }
 
-    Receipt receipt(Tag tag, List<@Nullable Valuation> answers) {
+    Receipt receipt(Tag tag, Valuations answers) {
         return new Receipt(tag, Arrays.asList(outcomes), reasons, answers);
     }
 }

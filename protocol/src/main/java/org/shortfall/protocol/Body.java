@@ -1,5 +1,7 @@
 package org.shortfall.protocol;
 
+import java.nio.ByteBuffer;
+
 /** What a parcel carries. The first byte names the kind and its version: a changed layout takes a new code. */
 public sealed interface Body permits Postings, Records, Epoch {
     int FILLS = 1;
@@ -17,6 +19,11 @@ public sealed interface Body permits Postings, Records, Epoch {
         ByteWriter out = new ByteWriter();
         writeTo(out);
         return out.toArray();
+    }
+
+    /** Whether these bytes, if they are a body at all, are an epoch. */
+    static boolean isEpoch(ByteBuffer encoded) {
+        return encoded.hasRemaining() && encoded.get(encoded.position()) == EPOCH;
     }
 
     static Body decode(byte[] bytes) {

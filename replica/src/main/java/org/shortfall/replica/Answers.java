@@ -2,8 +2,8 @@ package org.shortfall.replica;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.Valuation;
+import org.shortfall.ledger.Valuations;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Clock;
 import org.shortfall.model.Limits;
@@ -30,53 +30,56 @@ final class Answers {
         feedsInUse.updateAndGet(feeds -> feeds | 1L << feed);
     }
 
-    /** Ages values as of now. It remembers the last age, since neighbours in a batch nearly always share it. */
-    final class Aging {
+    /** Ages values as of now, or a little later. It remembers each feed's age at the epoch last asked about. */
+    final class Aging implements Valuations.Ages {
         final long agedAtNs = clock.monotonicNs();
         private final boolean markStale;
+        private final int[] feedAgesMs = new int[Limits.MAX_FEEDS];
         private long epoch = -1;
-        private long feeds;
-        private int ageMs;
-        private boolean stale;
+        private long knownFeeds;
 
         private Aging(boolean markStale) {
             this.markStale = markStale;
         }
 
         Answer answer(Valuation value) {
-            measure(value.tag().epoch(), value.feeds());
-            return new Answer(value.account(), value.margin(), value.tag(), ageMs, stale);
+            int ageMs = ageMs(value.tag().epoch(), value.feeds());
+            return new Answer(value.account(), value.margin(), value.tag(), ageMs, isStale(ageMs, value.feeds()));
         }
 
         List<Answer> answers(List<Valuation> values) {
             return values.stream().map(this::answer).toList();
         }
 
-        @Nullable
-        Answer[] answersOrNulls(List<@Nullable Valuation> values) {
-            @Nullable Answer[] answers = new Answer[values.size()];
-            for (int i = 0; i < answers.length; i++) {
-                Valuation value = values.get(i);
-                answers[i] = value == null ? null : answer(value);
-            }
-            return answers;
-        }
-
         /** A list also speaks for the accounts that are not on it, so it is as old as any feed in use. */
         Listing listing(Tag tag, List<Valuation> values, int limit) {
             List<Answer> answers = answers(values.subList(0, Math.min(limit, values.size())));
-            measure(tag.epoch(), feedsInUse.get());
-            return new Listing(tag, answers, values.size(), ageMs, stale);
+            long feeds = feedsInUse.get();
+            int ageMs = ageMs(tag.epoch(), feeds);
+            return new Listing(tag, answers, values.size(), ageMs, isStale(ageMs, feeds));
         }
 
-        private void measure(long ofEpoch, long ofFeeds) {
-            if (ofEpoch != epoch || ofFeeds != feeds) {
+        @Override
+        public int ageMs(long ofEpoch, long feeds) {
+            if (ofEpoch != epoch) {
                 epoch = ofEpoch;
-                feeds = ofFeeds;
-                ageMs = freshness.ageMs(epoch, feeds);
-                // Prices age by themselves in a cut-off replica; a value that uses none must be told.
-                stale = markStale || ageMs > Limits.FRESH_MS || (feeds == 0 && !progress.isInTouch(agedAtNs));
+                knownFeeds = 0;
             }
+            for (long rest = feeds & ~knownFeeds; rest != 0; rest &= rest - 1) {
+                feedAgesMs[Long.numberOfTrailingZeros(rest)] = freshness.ageMs(epoch, Long.lowestOneBit(rest));
+            }
+            knownFeeds |= feeds;
+            int ageMs = 0;
+            for (long rest = feeds; rest != 0; rest &= rest - 1) {
+                ageMs = Math.max(ageMs, feedAgesMs[Long.numberOfTrailingZeros(rest)]);
+            }
+            return ageMs;
+        }
+
+        /** Prices age by themselves in a cut-off replica; a value that uses none must be told. */
+        @Override
+        public boolean isStale(int ageMs, long feeds) {
+            return markStale || ageMs > Limits.FRESH_MS || (feeds == 0 && !progress.isInTouch(agedAtNs));
         }
     }
 
@@ -90,7 +93,7 @@ final class Answers {
                 applied.tag().position(),
                 applied.outcomes().toArray(Outcome[]::new),
                 applied.reasons(),
-                withAnswers ? aging.answersOrNulls(applied.answers()) : null,
+                withAnswers ? applied.answers().answers(aging) : null,
                 aging.agedAtNs);
     }
 }

@@ -2,7 +2,6 @@ package org.shortfall.replica;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.consensus.Contact;
 import org.shortfall.consensus.Entry;
@@ -27,7 +26,7 @@ final class Applier {
     private final PriceDesk desk;
     private final Answers answers;
     private final Progress progress;
-    private final Executor sequencerThread;
+
     private final Clock clock;
     private final Deque<Contact> unappliedContacts = new ArrayDeque<>();
 
@@ -56,7 +55,6 @@ final class Applier {
             PriceDesk desk,
             Answers answers,
             Progress progress,
-            Executor sequencerThread,
             Clock clock) {
         this.clock = clock;
         this.sequencer = sequencer;
@@ -66,7 +64,6 @@ final class Applier {
         this.desk = desk;
         this.answers = answers;
         this.progress = progress;
-        this.sequencerThread = sequencerThread;
     }
 
     /** Replaces the ledger. No entry is taken from the sequencer until the new one holds the snapshot. */
@@ -77,7 +74,7 @@ final class Applier {
         snapshots.onRestored();
         ledgers.restore(snapshot, ledger -> {
             if (restore == restores) {
-                run = new Run(ledger, new Backlog(ledger, snapshot.index(), sequencerThread, clock));
+                run = new Run(ledger, new Backlog(ledger, snapshot.index(), clock));
                 progress.setLatest(ledger);
             }
         });
@@ -104,6 +101,7 @@ final class Applier {
         if (current == null) {
             return;
         }
+        current.backlog.poll();
         Entry entry;
         while (!current.backlog.isFull() && (entry = sequencer.nextCommitted()) != null) {
             give(entry, current);

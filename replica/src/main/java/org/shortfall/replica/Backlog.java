@@ -2,8 +2,8 @@ package org.shortfall.replica;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.shortfall.consensus.Entry;
 import org.shortfall.ledger.Ledger;
 import org.shortfall.model.Clock;
@@ -12,7 +12,7 @@ import org.shortfall.model.Clock;
 final class Backlog {
     private static final long MOST_BYTES = 2 << 20;
     private static final int ENTRY_OVERHEAD_BYTES = 256;
-    // Asking for progress costs every partition a task, but long silences would make the rate look like bursts.
+    // Within a long run of entries, as silences would make the rate look like bursts.
     private static final long CHECK_EVERY_NS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final long LEAST_CHECK_BYTES = 4 << 10;
     // Long enough to take in a round of epochs, which share the ledger.
@@ -31,9 +31,11 @@ final class Backlog {
     private record Point(long index, long bytes, long inputBytes, long atNs) {}
 
     private final Ledger ledger;
-    private final Executor sequencerThread;
+
     private final Clock clock;
     private final Deque<Point> checks = new ArrayDeque<>();
+    private final AtomicLong passedChecks = new AtomicLong();
+    private long notedChecks;
     private Point given;
     private Point applied;
 
@@ -44,9 +46,9 @@ final class Backlog {
     private double peakBytesPerNs;
     private double formerPeakBytesPerNs;
 
-    Backlog(Ledger ledger, long index, Executor sequencerThread, Clock clock) {
+    Backlog(Ledger ledger, long index, Clock clock) {
         this.ledger = ledger;
-        this.sequencerThread = sequencerThread;
+
         this.clock = clock;
         sampledNs = clock.monotonicNs();
         peakSinceNs = sampledNs;
@@ -87,20 +89,29 @@ final class Backlog {
         }
     }
 
-    /** Makes sure that word will come when the ledger has moved on. */
+    /** Follows the entries just given with a check, which then reaches the partitions along with them. */
     void watch() {
-        if (checks.isEmpty() && given.index != applied.index) {
+        if (given.index != (checks.isEmpty() ? applied : checks.getLast()).index) {
             check();
+        }
+    }
+
+    /** Takes note of the checks that the ledger has passed. The sequencer's thread is seldom idle, so it is not woken. */
+    void poll() {
+        for (long passed = passedChecks.get(); notedChecks < passed; notedChecks++) {
+            applied = checks.remove();
+            if (notedChecks + 1 == passed) {
+                sampleRates();
+            }
         }
     }
 
     private void check() {
         checks.add(given);
-        ledger.whenApplied(_ -> sequencerThread.execute(this::onApplied));
+        ledger.whenApplied(_ -> passedChecks.incrementAndGet());
     }
 
-    private void onApplied() {
-        applied = checks.remove();
+    private void sampleRates() {
         long nowNs = clock.monotonicNs();
         if (nowNs - sampledNs < SAMPLE_NS) {
             return;

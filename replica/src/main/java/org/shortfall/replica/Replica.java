@@ -110,8 +110,7 @@ public final class Replica {
         Ledgers ledgers = new Ledgers(settings.shard(), stages, folder, desk, answers, stream, warmUp);
         SnapshotTaker taker =
                 new SnapshotTaker(folder, writer, stages, settings.snapshotEveryBytes(), this::onSnapshotTaken);
-        applier =
-                new Applier(sequencer, submissions, taker, ledgers, desk, answers, progress, stages.sequencer(), clock);
+        applier = new Applier(sequencer, submissions, taker, ledgers, desk, answers, progress, clock);
         hashes = new StateHashes(self);
         report = new StatusReport(settings, sequencer, intake, progress, hashes, desk, surroundings, clock);
         gates = new ReadGates(sequencer, progress, stages.sequencer(), clock, report::explanation);

@@ -1,13 +1,10 @@
 package org.shortfall.replica;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.Ledger;
-import org.shortfall.model.Answer;
 import org.shortfall.model.Clock;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Input;
@@ -19,6 +16,8 @@ import org.shortfall.protocol.Body;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedOutcome;
 import org.shortfall.protocol.Records;
+import org.shortfall.protocol.service.AccountRefs;
+import org.shortfall.protocol.service.AnswerRows;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.Gate;
 import org.shortfall.protocol.service.NameIds;
@@ -85,15 +84,14 @@ record Service(
     }
 
     @Override
-    public void read(String[] accounts, Gate gate, Reply<@Nullable Answer[]> reply) {
+    public void read(AccountRefs accounts, Gate gate, Reply<AnswerRows> reply) {
         gates.pass(
                 gate,
                 reply.after(opening -> opening.ledger()
                         .read(
-                                Arrays.asList(accounts),
+                                accounts,
                                 opening.position(),
-                                values -> reply.succeed(
-                                        answers.now(opening.unordered()).answersOrNulls(values)))));
+                                values -> reply.succeed(values.answers(answers.now(opening.unordered()))))));
     }
 
     @Override

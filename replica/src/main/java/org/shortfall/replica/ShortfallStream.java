@@ -44,7 +44,7 @@ final class ShortfallStream {
             ledger.shortfallsAtNextEpoch(list -> {
                 if (joining.remove(subscription)) {
                     Answers.Aging aging = answers.now(false);
-                    subscription.sink.onList(list.tag(), aging.answers(list.accounts()), aging.agedAtNs);
+                    subscription.sink.onList(list.tag(), new LazyAnswers(list.accounts(), aging), aging.agedAtNs);
                     subscription.afterEpoch = list.tag().epoch();
                     following.add(subscription);
                 }
@@ -87,7 +87,7 @@ final class ShortfallStream {
             return;
         }
         Answers.Aging aging = answers.now(false);
-        List<Answer> changes = aging.answers(crossings.accounts());
+        List<Answer> changes = new LazyAnswers(crossings.accounts(), aging);
         for (Subscription subscription : subscriptions) {
             if (!subscription.cancelled && crossings.tag().epoch() > subscription.afterEpoch) {
                 subscription.afterEpoch = crossings.tag().epoch();

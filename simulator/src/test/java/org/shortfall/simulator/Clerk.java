@@ -6,11 +6,15 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import org.shortfall.ledger.MixedJournal;
-import org.shortfall.model.Answer;
 import org.shortfall.model.Decimals;
+import org.shortfall.model.Input;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.Epoch;
 import org.shortfall.protocol.FeedMessage;
+import org.shortfall.protocol.NameSpace;
+import org.shortfall.protocol.Postings;
+import org.shortfall.protocol.Records;
+import org.shortfall.protocol.service.AnswerRows;
 import org.shortfall.protocol.service.Receipt;
 import org.shortfall.protocol.service.Reply;
 
@@ -37,7 +41,9 @@ final class Clerk {
         Body body = unsent.poll();
         if (body != null && !(body instanceof Epoch)) {
             for (long copies = timeline.between(1, 2); copies > 0; copies--) {
-                timeline.any(machines).call(service -> service.submit(body, true, Reply.of(this::accept, _ -> {})));
+                timeline.any(machines)
+                        .call(service ->
+                                service.submit(body, true, Reply.of(receipt -> accept(body, receipt), _ -> {})));
             }
         }
         sequence++;
@@ -47,13 +53,20 @@ final class Clerk {
         }
     }
 
-    private void accept(Receipt receipt) {
+    private void accept(Body body, Receipt receipt) {
         receipts++;
-        for (Answer answer : receipt.answers()) {
-            if (answer != null) {
-                judge.onAnswer(answer, receipt.position());
+        AnswerRows answers = receipt.answers();
+        for (int row = 0; row < answers.size(); row++) {
+            if (answers.has(row)) {
+                judge.onAnswer(answers.answer(row, accountOf(body, row)), receipt.position());
             }
         }
+    }
+
+    private static String accountOf(Body body, int row) {
+        return body instanceof Postings postings
+                ? postings.literal(postings.ref(NameSpace.ACCOUNT, row))
+                : ((Input.ForAccount) ((Records) body).inputs().get(row)).account();
     }
 
     private FeedMessage.Ticks tick() {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.shortfall.model.Answer;
+import org.shortfall.protocol.service.AccountRefs;
 import org.shortfall.protocol.service.Gate;
 import org.shortfall.protocol.service.NodeStatus;
 import org.shortfall.protocol.service.Query;
@@ -46,7 +47,9 @@ class DarkSiteTest {
             assertThat(s.judge.staleAnswers).isPositive();
             List<Answer> answers = new ArrayList<>();
             s.a.call(service -> service.read(
-                    new String[] {Firm.account(0)}, Gate.STALE_OK, Reply.of(read -> answers.add(read[0]), _ -> {})));
+                    AccountRefs.named(List.of(Firm.account(0))),
+                    Gate.STALE_OK,
+                    Reply.of(read -> answers.add(read.answer(0, Firm.account(0))), _ -> {})));
             s.run(50);
             assertThat(answers).singleElement().matches(Answer::stale);
         });

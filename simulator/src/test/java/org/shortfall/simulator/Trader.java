@@ -9,6 +9,7 @@ import org.shortfall.model.Answer;
 import org.shortfall.model.Decimals;
 import org.shortfall.protocol.NameSpace;
 import org.shortfall.protocol.Postings;
+import org.shortfall.protocol.service.AccountRefs;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.Gate;
 import org.shortfall.protocol.service.NameIds;
@@ -121,7 +122,9 @@ final class Trader {
             judge.onAcknowledged(
                     batch.get(row).account(), batch.get(row).fill(), receipt.outcomes()[row], receipt.position());
         }
-        for (Answer answer : receipt.answers()) {
+        for (int row = 0; row < batch.size(); row++) {
+            Answer answer =
+                    receipt.answers().answer(row, Firm.account(batch.get(row).account()));
             judge.onAnswer(answer, receipt.position());
             judge.count(answer);
         }
@@ -151,15 +154,15 @@ final class Trader {
     private void read() {
         Gate gate = timeline.any(List.of(Gate.after(token), Gate.after(token), Gate.CONFIRMED, Gate.STALE_OK));
         long leastPosition = gate.mode() == Gate.Mode.AFTER ? token : judge.newestPosition();
-        String[] account = {Firm.account(timeline.random.nextInt(Firm.ACCOUNTS))};
+        String account = Firm.account(timeline.random.nextInt(Firm.ACCOUNTS));
         pickSite()
                 .call(service -> service.read(
-                        account,
+                        AccountRefs.named(List.of(account)),
                         gate,
                         Reply.of(
                                 answers -> {
-                                    Answer answer = answers[0];
-                                    Judge.require(answer != null, "Ordered", () -> account[0] + " was called unknown");
+                                    Judge.require(answers.has(0), "Ordered", () -> account + " was called unknown");
+                                    Answer answer = answers.answer(0, account);
                                     judge.onAnswer(
                                             answer,
                                             gate.mode() == Gate.Mode.STALE_OK && answer.stale() ? 0 : leastPosition);

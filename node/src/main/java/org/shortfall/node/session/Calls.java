@@ -7,13 +7,12 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
-import org.shortfall.model.Answer;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedOutcome;
 import org.shortfall.protocol.Smile;
+import org.shortfall.protocol.service.AccountRefs;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.Listing;
 import org.shortfall.protocol.service.Query;
@@ -97,9 +96,8 @@ final class Calls {
 
     private void read(Request.Read read) {
         long id = read.id();
-        String[] accounts = read.accounts().toArray(String[]::new);
-        Reply<@Nullable Answer[]> reply = new Counted<>(id, accounts.length, it -> new Response.Answered(id, it));
-        service.read(accounts, read.gate(), reply);
+        AccountRefs accounts = translator.translate(read.accounts());
+        service.read(accounts, read.gate(), new Counted<>(id, accounts.size(), it -> new Response.Answered(id, it)));
     }
 
     private void publish(Request.Publish publish) {
@@ -145,7 +143,7 @@ final class Calls {
         }
     }
 
-    /** Holds a call's share of the bound until its reply is sent. */
+    /** Holds a call's share of the bound until its reply is sent. The loop encodes it, to spare the replica's threads. */
     private final class Counted<T> implements Reply<T> {
         private final long id;
         private final int weight;
@@ -160,8 +158,10 @@ final class Calls {
 
         @Override
         public void succeed(T result) {
-            outbox.send(response.apply(result));
-            count(-weight);
+            outbox.onLoop(() -> {
+                outbox.send(response.apply(result));
+                count(-weight);
+            });
         }
 
         @Override

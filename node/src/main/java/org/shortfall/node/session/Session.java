@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.Access;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.protocol.ByteReader;
+import org.shortfall.protocol.service.AnswerRows;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.ShardService;
 import org.shortfall.protocol.wire.Request;
@@ -95,6 +96,8 @@ final class Session implements Connection.Listener {
             case Request.Ping ping -> pong(ping.clientNs());
             case Request.Define define -> translator.define(define);
             case Request.Unsubscribe unsubscribe -> open.unsubscribe(unsubscribe.id());
+            case Request.Read read
+            when read.accounts().size() == 0 -> outbox.send(new Response.Answered(read.id(), new AnswerRows(0)));
             default -> open.start(request);
         }
     }

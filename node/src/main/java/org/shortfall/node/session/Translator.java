@@ -18,6 +18,7 @@ import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.NameSpace;
 import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Records;
+import org.shortfall.protocol.service.AccountRefs;
 import org.shortfall.protocol.service.NameIds;
 import org.shortfall.protocol.service.ShardService;
 import org.shortfall.protocol.wire.Request;
@@ -79,6 +80,21 @@ final class Translator {
             }
         }
         return message.withInstruments(refs, literals);
+    }
+
+    AccountRefs translate(AccountRefs accounts) {
+        Table table = tables.get(NameSpace.ACCOUNT.index());
+        int[] ids = new int[accounts.size()];
+        List<String> literals = new ArrayList<>(accounts.literals());
+        for (int row = 0; row < ids.length; row++) {
+            int ref = accounts.refs()[row];
+            ids[row] = ref < 0 ? ref : table.id(ref);
+            if (ref >= 0 && ids[row] == NameIds.UNKNOWN) {
+                ids[row] = ~literals.size();
+                literals.add(table.unknownName(ref));
+            }
+        }
+        return new AccountRefs(ids, literals);
     }
 
     private void translate(Postings postings, NameSpace space) {

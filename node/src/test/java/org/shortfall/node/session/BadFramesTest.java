@@ -24,6 +24,7 @@ import org.shortfall.protocol.Marks;
 import org.shortfall.protocol.NameSpace;
 import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Records;
+import org.shortfall.protocol.service.AccountRefs;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.Gate;
 import org.shortfall.protocol.wire.Request;
@@ -56,7 +57,9 @@ class BadFramesTest extends WithCluster implements Connection.Listener {
 
     @Test
     void aCallBeforeTheHelloEndsTheConnection() throws Exception {
-        assertRefused(RequestCodec.encode(new Request.Read(1, Gate.CONFIRMED, List.of(first))), "must be a hello");
+        assertRefused(
+                RequestCodec.encode(new Request.Read(1, Gate.CONFIRMED, AccountRefs.named(List.of(first)))),
+                "must be a hello");
         closed.join();
     }
 
@@ -81,6 +84,8 @@ class BadFramesTest extends WithCluster implements Connection.Listener {
         Postings undefined = fills(first, 1);
         undefined.setRef(NameSpace.INSTRUMENT, 0, 5);
         assertRefused(submit(undefined), "instrument 5 is not in");
+        assertRefused(read(5), "account 5 is not in");
+        assertRefused(read(~0), "reference -1");
         byte[] good = submit(fills(first, 1));
         for (int length = 1; length < good.length; length++) {
             assertRefused(Arrays.copyOf(good, length), "");
@@ -96,8 +101,8 @@ class BadFramesTest extends WithCluster implements Connection.Listener {
         greet();
         FakeNode node = cluster.node("a1");
         node.holding = true;
-        byte[] read = RequestCodec.encode(
-                new Request.Read(1, Gate.CONFIRMED, Collections.nCopies(Wire.MAX_NAMES_IN_FRAME, "A".repeat(16))));
+        byte[] read = RequestCodec.encode(new Request.Read(
+                1, Gate.CONFIRMED, AccountRefs.named(Collections.nCopies(Wire.MAX_NAMES_IN_FRAME, "A".repeat(16)))));
         int bound = Math.ceilDiv(Calls.MAX_ITEMS, Wire.MAX_NAMES_IN_FRAME);
         IntStream.range(0, 3 * bound).forEach(_ -> connection.send(read));
         await(() -> node.heldReplies.size() >= bound);
@@ -139,6 +144,10 @@ class BadFramesTest extends WithCluster implements Connection.Listener {
         Failure failure = ((Response.Failed) responses.take()).failure();
         assertThat(failure.cause()).isEqualTo(Failure.Cause.INVALID);
         assertThat(failure.message()).contains(cause);
+    }
+
+    private static byte[] read(int ref) {
+        return RequestCodec.encode(new Request.Read(1, Gate.CONFIRMED, new AccountRefs(new int[] {ref}, List.of())));
     }
 
     private static byte[] submit(Body body) {

@@ -19,6 +19,8 @@ import org.shortfall.model.Answer;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedOutcome;
+import org.shortfall.protocol.service.AccountRefs;
+import org.shortfall.protocol.service.AnswerRows;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.Gate;
 import org.shortfall.protocol.service.Listing;
@@ -38,6 +40,7 @@ class FakeNode implements ShardService {
 
     final FakeShard state;
     final List<Gate> gates = new CopyOnWriteArrayList<>();
+    final List<String> literalsRead = new CopyOnWriteArrayList<>();
     final AtomicInteger inputsTaken = new AtomicInteger();
     final BlockingQueue<Follower> followers = new LinkedBlockingQueue<>();
     final BlockingQueue<Runnable> heldReplies = new LinkedBlockingQueue<>();
@@ -125,9 +128,15 @@ class FakeNode implements ShardService {
     }
 
     @Override
-    public void read(String[] accounts, Gate gate, Reply<Answer[]> reply) {
+    public void read(AccountRefs accounts, Gate gate, Reply<AnswerRows> reply) {
         gates.add(gate);
-        answer(reply, Arrays.stream(accounts).map(state::answer).toArray(Answer[]::new));
+        literalsRead.addAll(accounts.literals());
+        answer(
+                reply,
+                AnswerRows.of(Arrays.stream(accounts.refs())
+                        .mapToObj(ref -> ref < 0 ? accounts.literal(ref) : state.name(ref))
+                        .map(state::answer)
+                        .toArray(Answer[]::new)));
     }
 
     @Override

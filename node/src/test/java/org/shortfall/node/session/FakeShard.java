@@ -20,6 +20,7 @@ import org.shortfall.protocol.Body;
 import org.shortfall.protocol.NameSpace;
 import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Records;
+import org.shortfall.protocol.service.AnswerRows;
 import org.shortfall.protocol.service.NameIds;
 import org.shortfall.protocol.service.Receipt;
 
@@ -92,7 +93,8 @@ final class FakeShard implements NameIds {
             }
             answers[row] = input instanceof Input.ForAccount owned ? answer(owned.account()) : null;
         }
-        return new Receipt(position, outcomes, refusals, withAnswers ? answers : null, System.nanoTime());
+        return new Receipt(
+                position, outcomes, refusals, withAnswers ? AnswerRows.of(answers) : null, System.nanoTime());
     }
 
     private Outcome apply(Input input) {

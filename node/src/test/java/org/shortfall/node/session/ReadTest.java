@@ -6,6 +6,7 @@ import static org.shortfall.node.session.FakeCluster.assertFails;
 import static org.shortfall.node.session.FakeCluster.fill;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.shortfall.client.Consistency;
@@ -72,6 +73,34 @@ class ReadTest extends WithCluster {
         assertThat(late.tag()).isEqualTo(newer.tag());
         assertThat(late.margin()).isEqualTo(newer.margin());
         assertThat(late.stale()).isTrue();
+    }
+
+    @Test
+    void onlyAccountsThatExistAreReadByReference() {
+        cluster.pinned().submit(fill(1, first, 7)).join();
+        ShortfallClient client = cluster.pinned();
+        String nobody = IntStream.iterate(0, i -> i + 1)
+                .mapToObj(i -> "nobody-" + i)
+                .filter(name -> client.cluster().shardOf(name) == 1)
+                .findFirst()
+                .orElseThrow();
+
+        for (int round = 0; round < 3; round++) {
+            assertThat(client.read(nobody).join()).isEmpty();
+            Answer answer = client.read(first).join().orElseThrow();
+            assertThat(answer.account()).isEqualTo(first);
+            assertThat(answer.margin().equity()).isEqualTo("7.00");
+        }
+
+        assertThat(cluster.node("a1").literalsRead).containsExactly(nobody, first, nobody, nobody);
+    }
+
+    @Test
+    void halfASurrogatePairIsNotReadAsAnotherAccount() {
+        ShortfallClient client = cluster.pinned();
+        client.submit(fill(1, "A?", 1)).join();
+
+        assertFails(client.read("A\ud800"), Reason.INVALID, "not valid Unicode");
     }
 
     @Test

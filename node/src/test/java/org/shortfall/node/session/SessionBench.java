@@ -23,6 +23,8 @@ import org.shortfall.model.Tag;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedOutcome;
+import org.shortfall.protocol.service.AccountRefs;
+import org.shortfall.protocol.service.AnswerRows;
 import org.shortfall.protocol.service.Gate;
 import org.shortfall.protocol.service.Receipt;
 import org.shortfall.protocol.service.Reply;
@@ -143,14 +145,14 @@ final class SessionBench {
             Outcome[] outcomes = new Outcome[body.inputCount()];
             Arrays.fill(outcomes, Outcome.SAVED);
             position += outcomes.length;
-            Answer[] answers = withAnswers ? answers(outcomes.length) : null;
+            AnswerRows answers = withAnswers ? answers(outcomes.length) : null;
             reply.succeed(new Receipt(position, outcomes, Map.of(), answers, System.nanoTime()));
         }
 
         @Override
-        public void read(String[] accounts, Gate gate, Reply<Answer[]> reply) {
+        public void read(AccountRefs accounts, Gate gate, Reply<AnswerRows> reply) {
             position++;
-            reply.succeed(answers(accounts.length));
+            reply.succeed(answers(accounts.size()));
         }
 
         @Override
@@ -158,9 +160,12 @@ final class SessionBench {
             reply.accept(FeedOutcome.ACCEPTED);
         }
 
-        private Answer[] answers(int count) {
-            Answer[] answers = new Answer[count];
-            Arrays.fill(answers, FakeShard.answer("", 12_345_678, new Tag(1, position, 1)));
+        private AnswerRows answers(int count) {
+            AnswerRows answers = new AnswerRows(count);
+            Answer answer = FakeShard.answer("", 12_345_678, new Tag(1, position, 1));
+            for (int row = 0; row < count; row++) {
+                answers.set(row, answer);
+            }
             return answers;
         }
     }

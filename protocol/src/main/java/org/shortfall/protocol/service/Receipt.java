@@ -2,7 +2,6 @@ package org.shortfall.protocol.service;
 
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.shortfall.model.Answer;
 import org.shortfall.model.Outcome;
 
 /**
@@ -10,7 +9,7 @@ import org.shortfall.model.Outcome;
  *
  * @param position covers every input, and the original of each repeat
  * @param refusals the reason for each refused input, by its index
- * @param answers if they were asked for, each input's account's answer; null where the input names no account
+ * @param answers if they were asked for, each input's account's answer; empty where the input names no account
  * @param agedAtNs the node's monotonic time, read before the answers' ages were
  */
 @SuppressWarnings("ArrayRecordComponent")
@@ -18,5 +17,5 @@ public record Receipt(
         long position,
         Outcome[] outcomes,
         Map<Integer, String> refusals,
-        @Nullable Answer @Nullable [] answers,
+        @Nullable AnswerRows answers,
         long agedAtNs) {}

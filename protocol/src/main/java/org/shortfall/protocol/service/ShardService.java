@@ -2,8 +2,6 @@ package org.shortfall.protocol.service;
 
 import java.util.OptionalLong;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import org.shortfall.model.Answer;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedOutcome;
@@ -24,10 +22,8 @@ public interface ShardService {
      */
     void submit(Body body, boolean withAnswers, Reply<Receipt> reply);
 
-    /**
-     * Values accounts. The result has null for an account that the shard has never heard of.
-     */
-    void read(String[] accounts, Gate gate, Reply<@Nullable Answer[]> reply);
+    /** Values accounts, whose refs are this shard's ids. The row of one that the shard has never heard of is empty. */
+    void read(AccountRefs accounts, Gate gate, Reply<AnswerRows> reply);
 
     /** Takes a feed's message to this site, whose refs are this shard's ids. */
     void publish(FeedMessage message, Consumer<FeedOutcome> reply);

@@ -4,7 +4,10 @@ import java.util.List;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Tag;
 
-/** Receives one shard's shortfall stream, in order, on any thread. It must not block. {@code agedAtNs} is the node's monotonic time, read before the ages were. */
+/**
+ * Receives one shard's shortfall stream, in order, on any thread. It must not block. A list is built when it is first
+ * read, which is best done on another thread. {@code agedAtNs} is the node's monotonic time, read before the ages were.
+ */
 public interface StreamSink {
     /** Every account in shortfall as of an epoch. Comes first, and only if no cursor was given. */
     void onList(Tag tag, List<Answer> accounts, long agedAtNs);

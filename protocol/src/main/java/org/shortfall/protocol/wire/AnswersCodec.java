@@ -4,12 +4,13 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Margin;
+import org.shortfall.model.PackedMargins;
 import org.shortfall.model.Tag;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
+import org.shortfall.protocol.service.AnswerRows;
 import org.shortfall.protocol.service.Listing;
 
 /** Codes a run of one shard's answers. Neighbours mostly share a tag, so one is written only where it changes. */
@@ -21,33 +22,28 @@ final class AnswersCodec {
     private static final int NEW_TAG = 1 << 4;
     private static final int WIDE = 1 << 5;
 
-    private static final int CENTS = 2;
-    private static final int LONG_DIGITS = 18;
-
     private Tag tag;
 
     private AnswersCodec(int shard) {
         tag = new Tag(shard, 0, 0);
     }
 
-    static void writeUnnamed(@Nullable Answer[] answers, ByteWriter out) {
+    static void writeUnnamed(AnswerRows answers, ByteWriter out) {
         AnswersCodec codec = new AnswersCodec(0);
-        out.varint(answers.length);
-        for (Answer answer : answers) {
-            if (answer == null) {
-                out.u8(0);
-            } else {
-                codec.write(answer, out);
-            }
+        out.varint(answers.size());
+        for (int row = 0; row < answers.size(); row++) {
+            codec.write(answers, row, out);
         }
     }
 
-    static @Nullable Answer[] readUnnamed(int shard, ByteReader in) {
+    static AnswerRows readUnnamed(int shard, ByteReader in) {
         AnswersCodec codec = new AnswersCodec(shard);
-        @Nullable Answer[] answers = new Answer[in.count("the number of answers", in.remaining())];
-        for (int i = 0; i < answers.length; i++) {
+        AnswerRows answers = new AnswerRows(in.count("the number of answers", in.remaining()));
+        for (int row = 0; row < answers.size(); row++) {
             int flags = in.u8();
-            answers[i] = flags == 0 ? null : codec.read("", flags, in);
+            if (flags != 0) {
+                codec.read(answers, row, flags, in);
+            }
         }
         return answers;
     }
@@ -56,7 +52,11 @@ final class AnswersCodec {
         AnswersCodec codec = new AnswersCodec(0);
         codec.writeTag(listing.tag(), out);
         out.varint(listing.answers().size());
-        listing.answers().forEach(answer -> codec.write(answer, out.string(answer.account())));
+        AnswerRows one = new AnswerRows(1);
+        for (Answer answer : listing.answers()) {
+            one.set(0, answer);
+            codec.write(one, 0, out.string(answer.account()));
+        }
         out.varint(listing.total()).varint(listing.priceAgeMs()).bool(listing.stale());
     }
 
@@ -65,37 +65,50 @@ final class AnswersCodec {
         Tag tag = codec.readTag(in);
         int count = in.count("the number of answers", in.remaining());
         List<Answer> answers = new ArrayList<>(count);
+        AnswerRows one = new AnswerRows(1);
         while (answers.size() < count) {
-            answers.add(codec.read(in.string(), in.u8(), in));
+            String account = in.string();
+            codec.read(one, 0, in.u8(), in);
+            answers.add(one.answer(0, account));
         }
         return new Listing(tag, answers, in.count("a listing's total", Integer.MAX_VALUE), readAgeMs(in), in.bool());
     }
 
-    private void write(Answer answer, ByteWriter out) {
-        Margin margin = answer.margin();
-        boolean newTag =
-                answer.tag().position() != tag.position() || answer.tag().epoch() != tag.epoch();
-        boolean wide = !fitsCents(margin.equity()) || !fitsCents(margin.requirement());
-        out.u8(PRESENT
-                | (answer.stale() ? STALE : 0)
-                | (margin.incomplete() ? INCOMPLETE : 0)
-                | (margin.overridden() ? OVERRIDDEN : 0)
-                | (newTag ? NEW_TAG : 0)
-                | (wide ? WIDE : 0));
-        writeAmount(margin.equity(), wide, out);
-        writeAmount(margin.requirement(), wide, out);
-        if (newTag) {
-            writeTag(answer.tag(), out);
+    private void write(AnswerRows answers, int row, ByteWriter out) {
+        if (!answers.has(row)) {
+            out.u8(0);
+            return;
         }
-        out.varint(answer.priceAgeMs());
+        PackedMargins margins = answers.margins();
+        Tag next = answers.tag(row);
+        boolean newTag = next.position() != tag.position() || next.epoch() != tag.epoch();
+        out.u8(PRESENT
+                | (answers.isStale(row) ? STALE : 0)
+                | (margins.isIncomplete(row) ? INCOMPLETE : 0)
+                | (margins.isOverridden(row) ? OVERRIDDEN : 0)
+                | (newTag ? NEW_TAG : 0)
+                | (margins.isWide(row) ? WIDE : 0));
+        if (margins.isWide(row)) {
+            writeWide(margins.get(row).equity(), out);
+            writeWide(margins.get(row).requirement(), out);
+        } else {
+            out.signed(margins.equityCents(row)).signed(margins.requirementCents(row));
+        }
+        if (newTag) {
+            writeTag(next, out);
+        }
+        out.varint(answers.priceAgeMs(row));
     }
 
-    private Answer read(String account, int flags, ByteReader in) {
-        boolean wide = (flags & WIDE) != 0;
-        Margin margin = new Margin(
-                readAmount(wide, in), readAmount(wide, in), (flags & INCOMPLETE) != 0, (flags & OVERRIDDEN) != 0);
-        return new Answer(
-                account, margin, (flags & NEW_TAG) == 0 ? tag : readTag(in), readAgeMs(in), (flags & STALE) != 0);
+    private void read(AnswerRows answers, int row, int flags, ByteReader in) {
+        boolean incomplete = (flags & INCOMPLETE) != 0;
+        boolean overridden = (flags & OVERRIDDEN) != 0;
+        if ((flags & WIDE) != 0) {
+            answers.margins().set(row, new Margin(readWide(in), readWide(in), incomplete, overridden));
+        } else {
+            answers.margins().set(row, in.signed(), in.signed(), incomplete, overridden);
+        }
+        answers.complete(row, (flags & NEW_TAG) == 0 ? tag : readTag(in), readAgeMs(in), (flags & STALE) != 0);
     }
 
     private void writeTag(Tag next, ByteWriter out) {
@@ -112,19 +125,11 @@ final class AnswersCodec {
         return in.count("an age", Answer.UNKNOWN_AGE);
     }
 
-    private static boolean fitsCents(BigDecimal amount) {
-        return amount.scale() == CENTS && amount.precision() <= LONG_DIGITS;
+    private static void writeWide(BigDecimal amount, ByteWriter out) {
+        out.bytes(amount.unscaledValue().toByteArray()).i32(amount.scale());
     }
 
-    private static void writeAmount(BigDecimal amount, boolean wide, ByteWriter out) {
-        if (wide) {
-            out.bytes(amount.unscaledValue().toByteArray()).i32(amount.scale());
-        } else {
-            out.signed(amount.scaleByPowerOfTen(CENTS).longValue());
-        }
-    }
-
-    private static BigDecimal readAmount(boolean wide, ByteReader in) {
-        return wide ? new BigDecimal(new BigInteger(in.bytes()), in.i32()) : BigDecimal.valueOf(in.signed(), CENTS);
+    private static BigDecimal readWide(ByteReader in) {
+        return new BigDecimal(new BigInteger(in.bytes()), in.i32());
     }
 }

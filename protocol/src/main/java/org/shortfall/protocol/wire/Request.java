@@ -5,6 +5,7 @@ import java.util.OptionalLong;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.NameSpace;
+import org.shortfall.protocol.service.AccountRefs;
 import org.shortfall.protocol.service.Gate;
 import org.shortfall.protocol.service.Query;
 
@@ -24,7 +25,8 @@ public sealed interface Request {
 
     record Submit(long id, boolean withAnswers, Body body) implements Request {}
 
-    record Read(long id, Gate gate, List<String> accounts) implements Request {}
+    /** Older nodes take only literals. Such a node refuses a read of no accounts as invalid, which tells it apart. */
+    record Read(long id, Gate gate, AccountRefs accounts) implements Request {}
 
     record Publish(long id, FeedMessage message) implements Request {}
 

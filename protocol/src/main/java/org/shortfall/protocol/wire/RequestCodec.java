@@ -1,6 +1,7 @@
 package org.shortfall.protocol.wire;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import org.shortfall.model.InvalidInputException;
@@ -11,6 +12,7 @@ import org.shortfall.protocol.ByteWriter;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.NameSpace;
 import org.shortfall.protocol.Smile;
+import org.shortfall.protocol.service.AccountRefs;
 import org.shortfall.protocol.service.Gate;
 import org.shortfall.protocol.service.Query;
 
@@ -26,6 +28,7 @@ public final class RequestCodec {
     private static final int ASK = 7;
     private static final int SUBSCRIBE = 8;
     private static final int UNSUBSCRIBE = 9;
+    private static final int READ_BY_REF = 10;
 
     private static final NameSpace[] SPACES = NameSpace.values();
     private static final Gate.Mode[] MODES = Gate.Mode.values();
@@ -43,7 +46,7 @@ public final class RequestCodec {
                 define.refs().forEach(out::varint);
             }
             case Request.Submit submit -> submit.body().writeTo(out.u8(SUBMIT).bool(submit.withAnswers()));
-            case Request.Read read -> writeNames(read.accounts(), writeGate(read.gate(), out.u8(READ)));
+            case Request.Read read -> writeRead(read, out);
             case Request.Publish publish -> publish.message().writeTo(out.u8(PUBLISH));
             case Request.Ask ask -> writeGate(ask.gate(), out.u8(ASK)).bytes(Smile.encode(ask.query()));
             case Request.Subscribe subscribe ->
@@ -66,7 +69,8 @@ public final class RequestCodec {
             case PING -> new Request.Ping(in.i64());
             case DEFINE -> readDefine(in);
             case SUBMIT -> new Request.Submit(id, in.bool(), Body.read(in));
-            case READ -> new Request.Read(id, readGate(in), readNames(NameSpace.ACCOUNT, in));
+            case READ -> new Request.Read(id, readGate(in), AccountRefs.named(readNames(NameSpace.ACCOUNT, in)));
+            case READ_BY_REF -> new Request.Read(id, readGate(in), readRefs(in));
             case PUBLISH -> new Request.Publish(id, FeedMessage.read(in));
             case ASK -> new Request.Ask(id, readGate(in), Smile.decode(in.bytes(), Query.class));
             case SUBSCRIBE -> new Request.Subscribe(id, readGate(in), readEpoch(in));
@@ -94,6 +98,28 @@ public final class RequestCodec {
             refs.add(in.count("a name's reference", Wire.MAX_NAMES - 1));
         }
         return new Request.Define(space, refs, names);
+    }
+
+    private static void writeRead(Request.Read read, ByteWriter out) {
+        AccountRefs accounts = read.accounts();
+        boolean byName = accounts.isNamedInOrder() && accounts.size() > 0;
+        writeNames(accounts.literals(), writeGate(read.gate(), out.u8(byName ? READ : READ_BY_REF)));
+        if (!byName) {
+            long[] refs = new long[accounts.size()];
+            Arrays.setAll(refs, row -> accounts.refs()[row]);
+            out.varint(refs.length).column(refs, refs.length);
+        }
+    }
+
+    private static AccountRefs readRefs(ByteReader in) {
+        List<String> literals = readNames(NameSpace.ACCOUNT, in);
+        long[] column = new long[in.count("the number of accounts in a frame", Wire.MAX_NAMES_IN_FRAME)];
+        in.column(column, column.length);
+        int[] refs = new int[column.length];
+        for (int row = 0; row < refs.length; row++) {
+            refs[row] = (int) Limits.whole("a name's reference", column[row], -literals.size(), Integer.MAX_VALUE);
+        }
+        return new AccountRefs(refs, literals);
     }
 
     private static void writeNames(List<String> names, ByteWriter out) {

@@ -1,15 +1,14 @@
 package org.shortfall.protocol.wire;
 
-import org.jspecify.annotations.Nullable;
-import org.shortfall.model.Answer;
 import org.shortfall.protocol.FeedOutcome;
+import org.shortfall.protocol.service.AnswerRows;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.Listing;
 import org.shortfall.protocol.service.Receipt;
 
 /**
  * A frame from a node. In {@link Acked} and {@link Answered} the client knows each account by its index, so the name is
- * not sent, and is read as empty.
+ * not sent.
  */
 @SuppressWarnings("ArrayRecordComponent")
 public sealed interface Response {
@@ -27,7 +26,7 @@ public sealed interface Response {
 
     record Acked(long id, Receipt receipt) implements Response {}
 
-    record Answered(long id, @Nullable Answer[] answers) implements Response {}
+    record Answered(long id, AnswerRows answers) implements Response {}
 
     record Published(long id, FeedOutcome outcome) implements Response {}
 

@@ -14,6 +14,8 @@ import org.shortfall.model.Tag;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.FeedOutcome;
 import org.shortfall.protocol.NameSpace;
+import org.shortfall.protocol.service.AccountRefs;
+import org.shortfall.protocol.service.AnswerRows;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.Gate;
 import org.shortfall.protocol.service.Listing;
@@ -30,14 +32,18 @@ class WireTest {
                 new Request.Hello("token", -5),
                 new Request.Ping(Long.MIN_VALUE),
                 new Request.Define(NameSpace.BOOK, List.of(0, Wire.MAX_NAMES - 1), List.of("", "hedges")),
-                new Request.Read(1, Gate.after(77), List.of("A", "B")),
+                new Request.Read(1, Gate.after(77), AccountRefs.named(List.of("A", "B"))),
+                new Request.Read(1, Gate.after(77), new AccountRefs(new int[] {7, ~0, 0, ~0}, List.of("A"))),
+                new Request.Read(1, Gate.STALE_OK, AccountRefs.named(List.of())),
                 new Request.Ask(2, Gate.STALE_OK, new Query.Detail("A", 5)),
                 new Request.Ask(3, Gate.CONFIRMED, new Query.Status()),
                 new Request.Subscribe(4, Gate.CONFIRMED, OptionalLong.empty()),
                 new Request.Subscribe(5, Gate.CONFIRMED, OptionalLong.of(0)),
                 new Request.Unsubscribe(5))) {
             ByteReader in = new ByteReader(RequestCodec.encode(request));
-            assertThat(RequestCodec.read(RequestCodec.readId(in), in)).isEqualTo(request);
+            assertThat(RequestCodec.read(RequestCodec.readId(in), in))
+                    .usingRecursiveComparison()
+                    .isEqualTo(request);
         }
     }
 
@@ -58,12 +64,20 @@ class WireTest {
     @Test
     void aReceiptKeepsAllButItsAccountsNames() {
         Outcome[] outcomes = {Outcome.SAVED, Outcome.REFUSED, Outcome.CONFLICT};
-        Receipt sent = new Receipt(900, outcomes, Map.of(1, "closed"), new Answer[] {SMALL, null, HUGE}, -7);
+        Receipt sent = new Receipt(900, outcomes, Map.of(1, "closed"), AnswerRows.of(SMALL, null, HUGE), -7);
         Receipt read = ((Response.Acked) roundTrip(new Response.Acked(1, sent))).receipt();
-        assertThat(read)
-                .usingRecursiveComparison()
-                .ignoringFields("answers.account")
-                .isEqualTo(sent);
+        assertThat(read).usingRecursiveComparison().isEqualTo(sent);
+
+        assertThat(read.answers().answer(0, "A")).isEqualTo(SMALL);
+        assertThat(read.answers().has(1)).isFalse();
+        assertThat(read.answers().answer(2, "B")).isEqualTo(HUGE);
+    }
+
+    @Test
+    void aReadOfNamesAloneKeepsTheLayoutThatOlderNodesTake() {
+        Request read = new Request.Read(1, Gate.after(77), AccountRefs.named(List.of("A", "B")));
+
+        assertThat(RequestCodec.encode(read)).containsExactly(1, 5, 0, 77, 2, 1, 'A', 1, 'B');
     }
 
     private static Response roundTrip(Response response) {

@@ -1,0 +1,149 @@
+package org.shortfall.ledger;
+
+import java.util.AbstractList;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.RandomAccess;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.margin.Book;
+import org.shortfall.model.PackedMargins;
+import org.shortfall.model.Tag;
+import org.shortfall.protocol.service.AnswerRows;
+
+/** The values of a batch's accounts, with null for an unknown one. Each partition fills a share in memory of its own. */
+public final class Valuations extends AbstractList<@Nullable Valuation> implements RandomAccess {
+    private static final int FEEDS = 0;
+
+    /** Says how old prices are. */
+    public interface Ages {
+        int ageMs(long epoch, long feeds);
+
+        boolean isStale(int ageMs, long feeds);
+    }
+
+    private final Names names;
+    private final int[] accounts;
+    private final Share[] shares;
+
+    Valuations(Names names, int[] accounts, Partitions partitions) {
+        this.names = names;
+        this.accounts = accounts;
+        int[] sizes = new int[partitions.all().size()];
+        for (int account : accounts) {
+            if (account != Names.UNKNOWN) {
+                sizes[partitions.indexOf(account)]++;
+            }
+        }
+        shares = new Share[sizes.length];
+        Arrays.setAll(shares, index -> new Share(sizes[index]));
+        for (int row = 0; row < accounts.length; row++) {
+            int account = accounts[row];
+            if (account != Names.UNKNOWN) {
+                shares[partitions.indexOf(account)].add(row, partitions.localId(account));
+            }
+        }
+    }
+
+    Share share(int partition) {
+        return shares[partition];
+    }
+
+    public AnswerRows answers(Ages ages) {
+        AnswerRows answers = new AnswerRows(accounts.length);
+        for (Share share : shares) {
+            if (share.size > 0) {
+                share.addTo(answers, ages);
+            }
+        }
+        return answers;
+    }
+
+    @Override
+    public @Nullable Valuation get(int row) {
+        Objects.checkIndex(row, accounts.length);
+        for (Share share : shares) {
+            int at = Arrays.binarySearch(share.rows, 0, share.size, row);
+            if (at >= 0) {
+                PackedMargins margins = share.margins();
+                return new Valuation(names.name(accounts[row]), margins.get(at), margins.note(at, FEEDS), share.tag());
+            }
+        }
+        return null;
+    }
+
+    @Override
+    public int size() {
+        return accounts.length;
+    }
+
+    /** One partition's rows, in order. */
+    static final class Share {
+        /** A busy account has many rows in a batch. This many accounts are remembered, so as to value it once. */
+        private static final int RECENT = 32;
+
+        private final int[] rows;
+        private final int[] locals;
+        private int size;
+        private @Nullable PackedMargins margins;
+        private @Nullable Tag tag;
+
+        private Share(int capacity) {
+            rows = new int[capacity];
+            locals = new int[capacity];
+        }
+
+        int size() {
+            return size;
+        }
+
+        /** On the partition's executor. Rows of accounts that the book lacks are dropped. */
+        void value(Book book, Tag at) {
+            size = 0;
+            for (int i = 0; i < rows.length; i++) {
+                if (book.hasAccount(locals[i])) {
+                    add(rows[i], locals[i]);
+                }
+            }
+            PackedMargins values = new PackedMargins(size, 1);
+            int[] recent = new int[RECENT];
+            for (int i = 0; i < size; i++) {
+                int earlier = recent[locals[i] % RECENT];
+                if (earlier < i && locals[earlier] == locals[i]) {
+                    values.set(i, values, earlier);
+                    values.setNote(i, FEEDS, values.note(earlier, FEEDS));
+                } else {
+                    org.shortfall.margin.Valuation value = book.value(locals[i]);
+                    values.set(i, value.margin());
+                    values.setNote(i, FEEDS, value.feedMask());
+                    recent[locals[i] % RECENT] = i;
+                }
+            }
+            margins = values;
+            tag = at;
+        }
+
+        private void add(int row, int local) {
+            rows[size] = row;
+            locals[size++] = local;
+        }
+
+        private void addTo(AnswerRows answers, Ages ages) {
+            PackedMargins values = margins();
+            Tag at = tag();
+            for (int i = 0; i < size; i++) {
+                long feeds = values.note(i, FEEDS);
+                int ageMs = ages.ageMs(at.epoch(), feeds);
+                answers.margins().set(rows[i], values, i);
+                answers.complete(rows[i], at, ageMs, ages.isStale(ageMs, feeds));
+            }
+        }
+
+        private PackedMargins margins() {
+            return Objects.requireNonNull(margins);
+        }
+
+        private Tag tag() {
+            return Objects.requireNonNull(tag);
+        }
+    }
+}
