@@ -18,7 +18,6 @@ final class SkewedColumn {
 
     private final int[] countByLength = new int[Long.SIZE];
     private final byte[] packed;
-    private int bitAt;
 
     /** Holds scratch space for columns of up to this many values. */
     SkewedColumn(int maxCount) {
@@ -31,25 +30,22 @@ final class SkewedColumn {
         for (int i = 0; i < count; i++) {
             least = Math.min(least, values[i]);
         }
-        long divisor = 0;
-        for (int i = 0; i < count; i++) {
-            values[i] -= least;
-            divisor = divisor == 1 ? 1 : greatestCommonDivisor(values[i], divisor);
-        }
-        out.signed(least).varint(divisor);
-        if (divisor == 0) {
+        ExactDivisor divisor = ExactDivisor.common(values, count, least);
+        out.signed(least).varint(divisor.value());
+        if (divisor.value() == 0) {
             return;
         }
         Arrays.fill(countByLength, 0);
-        int width = 0;
+        long allBits = 0;
         for (int i = 0; i < count; i++) {
-            values[i] = divisor == 1 ? values[i] : values[i] / divisor;
-            countByLength[length(values[i])]++;
-            width = Math.max(width, length(values[i]));
+            long value = divisor.divide(values[i] - least);
+            values[i] = value;
+            countByLength[length(value)]++;
+            allBits |= value;
         }
+        int width = length(allBits);
         int floor = cheapestFloor(count, width);
-        pack(values, count, floor, floor == width);
-        int bytes = (bitAt + 7) >>> 3;
+        int bytes = (pack(values, count, floor, floor == width) + 7) >>> 3;
         out.u8(floor == width ? width | FIXED_WIDTH : floor).varint(bytes).raw(packed, 0, bytes);
     }
 
@@ -64,12 +60,13 @@ final class SkewedColumn {
         int floor = (int) Limits.whole("a column's width", header & ~FIXED_WIDTH, 0, MAX_WIDTH);
         int bytes = in.count("a column's size", count * Long.BYTES);
         in.raw(packed, bytes);
-        bitAt = 0;
+        if (header == floor) {
+            unpackSkewed(into, count, floor, bytes * Byte.SIZE);
+        } else {
+            unpackFixed(into, count, floor, bytes * Byte.SIZE);
+        }
         for (int i = 0; i < count; i++) {
-            into[i] = least + divisor * (header == floor ? takeSkewed(floor) : take(floor));
-            if (bitAt > bytes * Byte.SIZE) {
-                throw new InvalidInputException("a column ends too early");
-            }
+            into[i] = least + divisor * into[i];
         }
     }
 
@@ -91,50 +88,75 @@ final class SkewedColumn {
         return best;
     }
 
-    private void pack(long[] values, int count, int floor, boolean fixedWidth) {
-        bitAt = 0;
+    /** Returns the bits written. The unfinished byte stays in a register, as reading it back would stall each value. */
+    private int pack(long[] values, int count, int floor, boolean fixedWidth) {
+        int unaryBits = fixedWidth ? 0 : 1;
+        int bitAt = 0;
+        long unfinished = 0;
         for (int i = 0; i < count; i++) {
-            int excess = fixedWidth ? 0 : Math.max(0, length(values[i]) - floor);
-            if (!fixedWidth) {
-                put(1L << excess, excess + 1);
-            }
+            int excess = Math.max(0, length(values[i]) - floor);
+            int prefixBits = excess + unaryBits;
             // Beyond the floor the top bit is known to be set.
-            put(values[i], floor + Math.max(0, excess - 1));
+            int valueBits = floor + Math.max(0, excess - 1);
+            long prefix = (long) unaryBits << excess;
+            long value = values[i] & lowBits(valueBits);
+            if (prefixBits + valueBits <= BITS_AT_ONCE) {
+                unfinished = put(bitAt, unfinished, prefix | value << prefixBits, prefixBits + valueBits);
+            } else {
+                int lowHalf = valueBits / 2;
+                unfinished = put(bitAt, unfinished, prefix, prefixBits);
+                unfinished = put(bitAt + prefixBits, unfinished, value & lowBits(lowHalf), lowHalf);
+                unfinished = put(bitAt + prefixBits + lowHalf, unfinished, value >>> lowHalf, valueBits - lowHalf);
+            }
+            bitAt += prefixBits + valueBits;
+        }
+        return bitAt;
+    }
+
+    /** Returns the new unfinished byte. */
+    private long put(int bitAt, long unfinished, long value, int bits) {
+        long word = unfinished | value << (bitAt & 7);
+        Packing.LONG.set(packed, bitAt >>> 3, word);
+        return word >>> (((bitAt & 7) + bits) & ~7);
+    }
+
+    private void unpackFixed(long[] into, int count, int width, int endBit) {
+        requireWithin(count * width, endBit);
+        for (int i = 0; i < count; i++) {
+            into[i] = take(i * width, width);
         }
     }
 
-    private long takeSkewed(int floor) {
-        int excess = Long.numberOfTrailingZeros(peek());
-        if (excess >= BITS_AT_ONCE || floor + excess > MAX_WIDTH) {
-            throw new InvalidInputException("a column has a number of more than 63 bits");
+    private void unpackSkewed(long[] into, int count, int floor, int endBit) {
+        int mostExcess = Math.min(BITS_AT_ONCE - 1, MAX_WIDTH - floor);
+        int bitAt = 0;
+        for (int i = 0; i < count; i++) {
+            int excess = Long.numberOfTrailingZeros(peek(bitAt));
+            if (excess > mostExcess) {
+                throw new InvalidInputException("a column has a number of more than 63 bits");
+            }
+            int topBit = -excess >>> 31;
+            int bits = floor + excess - topBit;
+            into[i] = take(bitAt + excess + 1, bits) | (long) topBit << bits;
+            bitAt += excess + 1 + bits;
+            requireWithin(bitAt, endBit);
         }
-        bitAt += excess + 1;
-        int bits = floor + Math.max(0, excess - 1);
-        return take(bits) | ((long) Math.min(1, excess) << bits);
     }
 
-    private void put(long value, int bits) {
-        if (bits > BITS_AT_ONCE) {
-            put(value, Integer.SIZE);
-            put(value >>> Integer.SIZE, bits - Integer.SIZE);
-            return;
+    private static void requireWithin(int bitAt, int endBit) {
+        if (bitAt > endBit) {
+            throw new InvalidInputException("a column ends too early");
         }
-        int used = bitAt & 7;
-        long kept = packed[bitAt >>> 3] & lowBits(used);
-        Packing.LONG.set(packed, bitAt >>> 3, kept | ((value & lowBits(bits)) << used));
-        bitAt += bits;
     }
 
-    private long take(int bits) {
-        if (bits > BITS_AT_ONCE) {
-            return take(Integer.SIZE) | (take(bits - Integer.SIZE) << Integer.SIZE);
-        }
-        long value = peek() & lowBits(bits);
-        bitAt += bits;
-        return value;
+    private long take(int bitAt, int bits) {
+        long word = bits <= BITS_AT_ONCE
+                ? peek(bitAt)
+                : (peek(bitAt) & lowBits(Integer.SIZE)) | peek(bitAt + Integer.SIZE) << Integer.SIZE;
+        return word & lowBits(bits);
     }
 
-    private long peek() {
+    private long peek(int bitAt) {
         return (long) Packing.LONG.get(packed, bitAt >>> 3) >>> (bitAt & 7);
     }
 
@@ -144,9 +166,5 @@ final class SkewedColumn {
 
     private static int length(long value) {
         return Long.SIZE - Long.numberOfLeadingZeros(value);
-    }
-
-    private static long greatestCommonDivisor(long first, long second) {
-        return second == 0 ? first : greatestCommonDivisor(second, first % second);
     }
 }

@@ -1,0 +1,46 @@
+package org.shortfall.protocol;
+
+/**
+ * Divides its own multiples, and tells them from other numbers, with one multiplication: by the inverse of its odd part,
+ * modulo 2^64. A division takes several times as long. No number here is negative.
+ *
+ * @param mostQuotient no multiple's quotient is higher, and what {@link #divide} makes of any other number is
+ */
+record ExactDivisor(long value, int twos, long inverse, long mostQuotient) {
+    /** Only zero is a multiple of it. */
+    private static final ExactDivisor ZERO = new ExactDivisor(0, 0, 1, 0);
+
+    /** The greatest that divides each value's distance above {@code least}, or 0 if there is no distance. */
+    static ExactDivisor common(long[] values, int count, long least) {
+        ExactDivisor divisor = ZERO;
+        for (int i = 0; i < count && divisor.value != 1; i++) {
+            if (!divisor.divides(values[i] - least)) {
+                divisor = of(greatestCommon(values[i] - least, divisor.value));
+            }
+        }
+        return divisor;
+    }
+
+    private static ExactDivisor of(long value) {
+        int twos = Long.numberOfTrailingZeros(value);
+        long odd = value >>> twos;
+        // Newton's method. An odd number is its own inverse to 3 bits, and each step doubles them.
+        long inverse = odd;
+        for (int step = 0; step < 5; step++) {
+            inverse *= 2 - odd * inverse;
+        }
+        return new ExactDivisor(value, twos, inverse, Long.MAX_VALUE / value);
+    }
+
+    long divide(long multiple) {
+        return Long.rotateRight(multiple * inverse, twos);
+    }
+
+    private boolean divides(long number) {
+        return Long.compareUnsigned(divide(number), mostQuotient) <= 0;
+    }
+
+    private static long greatestCommon(long first, long second) {
+        return second == 0 ? first : greatestCommon(second, first % second);
+    }
+}
