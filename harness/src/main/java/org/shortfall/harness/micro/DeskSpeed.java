@@ -1,113 +1,157 @@
 package org.shortfall.harness.micro;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
+import java.util.Queue;
+import java.util.stream.IntStream;
+import org.shortfall.harness.workload.BookShape;
+import org.shortfall.harness.workload.Day;
+import org.shortfall.harness.workload.Instruments;
+import org.shortfall.harness.workload.Schedule;
+import org.shortfall.harness.workload.Workload;
 import org.shortfall.model.Clock;
 import org.shortfall.model.Instrument;
 import org.shortfall.prices.PriceDesk;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.Epoch;
 import org.shortfall.protocol.FeedMessage;
+import org.shortfall.protocol.Marks;
 
 /**
- * Prints the share of one core that a leader's price desk takes, with the encoding and decoding of its epochs, and the
- * cost of asking for an age. The arguments are the instruments and the Zipf-skewed ticks a second.
+ * Prints the share of one core that the price desks of a leader and a follower take on the benchmark's ticks, and the
+ * cost of asking for an age. The leader's share includes encoding its epochs. The argument is the book's scale.
  */
-public final class DeskSpeed implements Clock, PriceDesk.Output {
+public final class DeskSpeed implements Clock {
     private static final long MS = 1_000_000;
+    private static final int SECONDS = 6;
+    private static final int FLUSH_MS = 2;
 
-    private final SplittableRandom random = new SplittableRandom(1);
-    private final List<Epoch> proposed = new ArrayList<>();
-    private final PriceDesk desk = new PriceDesk(new PriceDesk.Options(0, 1, 1), Runnable::run, this, () -> 0, this);
-    private long nowNs = 1_800_000_000_000_000_000L;
-    private long sequence;
+    private final Site leader = new Site(0);
+    private final Site follower = new Site(1);
+    private final List<Site> sites = List.of(leader, follower);
+    private final List<byte[]> proposed = new ArrayList<>();
+    private final Queue<Runnable> mail = new ArrayDeque<>();
+    private long elapsedNs;
     private long epoch;
+    private long ticks;
     private long marks;
 
     private DeskSpeed() {}
 
     public static void main(String[] args) {
-        new DeskSpeed().run(Integer.parseInt(args[0]), Integer.parseInt(args[1]) / 1_000);
+        new DeskSpeed().run(new Workload(new BookShape(Double.parseDouble(args[0]), 1, false)));
+    }
+
+    private void run(Workload workload) {
+        Instruments instruments = workload.instruments();
+        for (int id = 0; id < instruments.count(); id++) {
+            Instrument terms = instruments.definition(id);
+            for (Site site : sites) {
+                site.desk.listed(id, terms, instruments.feedOf(id), terms.price(), -1);
+            }
+        }
+        sites.forEach(site -> site.desk.leadership(1, 0));
+        Schedule schedule = new Schedule(
+                1, Day.PEAK, true, 0, SECONDS, List.of(workload.shape().peak()));
+        List<ConflatedTicks> feeds = ConflatedTicks.byFeed(workload, schedule);
+        for (int second = 0; second < SECONDS; second++) {
+            runSecond(feeds);
+        }
         timeAges();
     }
 
-    private static void timeAges() {
-        DeskSpeed output = new DeskSpeed();
-        PriceDesk desk = new PriceDesk(new PriceDesk.Options(0, 1, 1), Runnable::run, SYSTEM, () -> 0, output);
-        desk.listed(0, Instrument.stock("S", 1), 0, 1, -1);
-        desk.publish(
-                FeedMessage.whole(Instrument.MAIN_FEED, 0, true, SYSTEM.wallNs(), FeedMessage.Ticks.NONE), _ -> {});
-        desk.leadership(1, 0);
-        desk.committed(1, output.proposed.getFirst());
+    private void runSecond(List<ConflatedTicks> feeds) {
+        ticks = 0;
+        marks = 0;
+        sites.forEach(site -> site.busyNs = 0);
+        for (int ms = 1; ms <= 1_000; ms++) {
+            elapsedNs += MS;
+            for (int feed = 0; feed < feeds.size() && ms % FLUSH_MS == 0; feed++) {
+                FeedMessage message =
+                        message(feed, feeds.get(feed).until(elapsedNs).getFirst());
+                ticks += message.ticks().size();
+                sites.forEach(site -> site.desk.publish(message, _ -> {}));
+            }
+            sites.forEach(site -> site.desk.tick());
+            deliver();
+        }
+        System.out.printf(
+                "%,d ticks in and %,d marks out take %.1f%% of the leader's core and %.1f%% of a follower's%n",
+                ticks, marks, leader.busyNs / 1e7, follower.busyNs / 1e7);
+    }
+
+    private void deliver() {
+        while (!mail.isEmpty()) {
+            mail.remove().run();
+        }
+        for (byte[] body : proposed) {
+            Epoch next = (Epoch) Body.decode(body);
+            marks += next.marks().size();
+            epoch++;
+            sites.forEach(site -> site.desk.committed(epoch, next));
+        }
+        proposed.clear();
+    }
+
+    private FeedMessage message(int feed, Marks changed) {
+        int[] ids = IntStream.range(0, changed.size()).map(changed::instrument).toArray();
+        long[] prices = IntStream.range(0, ids.length).mapToLong(changed::price).toArray();
+        long[] timesNs =
+                IntStream.range(0, ids.length).mapToLong(changed::timeNs).toArray();
+        long sequence = elapsedNs / MS / FLUSH_MS;
+        FeedMessage.Ticks columns = new FeedMessage.Ticks(ids, List.of(), prices, timesNs);
+        return FeedMessage.whole(Instruments.feedName(feed), sequence, sequence == 1, wallNs() - 1, columns);
+    }
+
+    private void timeAges() {
         for (int run = 0; run < 3; run++) {
             long startNs = System.nanoTime();
             long sum = 0;
             for (int call = 0; call < 10_000_000; call++) {
-                sum += desk.freshness().ageMs(1, 1);
+                sum += follower.desk.freshness().ageMs(epoch, 1);
             }
-            System.out.printf("an age takes %.0f ns (checksum %d)%n", (System.nanoTime() - startNs) / 1e7, sum);
+            System.out.printf(
+                    "an age of %d ms takes %.0f ns, besides reading two clocks%n",
+                    sum / 10_000_000, (System.nanoTime() - startNs) / 1e7);
         }
-    }
-
-    private void run(int instruments, int ticksPerMs) {
-        for (int id = 0; id < instruments; id++) {
-            desk.listed(id, Instrument.stock("S" + id, 1), 0, 1, -1);
-        }
-        desk.leadership(1, 0);
-        for (int second = 0; second < 5; second++) {
-            long busyNs = 0;
-            marks = 0;
-            for (int ms = 0; ms < 1_000; ms++) {
-                busyNs += take(nextMessage(instruments, ticksPerMs));
-            }
-            System.out.printf("%d marks/s take %.1f%% of a core%n", marks, busyNs / 1e7);
-        }
-    }
-
-    private long take(FeedMessage message) {
-        long startNs = System.nanoTime();
-        desk.publish(message, _ -> {});
-        desk.tick();
-        for (Epoch each : proposed) {
-            marks += each.marks().size();
-            desk.committed(++epoch, (Epoch) Body.decode(each.encode()));
-        }
-        proposed.clear();
-        return System.nanoTime() - startNs;
-    }
-
-    private FeedMessage nextMessage(int instruments, int count) {
-        int[] ids = new int[count];
-        long[] prices = new long[count];
-        long[] timesNs = new long[count];
-        for (int row = 0; row < count; row++) {
-            ids[row] = (int) Math.pow(instruments, random.nextDouble()) - 1;
-            prices[row] = 1_000_000L * random.nextInt(1, 30_000);
-            timesNs[row] = nowNs + row * 1_000L / count * 1_000;
-        }
-        nowNs += MS;
-        FeedMessage.Ticks ticks = new FeedMessage.Ticks(ids, List.of(), prices, timesNs);
-        return FeedMessage.whole(Instrument.MAIN_FEED, sequence, sequence++ == 0, nowNs, ticks);
     }
 
     @Override
     public long monotonicNs() {
-        return nowNs;
+        return elapsedNs;
     }
 
     @Override
     public long wallNs() {
-        return nowNs;
+        return ConflatedTicks.NOON_NS + elapsedNs;
     }
 
-    @Override
-    public void propose(long term, Epoch next) {
-        proposed.add(next);
-    }
+    private final class Site implements PriceDesk.Output {
+        private final int number;
+        private final PriceDesk desk;
+        private long busyNs;
 
-    @Override
-    public void send(int peer, byte[] message) {
-        throw new IllegalStateException("a shard of one has no peer");
+        Site(int number) {
+            this.number = number;
+            desk = new PriceDesk(
+                    new PriceDesk.Options(number, 2, number + 1), this::time, DeskSpeed.this, () -> 0, this);
+        }
+
+        private void time(Runnable task) {
+            long startNs = System.nanoTime();
+            task.run();
+            busyNs += System.nanoTime() - startNs;
+        }
+
+        @Override
+        public void propose(long term, Epoch next) {
+            proposed.add(next.encode());
+        }
+
+        @Override
+        public void send(int peer, byte[] message) {
+            mail.add(() -> sites.get(peer).desk.fromPeer(number, message));
+        }
     }
 }

@@ -1,14 +1,11 @@
 package org.shortfall.harness.micro;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.shortfall.harness.workload.BookShape;
 import org.shortfall.harness.workload.Day;
-import org.shortfall.harness.workload.Instruments;
 import org.shortfall.harness.workload.Schedule;
-import org.shortfall.harness.workload.TickStream;
 import org.shortfall.harness.workload.Workload;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
@@ -17,7 +14,6 @@ import org.shortfall.protocol.Marks;
 /** Prints what the benchmark's ticks cost in the journal, by epoch length. The argument is the book's scale. */
 public final class MarkBytes {
     private static final int SECONDS = 2;
-    private static final long NOON_NS = 1_800_000_000_000_000_000L;
 
     private MarkBytes() {}
 
@@ -29,41 +25,17 @@ public final class MarkBytes {
         for (int unitNs : new int[] {1, 1_000, 1_000_000}) {
             for (int epochMs : new int[] {1, 2, 5, 10, 20, 50}) {
                 System.out.printf(
-                        "%8d %12d %s%n", epochMs, unitNs, cost(conflate(shape, workload, schedule, epochMs, unitNs)));
+                        "%8d %12d %s%n", epochMs, unitNs, cost(conflate(workload, schedule, epochMs, unitNs)));
             }
         }
     }
 
-    private static List<Marks> conflate(
-            BookShape shape, Workload workload, Schedule schedule, int epochMs, int unitNs) {
-        List<TickStream> feeds = new ArrayList<>(IntStream.range(0, shape.feeds())
-                .mapToObj(feed -> workload.ticks(schedule, feed))
-                .filter(TickStream::next)
-                .toList());
-        long[] prices = new long[shape.instruments()];
-        long[] timesNs = new long[shape.instruments()];
+    private static List<Marks> conflate(Workload workload, Schedule schedule, int epochMs, int unitNs) {
+        ConflatedTicks ticks = new ConflatedTicks(
+                workload, schedule, IntStream.range(0, workload.shape().feeds()), unitNs);
         List<Marks> epochs = new ArrayList<>();
-        for (long endNs = epochMs * 1_000_000L; !feeds.isEmpty(); endNs += epochMs * 1_000_000L) {
-            BitSet changed = new BitSet();
-            for (TickStream feed : List.copyOf(feeds)) {
-                boolean more = true;
-                for (; more && feed.timeNs() < endNs; more = feed.next()) {
-                    changed.set(feed.instrument());
-                    prices[feed.instrument()] = feed.priceCents() * Instruments.CENT;
-                    timesNs[feed.instrument()] = NOON_NS + feed.timeNs() / unitNs * unitNs;
-                }
-                if (!more) {
-                    feeds.remove(feed);
-                }
-            }
-            Marks.Builder marks = new Marks.Builder(0);
-            changed.stream().forEach(id -> {
-                if (marks.size() == Marks.MAX_SIZE) {
-                    epochs.add(marks.build());
-                }
-                marks.add(id, prices[id], timesNs[id]);
-            });
-            epochs.add(marks.build());
+        for (long endNs = epochMs * 1_000_000L; endNs <= schedule.endNs(); endNs += epochMs * 1_000_000L) {
+            epochs.addAll(ticks.until(endNs));
         }
         return epochs;
     }

@@ -12,7 +12,7 @@ public final class Accounts {
     public static final int LARGEST = 0;
 
     private static final String PREFIX = "ACC";
-    private static final int MAX_BOOKS = 64;
+    public static final int MAX_BOOKS = 64;
     private static final String[] BOOK_NAMES = IntStream.range(0, MAX_BOOKS)
             .mapToObj(book -> book == 0 ? "" : "desk-" + book)
             .toArray(String[]::new);
