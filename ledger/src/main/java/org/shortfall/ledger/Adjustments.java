@@ -73,9 +73,7 @@ final class Adjustments implements Section {
     /** Terms as given, unless they are plainly from before a split. */
     Instrument inPresentShares(int id, Instrument given) {
         SplitHistory splits = of(id).splits();
-        return splits == null
-                ? given
-                : splits.inPresentShares(given, instruments.get(id).given());
+        return splits == null ? given : splits.inPresentShares(given, instruments.given(id));
     }
 
     List<Long> inPresentShares(int id, List<Long> gains) {

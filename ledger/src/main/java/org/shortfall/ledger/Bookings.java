@@ -36,8 +36,15 @@ final class Bookings {
     }
 
     Verdict fill(
-            int source, long sequence, int account, int book, int instrument, long quantity, long price, long timeNs) {
-        int fingerprint = fingerprint(account, book, instrument, quantity, price);
+            int source,
+            long sequence,
+            int fingerprint,
+            int account,
+            int book,
+            int instrument,
+            long quantity,
+            long price,
+            long timeNs) {
         Outcome seen = identities.judge(source, sequence, fingerprint);
         if (seen != Outcome.SAVED) {
             return Verdict.ofIdentity(seen, names.sources(), source);
@@ -67,12 +74,18 @@ final class Bookings {
     }
 
     Verdict fill(Fill fill) {
+        int source = names.sources().intern(fill.source());
+        int account = names.accounts().intern(fill.account());
+        int book = names.books().intern(fill.book());
+        int instrument = names.instruments().intern(fill.instrument());
+        int fingerprint = fingerprint(account, book, instrument, fill.quantity(), fill.price());
         return fill(
-                names.sources().intern(fill.source()),
+                source,
                 fill.sequence(),
-                names.accounts().intern(fill.account()),
-                names.books().intern(fill.book()),
-                names.instruments().intern(fill.instrument()),
+                fingerprint,
+                account,
+                book,
+                instrument,
                 fill.quantity(),
                 fill.price(),
                 fill.timeNs());
@@ -161,7 +174,7 @@ final class Bookings {
                 trade.price());
     }
 
-    private static int fingerprint(int account, int book, int instrument, long quantity, long price) {
+    static int fingerprint(int account, int book, int instrument, long quantity, long price) {
         return (int) mix(mix(mix(mix(mix(0, account), book), instrument), quantity), price);
     }
 

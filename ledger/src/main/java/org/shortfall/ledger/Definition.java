@@ -14,13 +14,17 @@ import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
 
 /**
- * All of an instrument but its mark: as the user gave it, with its names resolved, and its scenario vector if it has
- * one. It is stored by hand, as a wide book has a million of them in every snapshot.
+ * All of an instrument but its mark: its terms, the rest of what the user gave, and its scenario vector if it has one.
+ * It is small and is stored by hand, as a wide book has a million of them in memory and in every snapshot.
+ *
+ * @param underlying as given, which {@link Terms} keeps only for an option
  */
 record Definition(
-        Instrument given,
         Terms terms,
-        List<Long> scenarios,
+        long openingPrice,
+        int underlying,
+        @Nullable LocalDate expiry,
+        Gains scenarios,
         @Nullable StandIn standIn) {
     /** The stored code of a kind is its place here. */
     private static final Kind[] KINDS = {Kind.STOCK, Kind.BOND, Kind.FUTURE, Kind.CALL, Kind.PUT, Kind.FX};
@@ -29,56 +33,55 @@ record Definition(
 
     /** Resolves names that have all been interned. */
     static Definition of(Instrument given, List<Long> scenarios, Names instruments, Names feeds) {
-        String underlying = given.underlying();
+        String underlyingName = given.underlying();
+        int underlying = underlyingName == null ? Terms.NO_UNDERLYING : instruments.id(underlyingName);
         Terms terms = Terms.of(
                 given,
-                underlying == null ? Terms.NO_UNDERLYING : instruments.id(underlying),
+                underlying,
                 given.currency().equals(Instrument.BASE_CURRENCY) ? Terms.USD : instruments.id(given.currency()),
                 feeds.id(given.feed()));
-        return new Definition(sharing(given, terms, instruments, feeds), terms, scenarios, null);
+        return new Definition(terms, given.price(), underlying, given.expiry(), Gains.copyOf(scenarios), null);
     }
 
-    /** An equal instrument, made of the names and rates that are kept anyway. A decoded one has its own copy of each. */
-    private static Instrument sharing(Instrument given, Terms terms, Names instruments, Names feeds) {
-        String underlying = given.underlying();
+    /** The instrument as the user gave it. */
+    Instrument given(int id, Names instruments, Names feeds) {
         return new Instrument(
-                instruments.name(instruments.id(given.instrument())),
-                given.kind(),
-                given.price(),
-                given.multiplier(),
-                underlying == null ? null : instruments.name(instruments.id(underlying)),
-                given.strike(),
-                given.expiry(),
-                given.contractMargin(),
+                instruments.name(id),
+                terms.kind(),
+                openingPrice,
+                terms.multiplier(),
+                underlying == Terms.NO_UNDERLYING ? null : instruments.name(underlying),
+                terms.strike(),
+                expiry,
+                terms.contractMargin(),
                 terms.rates(),
-                given.liquidQuantity(),
+                terms.liquidQuantity(),
                 terms.currency() == Terms.USD ? Instrument.BASE_CURRENCY : instruments.name(terms.currency()),
                 feeds.name(terms.feed()));
     }
 
+    Definition withScenarios(List<Long> gains) {
+        return new Definition(terms, openingPrice, underlying, expiry, Gains.copyOf(gains), standIn);
+    }
+
     /** A stand-in follows from {@link Adjustments}, so it is not stored here. */
     Definition withStandIn(@Nullable StandIn mark) {
-        return new Definition(given, terms, scenarios, mark);
+        return new Definition(terms, openingPrice, underlying, expiry, scenarios, mark);
     }
 
-    Listing listing(int id, long mark, long markTimeNs) {
-        return new Listing(id, given, terms.feed(), mark, markTimeNs);
-    }
-
-    void writeTo(ByteWriter out, Names instruments) {
-        String underlying = given.underlying();
-        LocalDate expiry = given.expiry();
-        out.u8(KIND_CODES.indexOf(given.kind())).signed(given.price()).varint(given.multiplier());
-        out.signed(underlying == null || given.kind().isOption() ? terms.underlying() : instruments.id(underlying));
-        out.varint(given.strike()).bool(expiry != null);
+    void writeTo(ByteWriter out) {
+        out.u8(KIND_CODES.indexOf(terms.kind())).signed(openingPrice).varint(terms.multiplier());
+        out.signed(underlying).varint(terms.strike()).bool(expiry != null);
         if (expiry != null) {
             out.signed(expiry.toEpochDay());
         }
-        out.varint(given.contractMargin());
-        writeRates(given.rates(), out);
-        out.varint(Instrument.ALWAYS_LIQUID - given.liquidQuantity());
+        out.varint(terms.contractMargin());
+        writeRates(terms.rates(), out);
+        out.varint(Instrument.ALWAYS_LIQUID - terms.liquidQuantity());
         out.signed(terms.currency()).varint(terms.feed()).varint(scenarios.size());
-        scenarios.forEach(out::signed);
+        for (int point = 0; point < scenarios.size(); point++) {
+            out.signed(scenarios.at(point));
+        }
     }
 
     static Definition read(int id, ByteReader in, Names instruments, Names feeds) {
@@ -99,7 +102,7 @@ record Definition(
         for (long count = in.varint(); count > 0; count--) {
             scenarios.add(in.signed());
         }
-        return of(given, Gains.copyOf(scenarios), instruments, feeds);
+        return of(given, scenarios, instruments, feeds);
     }
 
     private static Optional<String> readName(ByteReader in, Names instruments) {

@@ -44,7 +44,7 @@ final class Definitions {
             return Suspense.FULL;
         }
         state.feeds.intern(given.feed());
-        if (old != null && old.given().equals(given) && !suspense.holdsLike(given)) {
+        if (old != null && instruments.given(id).equals(given) && !suspense.holdsLike(given)) {
             return Verdict.DUPLICATE;
         }
         suspense.supersede(given);

@@ -9,8 +9,12 @@ import org.shortfall.margin.Market;
 public final class FrozenMarket implements Market {
     private final @Nullable Definition[] definitions;
     private final LatestTicks ticks;
+    private final Names names;
+    private final Names feeds;
 
-    FrozenMarket(@Nullable Definition[] definitions, LatestTicks ticks) {
+    FrozenMarket(@Nullable Definition[] definitions, LatestTicks ticks, Names names, Names feeds) {
+        this.names = names;
+        this.feeds = feeds;
         this.definitions = definitions;
         this.ticks = ticks;
     }
@@ -32,21 +36,23 @@ public final class FrozenMarket implements Market {
 
     /** The defined instruments, by id. */
     public List<Listing> catalogue() {
-        return IntStream.range(0, size())
+        return IntStream.range(0, definitions.length)
                 .filter(this::isListed)
                 .mapToObj(this::entry)
                 .toList();
     }
 
-    int size() {
-        return definitions.length;
-    }
-
     Listing entry(int instrument) {
-        return definition(instrument).listing(instrument, ticks.price(instrument), ticks.timeNs(instrument));
+        Definition definition = definition(instrument);
+        return new Listing(
+                instrument,
+                definition.given(instrument, names, feeds),
+                definition.terms().feed(),
+                ticks.price(instrument),
+                ticks.timeNs(instrument));
     }
 
-    Definition definition(int instrument) {
+    private Definition definition(int instrument) {
         Definition definition = isListed(instrument) ? definitions[instrument] : null;
         if (definition == null) {
             throw new IllegalArgumentException("instrument " + instrument + " is not defined");

@@ -1,13 +1,13 @@
 package org.shortfall.ledger;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Quote;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
-import org.shortfall.margin.Market;
 import org.shortfall.margin.Terms;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
@@ -22,8 +22,11 @@ final class Instruments implements Section {
     private final Effects effects;
     private @Nullable Definition[] definitions = new Definition[0];
     private final LatestTicks ticks = new LatestTicks();
+
+    /** Which have a definition. Every fill and mark asks, and this much stays in the cache. */
+    private final BitSet listed = new BitSet();
+
     private boolean definitionsShared;
-    private int count;
 
     @SuppressWarnings("unused") // Written so that the compiler keeps the reads that fetch memory ahead.
     private long touched;
@@ -37,14 +40,14 @@ final class Instruments implements Section {
     }
 
     int count() {
-        return count;
+        return listed.cardinality();
     }
 
     /** May be called from any thread. */
     @Nullable
     Instrument publishedTerms(int id) {
         Definition definition = find(published, id);
-        return definition == null ? null : definition.given();
+        return definition == null ? null : definition.given(id, names, feeds);
     }
 
     @Nullable
@@ -61,8 +64,13 @@ final class Instruments implements Section {
         return Objects.requireNonNull(find(id));
     }
 
+    /** For an instrument that is listed. */
+    Instrument given(int id) {
+        return get(id).given(id, names, feeds);
+    }
+
     boolean isListed(int id) {
-        return find(id) != null;
+        return id >= 0 && listed.get(id);
     }
 
     int currencyId(String currency) {
@@ -96,13 +104,13 @@ final class Instruments implements Section {
         if (old == null || ticks.timeNs(id) == Listing.NEVER_TICKED || refusesPrice(id, ticks.price(id))) {
             ticks.set(id, given.price(), Listing.NEVER_TICKED);
         }
-        effects.listed(definition.listing(id, ticks.price(id), ticks.timeNs(id)), definition.terms());
+        effects.listed(presentMarket().entry(id), definition.terms());
         restoreStandIn(id);
     }
 
     void setScenarios(int id, Definition old, List<Long> gains) {
-        put(id, new Definition(old.given(), old.terms(), gains, old.standIn()));
-        effects.scenarios(id, gains);
+        put(id, old.withScenarios(gains));
+        effects.scenarios(id, get(id).scenarios());
     }
 
     private void put(int id, Definition definition) {
@@ -112,7 +120,7 @@ final class Instruments implements Section {
             definitions = definitions.clone();
         }
         definitionsShared = false;
-        count += definitions[id] == null ? 1 : 0;
+        listed.set(id);
         definitions[id] = definition;
         published = definitions;
     }
@@ -126,7 +134,7 @@ final class Instruments implements Section {
 
     /** After a tick record was taken. */
     void announceTick(int id) {
-        effects.ticked(get(id).listing(id, ticks.price(id), ticks.timeNs(id)));
+        effects.ticked(presentMarket().entry(id));
         restoreStandIn(id);
     }
 
@@ -156,11 +164,10 @@ final class Instruments implements Section {
     }
 
     /** Reads ahead what applying these will need, in a loop so short that the processor overlaps its waits for memory. */
-    void fetch(Marks marks) {
+    void fetch(Marks marks, int fromRow, int toRow) {
         long sum = 0;
-        for (int row = 0; row < marks.size(); row++) {
-            int id = marks.instrument(row);
-            sum += isListed(id) ? ticks.timeNs(id) : 0;
+        for (int row = fromRow; row < toRow; row++) {
+            sum += ticks.price(marks.instrument(row)) + ticks.timeNs(marks.instrument(row));
         }
         touched = sum;
     }
@@ -174,25 +181,30 @@ final class Instruments implements Section {
     }
 
     /** Shares the arrays, so it holds only until the next input. */
-    Market presentMarket() {
-        return new FrozenMarket(definitions, ticks);
+    FrozenMarket presentMarket() {
+        return new FrozenMarket(definitions, ticks, names, feeds);
     }
 
     FrozenMarket frozenMarket() {
         definitionsShared = true;
-        return new FrozenMarket(definitions, ticks.copy());
+        return new FrozenMarket(definitions, ticks.copy(), names, feeds);
     }
 
     @Override
     public Items freeze() {
-        FrozenMarket market = frozenMarket();
-        return new Items(market.size(), (out, id) -> {
-            if (market.isListed(id)) {
-                Listing listing = market.entry(id);
-                out.varint(id).signed(listing.mark()).i64(listing.markTimeNs());
-                market.definition(id).writeTo(out, names);
-            }
-        });
+        definitionsShared = true;
+        @Nullable Definition[] frozen = definitions;
+        LatestTicks marks = ticks.lend();
+        return new Items(
+                frozen.length,
+                (out, id) -> {
+                    Definition definition = frozen[id];
+                    if (definition != null) {
+                        definition.writeTo(
+                                out.varint(id).signed(marks.price(id)).i64(marks.timeNs(id)));
+                    }
+                },
+                ticks::endLoan);
     }
 
     @Override
@@ -203,7 +215,7 @@ final class Instruments implements Section {
         Definition definition = Definition.read(id, item, names, feeds);
         put(id, definition);
         ticks.set(id, mark, timeNs);
-        effects.listed(definition.listing(id, mark, timeNs), definition.terms());
+        effects.listed(presentMarket().entry(id), definition.terms());
         if (!definition.scenarios().isEmpty()) {
             effects.scenarios(id, definition.scenarios());
         }

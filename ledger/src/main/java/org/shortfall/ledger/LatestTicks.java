@@ -1,55 +1,49 @@
 package org.shortfall.ledger;
 
-import java.util.Arrays;
-import java.util.BitSet;
+import org.shortfall.ledger.snapshot.Pages;
 
-/**
- * Each instrument's latest price and its time. They lie in small pages, which a copy shares until they are next written,
- * so that copying a million instruments does not hold up the front.
- */
+/** Each instrument's latest price and its time, side by side. */
 final class LatestTicks {
-    private static final int PAGE_INSTRUMENTS = 32;
+    private static final int PAGE_BITS = 9;
 
-    private long[][] pages;
-    private final BitSet unshared = new BitSet();
+    private final Pages pages;
 
     LatestTicks() {
-        this(new long[0][]);
+        this(new Pages(2 << PAGE_BITS));
     }
 
-    private LatestTicks(long[][] pages) {
+    private LatestTicks(Pages pages) {
         this.pages = pages;
     }
 
     long price(int id) {
-        return pages[id / PAGE_INSTRUMENTS][slot(id)];
+        return pages.read(id >>> PAGE_BITS)[slot(id)];
     }
 
     long timeNs(int id) {
-        return pages[id / PAGE_INSTRUMENTS][slot(id) + 1];
+        return pages.read(id >>> PAGE_BITS)[slot(id) + 1];
     }
 
     void set(int id, long price, long timeNs) {
-        int page = id / PAGE_INSTRUMENTS;
-        if (page >= pages.length) {
-            int oldLength = pages.length;
-            pages = Arrays.copyOf(pages, page + page / 4 + 1);
-            Arrays.fill(pages, oldLength, pages.length, new long[2 * PAGE_INSTRUMENTS]);
-        }
-        if (!unshared.get(page)) {
-            unshared.set(page);
-            pages[page] = pages[page].clone();
-        }
-        pages[page][slot(id)] = price;
-        pages[page][slot(id) + 1] = timeNs;
+        long[] page = pages.write(id >>> PAGE_BITS);
+        page[slot(id)] = price;
+        page[slot(id) + 1] = timeNs;
     }
 
     LatestTicks copy() {
-        unshared.clear();
-        return new LatestTicks(pages.clone());
+        return new LatestTicks(pages.copy());
+    }
+
+    /** A copy that may be read until {@link #endLoan}. */
+    LatestTicks lend() {
+        return new LatestTicks(pages.lend());
+    }
+
+    void endLoan() {
+        pages.endLoan();
     }
 
     private static int slot(int id) {
-        return 2 * (id % PAGE_INSTRUMENTS);
+        return 2 * (id & ((1 << PAGE_BITS) - 1));
     }
 }

@@ -27,6 +27,7 @@ final class PostingsApplier {
         int[] books = ids(postings, NameSpace.BOOK);
         int[] instruments = ids(postings, NameSpace.INSTRUMENT);
         int[] sources = fills ? ids(postings, NameSpace.SOURCE) : accounts;
+        int[] fingerprints = fills ? fingerprints(postings, accounts, books, instruments) : accounts;
         for (int row = 0; row < postings.size(); row++) {
             progress.nextInput();
             Verdict verdict;
@@ -36,6 +37,7 @@ final class PostingsApplier {
                 verdict = bookings.fill(
                         sources[row],
                         postings.sequence(row),
+                        fingerprints[row],
                         accounts[row],
                         books[row],
                         instruments[row],
@@ -50,6 +52,16 @@ final class PostingsApplier {
             }
             verdicts.set(row, verdict, accounts[row]);
         }
+    }
+
+    /** Each is a long chain of multiplications. In a loop of their own, those of many rows overlap. */
+    private static int[] fingerprints(Postings fills, int[] accounts, int[] books, int[] instruments) {
+        int[] fingerprints = new int[fills.size()];
+        for (int row = 0; row < fingerprints.length; row++) {
+            fingerprints[row] = Bookings.fingerprint(
+                    accounts[row], books[row], instruments[row], fills.quantity(row), fills.price(row));
+        }
+        return fingerprints;
     }
 
     /** A column's ids, with each literal added to the table once, and {@link Names#UNKNOWN} for an id past its end. */

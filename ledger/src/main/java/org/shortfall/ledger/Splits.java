@@ -13,6 +13,7 @@ import org.shortfall.ledger.actions.Ratio;
 import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.margin.Terms;
+import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.PriceOverride;
@@ -156,18 +157,19 @@ final class Splits {
 
     private void convert(int id, Split split) {
         Definition old = instruments.get(id);
+        Instrument given = instruments.given(id);
         Adjustment adjustment = adjustments.of(id);
         PriceOverride override = adjustment.override();
         Conversion conversion = new Conversion(
                 new Ratio(split.newShares(), split.oldShares()),
                 split.effectiveNs(),
                 state.progress.position(),
-                old.given(),
+                given,
                 old.scenarios(),
                 override != null && override.timeNs() < split.effectiveNs() ? adjustment.mark(0) : null);
         SplitHistory history =
                 Objects.requireNonNullElse(adjustment.splits(), SplitHistory.starting(instruments.latestTick(id)));
-        instruments.define(id, conversion.terms(old.given()));
+        instruments.define(id, conversion.terms(given));
         if (!old.scenarios().isEmpty()) {
             instruments.setScenarios(id, instruments.get(id), conversion.ratio().scenarios(old.scenarios()));
         }

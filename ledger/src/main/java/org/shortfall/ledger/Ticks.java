@@ -10,6 +10,9 @@ import org.shortfall.protocol.Marks;
 
 /** Applies ticks, whether they come as records or in epochs. */
 final class Ticks {
+    /** So few that what is fetched for them is still in the nearest cache when it is used. */
+    private static final int MARKS_AT_ONCE = 256;
+
     private final Names names;
     private final Instruments instruments;
     private final Adjustments adjustments;
@@ -52,7 +55,6 @@ final class Ticks {
             adjustments.undateAfter(afterNs);
         }
         Marks changed = epoch.marks();
-        instruments.fetch(changed);
         // Splits go first: the marks below are buffered, and one of them must not land on top of a converted mark.
         splits.epochAt(epoch.timeNs());
         for (int row = 0; row < changed.size() && splits.anyToCome(); row++) {
@@ -60,7 +62,14 @@ final class Ticks {
                 splits.reach(changed.instrument(row), changed.timeNs(row));
             }
         }
-        for (int row = 0; row < changed.size(); row++) {
+        for (int from = 0; from < changed.size(); from += MARKS_AT_ONCE) {
+            mark(changed, from, Math.min(changed.size(), from + MARKS_AT_ONCE));
+        }
+    }
+
+    private void mark(Marks changed, int fromRow, int toRow) {
+        instruments.fetch(changed, fromRow, toRow);
+        for (int row = fromRow; row < toRow; row++) {
             if (isUsable(changed, row)) {
                 mark(changed.instrument(row), changed.price(row), changed.timeNs(row));
             }

@@ -1,12 +1,11 @@
 package org.shortfall.ledger.actions;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.shortfall.ledger.snapshot.Items;
+import org.shortfall.ledger.snapshot.Pages;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
@@ -26,19 +25,22 @@ public final class RecentFills implements Section {
     /** A fill dated further past the shard's time than this is misdated, and must not block splits for ever. */
     private static final long CREDIBLE_LEAD_NS = 60_000_000_000L;
 
-    private final Deque<long[]> fullPages = new ArrayDeque<>();
-    private long[] page = new long[WIDTH * PAGE_FILLS];
+    private static final int RING_PAGES = KEPT / PAGE_FILLS + 1;
+    private static final int FORGOTTEN_PAGE_BITS = 10;
+    private static final int FORGOTTEN_IN_PAGE = 1 << FORGOTTEN_PAGE_BITS;
+
+    /** The full pages, and after them the one being written. */
+    private final Pages ring = new Pages(WIDTH * PAGE_FILLS);
+
+    private final Pages forgottenUntilNs = new Pages(FORGOTTEN_IN_PAGE);
+    private int fullPages;
+    private int page;
     private int end;
-
-    /** This many of the oldest pages may still be read by a snapshot. */
-    private int frozenPages;
-
-    private long[] forgottenUntilNs = new long[0];
 
     public record Trade(int account, int book, int instrument, long quantity, long price, long timeNs) {}
 
     public void add(int account, int book, int instrument, long quantity, long price, long timeNs, long nowNs) {
-        long[] rows = page;
+        long[] rows = ring.write(page);
         rows[end] = account;
         rows[end + 1] = book;
         rows[end + INSTRUMENT] = instrument;
@@ -47,43 +49,36 @@ public final class RecentFills implements Section {
         rows[end + TIME] = timeNs;
         end += WIDTH;
         if (end == rows.length) {
-            turnPage(
-                    fullPages.size() < KEPT / PAGE_FILLS
-                            ? new long[rows.length]
-                            : forgetOldest(nowNs + CREDIBLE_LEAD_NS));
+            turnPage(nowNs + CREDIBLE_LEAD_NS);
         }
     }
 
-    private void turnPage(long[] next) {
-        fullPages.add(page);
-        page = next;
+    private void turnPage(long limitNs) {
+        page = (page + 1) % RING_PAGES;
         end = 0;
-    }
-
-    /** Returns a page to write on. Pages live long enough to be promoted, so new ones would burden the collector. */
-    private long[] forgetOldest(long limitNs) {
-        long[] rows = fullPages.removeFirst();
-        for (int at = 0; at < rows.length; at += WIDTH) {
-            int instrument = (int) rows[at + INSTRUMENT];
-            noteForgotten(instrument, Math.min(rows[at + TIME], limitNs));
+        if (fullPages < RING_PAGES - 1) {
+            fullPages++;
+            return;
         }
-        if (frozenPages == 0) {
-            return rows;
+        long[] oldest = ring.read(page);
+        for (int at = 0; at < oldest.length; at += WIDTH) {
+            noteForgotten((int) oldest[at + INSTRUMENT], Math.min(oldest[at + TIME], limitNs));
         }
-        frozenPages--;
-        return new long[rows.length];
     }
 
     private void noteForgotten(int instrument, long timeNs) {
-        if (instrument >= forgottenUntilNs.length) {
-            forgottenUntilNs = Arrays.copyOf(forgottenUntilNs, instrument + instrument / 4 + 16);
-        }
-        forgottenUntilNs[instrument] = Math.max(forgottenUntilNs[instrument], timeNs);
+        long[] timesNs = forgottenUntilNs.write(instrument >>> FORGOTTEN_PAGE_BITS);
+        int at = instrument & (FORGOTTEN_IN_PAGE - 1);
+        timesNs[at] = Math.max(timesNs[at], timeNs);
     }
 
     /** The latest time of an instrument's fills that are no longer kept, or 0. */
     public long forgottenUntilNs(int instrument) {
-        return instrument < forgottenUntilNs.length ? forgottenUntilNs[instrument] : 0;
+        return timeNs(forgottenUntilNs, instrument);
+    }
+
+    private static long timeNs(Pages forgotten, int instrument) {
+        return forgotten.read(instrument >>> FORGOTTEN_PAGE_BITS)[instrument & (FORGOTTEN_IN_PAGE - 1)];
     }
 
     public List<Trade> since(long timeNs, IntPredicate instruments) {
@@ -105,26 +100,36 @@ public final class RecentFills implements Section {
         return found;
     }
 
+    /** Oldest first. They hold until the next fill, or while the ring is lent. */
     private List<long[]> pages() {
-        List<long[]> pages = new ArrayList<>(fullPages);
-        pages.add(Arrays.copyOf(page, end));
+        List<long[]> pages = new ArrayList<>();
+        for (int age = fullPages; age > 0; age--) {
+            pages.add(ring.read(Math.floorMod(page - age, RING_PAGES)));
+        }
+        pages.add(Arrays.copyOf(ring.read(page), end));
         return pages;
     }
 
     /** An item is a page of fills or an instrument's forgotten time, and its first byte says which. */
     @Override
     public Items freeze() {
-        frozenPages = fullPages.size();
+        ring.lend();
         List<long[]> pages = pages();
-        long[] forgotten = forgottenUntilNs.clone();
-        return new Items(pages.size() + forgotten.length, (out, index) -> {
-            int instrument = index - pages.size();
-            if (instrument < 0) {
-                write(pages.get(index), out.bool(true));
-            } else if (forgotten[instrument] != 0) {
-                out.bool(false).varint(instrument).i64(forgotten[instrument]);
-            }
-        });
+        Pages forgotten = forgottenUntilNs.lend();
+        return new Items(
+                pages.size() + forgotten.count() * FORGOTTEN_IN_PAGE,
+                (out, index) -> {
+                    int instrument = index - pages.size();
+                    if (instrument < 0) {
+                        write(pages.get(index), out.bool(true));
+                    } else if (timeNs(forgotten, instrument) != 0) {
+                        out.bool(false).varint(instrument).i64(timeNs(forgotten, instrument));
+                    }
+                },
+                () -> {
+                    ring.endLoan();
+                    forgottenUntilNs.endLoan();
+                });
     }
 
     private static void write(long[] rows, ByteWriter out) {
@@ -148,16 +153,17 @@ public final class RecentFills implements Section {
     }
 
     private void readPage(ByteReader in) {
+        long[] rows = ring.write(page);
         long[] column = new long[in.count("fills in a page", PAGE_FILLS)];
         for (int field = 0; field < WIDTH && column.length > 0; field++) {
             in.column(column, column.length);
             for (int row = 0; row < column.length; row++) {
-                page[row * WIDTH + field] = column[row];
+                rows[row * WIDTH + field] = column[row];
             }
         }
         end = column.length * WIDTH;
-        if (end == page.length) {
-            turnPage(new long[page.length]);
+        if (end == rows.length) {
+            turnPage(Long.MAX_VALUE);
         }
     }
 }

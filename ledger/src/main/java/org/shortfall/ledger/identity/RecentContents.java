@@ -1,9 +1,8 @@
 package org.shortfall.ledger.identity;
 
-import java.util.HashMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 import org.shortfall.ledger.snapshot.Items;
+import org.shortfall.ledger.snapshot.Pages;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
@@ -19,113 +18,143 @@ final class RecentContents implements Section {
     static final int PAGES = 32_768;
     private static final int PAGE_BITS = 6;
     private static final int CACHED_SOURCES = 256;
+    private static final int ABSENT = PageSlots.ABSENT;
 
-    private record Key(int source, long number) {}
-
-    /** A fingerprint never changes once it is present, so a snapshot can share the page. */
-    private static final class Page {
-        final Key key;
-        final int[] fingerprints = new int[Long.SIZE];
-        long serial;
-
-        Page(Key key) {
-            this.key = key;
-        }
-    }
+    // The queue is a ring of slots. Each holds its page's source plus one, or 0 if vacant; the page's number; a mask of
+    // the fingerprints present; and those, two to a long.
+    private static final int OWNER = 0;
+    private static final int NUMBER = 1;
+    private static final int MASK = 2;
+    private static final int FINGERPRINTS = 3;
+    private static final int WIDTH = FINGERPRINTS + Long.SIZE / 2;
+    private static final int BLOCK_BITS = 6;
 
     final ForgottenPages forgotten = new ForgottenPages();
 
-    private final Map<Key, Page> pages = new HashMap<>();
-    private final @Nullable Page[] latestOfSource = new Page[CACHED_SOURCES];
-    // The queue is a ring, with each page's mask of present fingerprints beside it, so that two copies freeze it.
-    private final @Nullable Page[] ring = new Page[PAGES];
-    private final long[] masks = new long[PAGES];
+    private final Pages ring = new Pages(WIDTH << BLOCK_BITS);
+    private final PageSlots slots = new PageSlots();
+
+    /** Only guesses, which are checked against the ring. */
+    private final int[] latestSlotOfSource = new int[CACHED_SOURCES];
+
     private long latestSerial;
 
     /** Whether the identity is remembered with another fingerprint. */
     boolean differs(int source, long sequence, int fingerprint) {
-        Page page = find(source, sequence >>> PAGE_BITS);
-        int index = (int) sequence & (Long.SIZE - 1);
-        return page != null && (masks[slot(page.serial)] & 1L << index) != 0 && page.fingerprints[index] != fingerprint;
+        int slot = find(source, sequence >>> PAGE_BITS);
+        return has(slot, sequence) && fingerprint(ring.read(block(slot)), start(slot), index(sequence)) != fingerprint;
     }
 
     /** Whether it is certain that the identity was never put here. */
     boolean neverHad(int source, long sequence) {
-        Page page = find(source, sequence >>> PAGE_BITS);
-        boolean present = page != null && (masks[slot(page.serial)] & 1L << (sequence & (Long.SIZE - 1))) != 0;
-        return !present && !forgotten.mayInclude(source, sequence >>> PAGE_BITS);
+        return !has(find(source, sequence >>> PAGE_BITS), sequence)
+                && !forgotten.mayInclude(source, sequence >>> PAGE_BITS);
     }
 
     void put(int source, long sequence, int fingerprint) {
-        Page page = find(source, sequence >>> PAGE_BITS);
-        if (page == null) {
-            page = new Page(new Key(source, sequence >>> PAGE_BITS));
-            latestOfSource[source % CACHED_SOURCES] = page;
-            enqueue(page, latestSerial + 1, 0);
-        } else if (latestSerial - page.serial >= PAGES / 2) {
-            ring[slot(page.serial)] = null;
-            enqueue(page, latestSerial + 1, masks[slot(page.serial)]);
+        int slot = find(source, sequence >>> PAGE_BITS);
+        if (slot == ABSENT) {
+            slot = enqueue(source, sequence >>> PAGE_BITS, latestSerial + 1);
+        } else if (slot(latestSerial - slot) >= PAGES / 2) {
+            slot = moveToBack(slot, source, sequence >>> PAGE_BITS);
         }
-        int index = (int) sequence & (Long.SIZE - 1);
-        masks[slot(page.serial)] |= 1L << index;
-        page.fingerprints[index] = fingerprint;
+        set(slot, index(sequence), fingerprint);
     }
 
-    private @Nullable Page find(int source, long number) {
-        Page page = latestOfSource[source % CACHED_SOURCES];
-        if (page == null || page.key.number != number || page.key.source != source) {
-            page = pages.get(new Key(source, number));
-            latestOfSource[source % CACHED_SOURCES] = page;
-        }
-        return page;
+    private boolean has(int slot, long sequence) {
+        return slot != ABSENT && (ring.read(block(slot))[start(slot) + MASK] >>> index(sequence) & 1) != 0;
     }
 
-    private void enqueue(Page page, long serial, long mask) {
-        Page dropped = ring[slot(serial)];
-        if (dropped != null) {
-            pages.remove(dropped.key);
-            forgotten.add(dropped.key.source, dropped.key.number);
-            latestOfSource[dropped.key.source % CACHED_SOURCES] = null;
+    private void set(int slot, int index, int fingerprint) {
+        long[] cells = ring.write(block(slot));
+        int at = start(slot) + FINGERPRINTS + (index >>> 1);
+        int shift = (index & 1) * Integer.SIZE;
+        cells[start(slot) + MASK] |= 1L << index;
+        cells[at] = (cells[at] & ~(0xFFFF_FFFFL << shift)) | Integer.toUnsignedLong(fingerprint) << shift;
+    }
+
+    private static int fingerprint(long[] cells, int start, int index) {
+        return (int) (cells[start + FINGERPRINTS + (index >>> 1)] >>> ((index & 1) * Integer.SIZE));
+    }
+
+    private int find(int source, long number) {
+        int slot = latestSlotOfSource[source & (CACHED_SOURCES - 1)];
+        long[] cells = ring.read(block(slot));
+        if (cells[start(slot) + OWNER] == source + 1L && cells[start(slot) + NUMBER] == number) {
+            return slot;
         }
+        return slots.get(source, number);
+    }
+
+    private int moveToBack(int from, int source, long number) {
+        long[] cells = ring.write(block(from));
+        long[] content = Arrays.copyOfRange(cells, start(from) + MASK, start(from) + WIDTH);
+        cells[start(from) + OWNER] = 0;
+        int to = enqueue(source, number, latestSerial + 1);
+        System.arraycopy(content, 0, ring.write(block(to)), start(to) + MASK, content.length);
+        return to;
+    }
+
+    /** Returns the slot, where the page is empty. */
+    private int enqueue(int source, long number, long serial) {
+        int slot = slot(serial);
+        long[] cells = ring.write(block(slot));
+        int start = start(slot);
+        if (cells[start + OWNER] != 0) {
+            int droppedSource = (int) (cells[start + OWNER] - 1);
+            slots.remove(droppedSource, cells[start + NUMBER]);
+            forgotten.add(droppedSource, cells[start + NUMBER]);
+        }
+        cells[start + OWNER] = source + 1L;
+        cells[start + NUMBER] = number;
+        cells[start + MASK] = 0;
+        slots.put(source, number, slot);
+        latestSlotOfSource[source & (CACHED_SOURCES - 1)] = slot;
         latestSerial = serial;
-        page.serial = serial;
-        pages.put(page.key, page);
-        ring[slot(serial)] = page;
-        masks[slot(serial)] = mask;
+        return slot;
+    }
+
+    private static int index(long sequence) {
+        return (int) sequence & (Long.SIZE - 1);
     }
 
     private static int slot(long serial) {
         return (int) serial & (PAGES - 1);
     }
 
-    @Override
-    public Items freeze() {
-        @Nullable Page[] frozenRing = ring.clone();
-        long[] frozenMasks = masks.clone();
-        int count = (int) Math.min(latestSerial, PAGES);
-        long oldestSerial = latestSerial - count + 1;
-        return new Items(count, (out, index) -> {
-            long serial = oldestSerial + index;
-            Page page = frozenRing[slot(serial)];
-            if (page != null) {
-                write(page, serial, frozenMasks[slot(serial)], out);
-            }
-        });
+    private static int block(int slot) {
+        return slot >>> BLOCK_BITS;
     }
 
-    private static void write(Page page, long serial, long mask, ByteWriter out) {
-        out.varint(page.key.source).varint(page.key.number).varint(serial).i64(mask);
-        for (long rest = mask; rest != 0; rest &= rest - 1) {
-            out.i32(page.fingerprints[Long.numberOfTrailingZeros(rest)]);
+    private static int start(int slot) {
+        return (slot & ((1 << BLOCK_BITS) - 1)) * WIDTH;
+    }
+
+    @Override
+    public Items freeze() {
+        Pages frozen = ring.lend();
+        int count = (int) Math.min(latestSerial, PAGES);
+        long oldestSerial = latestSerial - count + 1;
+        return new Items(count, (out, index) -> write(frozen, oldestSerial + index, out), ring::endLoan);
+    }
+
+    private static void write(Pages frozen, long serial, ByteWriter out) {
+        long[] cells = frozen.read(block(slot(serial)));
+        int start = start(slot(serial));
+        if (cells[start + OWNER] != 0) {
+            out.varint(cells[start + OWNER] - 1).varint(cells[start + NUMBER]).varint(serial);
+            out.i64(cells[start + MASK]);
+            for (long rest = cells[start + MASK]; rest != 0; rest &= rest - 1) {
+                out.i32(fingerprint(cells, start, Long.numberOfTrailingZeros(rest)));
+            }
         }
     }
 
     @Override
     public void restore(ByteReader item) {
-        Page page = new Page(new Key((int) item.varint(), item.varint()));
-        enqueue(page, item.varint(), item.i64());
-        for (long rest = masks[slot(page.serial)]; rest != 0; rest &= rest - 1) {
-            page.fingerprints[Long.numberOfTrailingZeros(rest)] = item.i32();
+        int slot = enqueue((int) item.varint(), item.varint(), item.varint());
+        for (long rest = item.i64(); rest != 0; rest &= rest - 1) {
+            set(slot, Long.numberOfTrailingZeros(rest), item.i32());
         }
     }
 }

@@ -31,14 +31,18 @@ final class SequenceSet {
     private long latestKey;
     private @Nullable Container latestBlock;
 
+    /** No number in a block is higher. Most new ones are, and so need no search. */
+    private long highestAdded = -1;
+
     boolean contains(long number) {
-        Container block = block(number >>> BLOCK_BITS);
+        Container block = number > highestAdded ? null : block(number >>> BLOCK_BITS);
         return (block != null && block.contains((char) number)) || settled.contains(number);
     }
 
     @SuppressWarnings("ReferenceEquality") // A container that outgrows its kind returns its replacement.
     void add(long number) {
         long key = number >>> BLOCK_BITS;
+        highestAdded = Math.max(highestAdded, number);
         Container before = block(key);
         Container after = (before == null ? new ArrayContainer() : before).add((char) number);
         if (after != before) {
@@ -97,7 +101,9 @@ final class SequenceSet {
         for (long count = in.varint(); count > 0; count--) {
             long key = in.varint();
             int size = in.count("the size of a block of numbers", BLOCK_SIZE);
-            blocks.put(key, size <= MOST_LISTED ? readList(in, size) : readBitmap(in, size));
+            Container block = size <= MOST_LISTED ? readList(in, size) : readBitmap(in, size);
+            blocks.put(key, block);
+            highestAdded = Math.max(highestAdded, key << BLOCK_BITS | block.last());
         }
     }
 

@@ -28,6 +28,7 @@ public final class FrozenSections {
         Frozen section = unwritten.element();
         if (index == section.items.count()) {
             section.chunks.flush();
+            section.items.release().run();
             unwritten.remove();
             index = 0;
             return 0;

@@ -2,6 +2,9 @@ package org.shortfall.ledger.identity;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.protocol.ByteReader;
@@ -30,6 +33,36 @@ class RecentContentsTest {
 
             assertThat(contents.differs(0, 2, 23)).as("age %d", age).isTrue();
             assertThat(contents.differs(0, 2, 22)).isFalse();
+        }
+    }
+
+    /** The model is the rule itself: a queue of pages, and a page in its older half goes to the back when written. */
+    @Test
+    void itRemembersAndForgetsExactlyAsAPlainQueueOfPagesDoes() {
+        record Page(int source, long number) {}
+        Map<Page, Long> serials = new HashMap<>();
+        Map<Page, Map<Long, Integer>> fingerprints = new HashMap<>();
+        Random random = new Random(1);
+        long latestSerial = 0;
+        for (int step = 0; step < 200_000; step++) {
+            // These sources share their place in the cache of latest pages.
+            int source = 256 * random.nextInt(3);
+            long sequence = random.nextInt(RecentContents.PAGES / 2) * 64L + random.nextInt(3) * 31L;
+            Page page = new Page(source, sequence / 64);
+            long age = latestSerial - serials.getOrDefault(page, (long) -RecentContents.PAGES);
+            if (age >= RecentContents.PAGES) {
+                fingerprints.remove(page);
+            }
+            Map<Long, Integer> known = fingerprints.computeIfAbsent(page, _ -> new HashMap<>());
+            int fingerprint = known.getOrDefault(sequence, random.nextInt());
+            assertThat(contents.differs(source, sequence, fingerprint)).isFalse();
+            assertThat(contents.differs(source, sequence, ~fingerprint)).isEqualTo(known.containsKey(sequence));
+            if (known.putIfAbsent(sequence, fingerprint) == null) {
+                contents.put(source, sequence, fingerprint);
+                if (age >= RecentContents.PAGES / 2) {
+                    serials.put(page, ++latestSerial);
+                }
+            }
         }
     }
 
