@@ -59,3 +59,35 @@ excess halves every 5 s. A silence over 500 ms counts as a real outage and teach
 the next. The cost is that a failover just after a hiccup is slower by the excess.
 
 All this needs a channel for heartbeats and votes that never waits for a retransmission.
+
+## Pledges
+
+On real machines a busy host paused a leader for over 42 ms three times in 20 minutes, and each pause cost an election. By
+the table above, every millisecond more of patience is a millisecond more of gap.
+
+But the election itself takes a far round trip, in which the old leader's return was no longer of any use: C's vote had
+raised the term. B holds that vote only after 78 ms of silence, so until then nothing need be decided.
+
+| Option | Pause outlived | Gap at B | Verdict |
+|---|---|---|---|
+| Wait 82 ms, then elect | 82 | 158, by arithmetic | Leaves little of the 200 ms, or of the far site's freshness |
+| B sends a new term's entries with its canvass | 82 | 120, by arithmetic | Not built. Entries and epochs of a term that may never begin, and a new message |
+| C's vote can be given back | 82 | 121 / 125 | Chosen |
+
+After 41 ms the leader is in doubt, and its followers canvass. A vote is then a **pledge**: the voter stores the later term
+but stays in the current one, where it takes no entries and sends no acks. The candidate uses the pledge when its own 82 ms
+are up. If it hears the leader first, it gives that term up for good and says so. That message is an ordinary canvass for the
+term after, so the wire format is unchanged: a node of release 0.1.0 takes a pledge for a vote, and its votes are real ones.
+The release reaches C together with the leader's next message, so a false alarm costs C nothing.
+
+A pledge that is neither used nor released in time becomes a vote, and its term begins. So does one whose candidate
+restarts. I had put that rule in only for progress, and in the model after the two nodes hear each other's terms. Spin found
+a candidate that wins, restarts on an old disk, hears the voter's old term, and follows the leader that it had deposed. The
+voter must enter the term first. The Java did, by the order of its handshake, and now a test says so.
+
+`PledgeTest` pauses the leader for 41 to 70 ms in 300 runs, with and without traffic, and no term ends. The gaps, as median /
+worst, are 121 / 125 at B and 85 / 123 at C. With the longer log at C they are 121 / 165: the worst run is probably one that
+lost a message, which this simulation does not send twice as the transport does.
+
+A leader's proof of being current now names the log's end when its heartbeat left, not when the answer came. With a metro
+site dark, that confirms a read in one far round trip instead of two.

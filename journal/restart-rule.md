@@ -44,18 +44,18 @@ Two things changed from the first sketch:
 
 ## The model
 
-`consensus/spec/check` runs Spin on `sequencer.pml`: 38 s on two cores of a shared machine. The search is exhaustive
+`consensus/spec/check` runs Spin on `sequencer.pml`: 87 s on two cores of a shared machine. The search is exhaustive
 within these bounds. The last term holds only an election.
 
 | Terms | Entries a term | Restarts | States | Result | In `check` |
 |---|---|---|---|---|---|
-| 2 | 2 | any number, with the operator | 9.1M | holds | yes |
-| 3 | 1 | 2 | 5.8M | holds | yes |
-| 3 | 2 | 1 | 10.1M | holds | no |
-| 3 | 1 | 3 | 21.4M | holds | no |
+| 2 | 2 | any number, with the operator | 18.8M | holds | yes |
+| 3 | 1 | 2 | 15.7M | holds | yes |
+| 3 | 2 | 1 | 10.1M | held, before pledges | no |
+| 3 | 1 | 3 | 21.4M | held, before pledges | no |
 
-It catches six planted bugs: counting an unverified vote, counting an unverified ack, acking before the fsync,
-remembering an old boot, no term floor, and no barrier.
+It catches ten planted bugs: counting an unverified vote, counting an unverified ack, acking before the fsync,
+remembering an old boot, no term floor, no barrier, and four in the rules for [pledges](failover.md#pledges).
 
 The first version passed 15M states in a minute without reaching its planted bug. It became tractable by spoiling disks
 only just after a restart, dropping followers' unsynced entries (they have no effect), and ending at the last election.

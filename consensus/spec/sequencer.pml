@@ -6,7 +6,8 @@
  *
  * Whatever was sent stays available to its recipient for ever, or until the recipient meets the sender's next boot,
  * so loss, delay, duplication and reordering need no steps of their own. There are no timers: a node may vote for any
- * peer at any moment, which covers canvassing, ranking and hand-over.
+ * peer at any moment, which covers canvassing, ranking and hand-over. It may also pledge a vote in a later term, and
+ * its candidate may release a pledge that it has not won with.
  *
  * Left out: snapshots, reads, and the nonces of the boot handshake, which is one step here. A new term reaches the
  * disk at once, with all earlier writes. An empty or damaged disk is just an old one that nobody knows about.
@@ -35,6 +36,8 @@ typedef Node {
     unsigned term : 3;
     unsigned unheard : 3;  /* a bit for each peer whose term this boot has yet to hear */
     unsigned unmet : 3;    /* a bit for each peer whose current boot this boot has yet to meet */
+    unsigned pledged : 3;  /* the later term of a pledge that stands, or 0 */
+    unsigned pledgedTo : 2;
     bit spent = true;      /* it may not vote or win in its current term */
     bit verified = true;
     bit leading
@@ -66,8 +69,13 @@ hidden byte i, u, k, copies, prefix;
 #define TERM(t) terms[(t) - 1]
 #define MET(n, p) (!(node[n].unmet & (1 << (p))))
 #define LEADS(n, t) (node[n].leading && node[n].term == (t))
-#define FREE_IN(n, t) (!node[n].unheard && (node[n].term < (t) || (node[n].term == (t) && !node[n].spent)))
-#define FOLLOWS(n, t) (node[n].term == (t) && !node[n].unheard && TERM(t).at[n].barrier > 0)
+#define FREE_IN(n, t) (!node[n].unheard && node[n].pledged < (t) && (node[n].term < (t) || (node[n].term == (t) && !node[n].spent)))
+#ifdef PLEDGER_FOLLOWS
+#define FROZEN(n) false
+#else
+#define FROZEN(n) (node[n].pledged > 0)
+#endif
+#define FOLLOWS(n, t) (node[n].term == (t) && !FROZEN(n) && !node[n].unheard && TERM(t).at[n].barrier > 0)
 #define SUPPORTS(v, n, t) (TERM(t).at[v].voteFor == (n) && TERM(t).at[v].voteLog <= node[n].log)
 
 #ifdef UNVERIFIED_VOTE_COUNTS
@@ -77,7 +85,7 @@ hidden byte i, u, k, copies, prefix;
 #endif
 
 #ifdef UNVERIFIED_ACK_COUNTS
-#define COUNTS(n, t) (node[n].term == (t) && TERM(t).at[n].barrier > 0)
+#define COUNTS(n, t) (node[n].term == (t) && TERM(t).at[n].barrier > 0 && !FROZEN(n))
 #else
 #define COUNTS(n, t) (FOLLOWS(n, t) && node[n].verified)
 #endif
@@ -88,9 +96,20 @@ inline withdrawVote(v, t) {
     TERM(t).at[v].voteVerified = false
 }
 
+inline endPledge(n) {
+    node[n].pledged = 0;
+    node[n].pledgedTo = 0
+}
+
+/* No term is entered below that of a pledge. */
 inline enter(n, t) {
     if
-    :: node[n].term < t -> node[n].term = t; node[n].disk = node[n].log; node[n].spent = false; node[n].leading = false
+    :: node[n].term < t ->
+        node[n].spent = (node[n].pledged >= t);
+        node[n].term = (node[n].pledged >= t -> node[n].pledged : t);
+        node[n].disk = node[n].log;
+        node[n].leading = false;
+        endPledge(n)
     :: else
     fi
 }
@@ -162,6 +181,10 @@ inline settle() {
 inline restart(n) {
     restarts = (RESTARTS > 0 -> restarts + 1 : 0);
     node[n].log = node[n].disk;
+#ifndef PLEDGE_NOT_STORED
+    node[n].term = (node[n].pledged > 0 -> node[n].pledged : node[n].term);
+#endif
+    endPledge(n);
     node[n].spent = true;
     node[n].verified = false;
     node[n].leading = false;
@@ -185,6 +208,12 @@ inline spoil(n, old) {
     badDisk = n;
     node[n].disk = old;
     node[n].log = old
+}
+
+/* p's earlier boot may have won with n's pledge. n enters that term before p can hear n's term. */
+inline honourPledge(n, p) {
+    k = (node[n].pledgedTo == p -> node[n].pledged : 0);
+    enter(n, k)
 }
 
 /* n meets p's current boot: it forgets the earlier ones, and hears p's term. */
@@ -242,9 +271,7 @@ inline takeEntry(n, t) {
 #endif
 }
 
-inline vote(n, p, t) {
-    enter(n, t);
-    node[n].spent = true;
+inline cast(n, p, t) {
     node[n].disk = node[n].log;
     TERM(t).at[n].voteFor = p;
     TERM(t).at[n].voteLog = node[n].log;
@@ -252,6 +279,20 @@ inline vote(n, p, t) {
     settle()
 }
 
+inline vote(n, p, t) {
+    enter(n, t);
+    node[n].spent = true;
+    cast(n, p, t)
+}
+
+inline pledge(n, p, t) {
+    node[n].pledged = t;
+    node[n].pledgedTo = p;
+    cast(n, p, t)
+}
+
+#define MAY_PLEDGE(p) (T > 1 && node[ME].term > 0 && node[ME].term < T && node[ME].spent && !node[ME].leading \
+    && !node[ME].pledged && !node[ME].unheard && MET(ME, p))
 #define MAY_RESTART (RESTARTS == 0 || restarts < RESTARTS)
 #define MAY_SPOIL(n) (node[n].unheard == 7 - (1 << (n)) && (badDisk == NOBODY || badDisk == (n)))
 
@@ -264,6 +305,9 @@ active [3] proctype Machine() {
     :: d_step { node[ME].disk != node[ME].log -> node[ME].disk = node[ME].log; settle() }
     :: d_step { MAY_RESTART -> restart(ME) }
     :: d_step { !MET(ME, NEXT) ->
+#ifndef PLEDGE_OUTLIVES_CANDIDATE
+            honourPledge(ME, NEXT); honourPledge(NEXT, ME);
+#endif
             meet(ME, NEXT); meet(NEXT, ME); setBarrier(ME, NEXT); setBarrier(NEXT, ME); settle() }
 #ifdef OPERATOR
     :: d_step { !node[ME].verified && badDisk != ME -> /* a truthful operator attests */
@@ -287,6 +331,14 @@ active [3 * TERMS] proctype InTerm() {
     do
     :: d_step { FREE_IN(ME, T) && MET(ME, NEXT) && MAY_STAND(NEXT) -> vote(ME, NEXT, T) }
     :: d_step { FREE_IN(ME, T) && MET(ME, OTHER) && MAY_STAND(OTHER) -> vote(ME, OTHER, T) }
+    :: d_step { MAY_PLEDGE(NEXT) -> pledge(ME, NEXT, T) }
+    :: d_step { MAY_PLEDGE(OTHER) -> pledge(ME, OTHER, T) }
+    :: d_step { node[ME].pledged == T -> enter(ME, T); settle() }
+    :: d_step { node[ME].pledged == T && TERM(T).leader != node[ME].pledgedTo ->
+#ifndef RELEASED_PLEDGE_COUNTS
+            withdrawVote(ME, T);
+#endif
+            endPledge(ME); settle() }
     :: d_step { FREE_IN(ME, T) && ((SUPPORTS(NEXT, ME, T) && SUPPORTS(OTHER, ME, T)) || (node[ME].verified
                 && ((SUPPORTS(NEXT, ME, T) && TRUSTED(NEXT, T)) || (SUPPORTS(OTHER, ME, T) && TRUSTED(OTHER, T))))) ->
             assert(TERM(T).leader == NOBODY);
@@ -305,7 +357,8 @@ active [3 * TERMS] proctype InTerm() {
             setBarrier(ME, OTHER);
             settle() }
     :: d_step { LEADS(ME, T) && T < TERMS && COUNT(node[ME].log, T) < ENTRIES -> append(ME, T); settle() }
-    :: d_step { TERM(T).at[ME].barrier > 0 && !node[ME].unheard && node[ME].log != TERM(T).log ->
+    :: d_step { TERM(T).at[ME].barrier > 0 && !node[ME].unheard && node[ME].log != TERM(T).log &&
+            (!FROZEN(ME) || node[ME].pledged <= T) ->
             enter(ME, T); node[ME].spent = true; takeEntry(ME, T); settle() }
     :: d_step { FOLLOWS(ME, T) && !node[ME].verified && COUNT(node[ME].disk, T) >= BARRIER -> verify(ME); settle() }
     /* Old disks: this term with any log that could have been held in it, shortened an entry at a time. */

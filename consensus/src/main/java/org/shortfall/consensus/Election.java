@@ -15,6 +15,9 @@ import org.shortfall.consensus.Message.Vote;
  * Finds a leader in one round trip. A voter without a leader canvasses, which disturbs nobody. A voter that has lost
  * the leader too, and sees a better candidate than itself, enters a new term and gives it a binding vote. So a term
  * begins only when two voters have lost the leader, or when the leader hands over.
+ *
+ * <p>While the leader may yet come back, the vote is a pledge: the voter stays in its term, but does nothing more for the
+ * leader. The candidate either uses the pledge, or releases it by saying that it will never stand in that term.
  */
 final class Election {
     private static final int MAX_DOUBLINGS = 4;
@@ -32,13 +35,15 @@ final class Election {
     private int failedBallots;
     private long spokeAt = AwakeClock.NEVER;
 
-    /** This node's vote in the current term, repeated until the winner is heard from or time runs out. */
+    /** This node's vote, repeated until the winner is heard from or time runs out. For a later term it is a pledge. */
     private static final class Ballot {
         final Link candidate;
+        final long term;
         long firstSentAt = AwakeClock.NEVER;
 
-        Ballot(Link candidate) {
+        Ballot(Link candidate, long term) {
             this.candidate = candidate;
+            this.term = term;
         }
     }
 
@@ -52,6 +57,10 @@ final class Election {
     /** Kept even while this node has a leader, so that it can vote the moment its own timer fires. */
     void onCanvass(int from, Canvass canvass) {
         canvasses.put(from, new Heard(canvass, clock.now()));
+        if (ballot != null && ballot.candidate.peer() == from && canvass.forTerm() > ballot.term) {
+            // Had it won that term, its message would have brought this node into it.
+            ballot = null;
+        }
     }
 
     void onVote(int from, Vote vote) {
@@ -63,25 +72,44 @@ final class Election {
         return votes;
     }
 
+    /** The term of a pledge that has not been released, or 0. */
+    long pledgedTerm() {
+        return ballot != null && ballot.term > standing.term() ? ballot.term : 0;
+    }
+
+    /** Releases any pledge to this node, made or on its way, for that term or an earlier one. */
+    void decline(long term) {
+        standing.spendThrough(term);
+        voter.links().forEach(link -> link.send(ownCanvass(false)));
+    }
+
     void onNewTerm() {
         votes.clear();
-        ballot = null;
+        if (ballot != null && ballot.term < standing.term()) {
+            ballot = null;
+        }
         won = false;
     }
 
     void onPeerRestarted(int peer) {
         canvasses.remove(peer);
         votes.remove(peer);
+        if (ballot != null && ballot.candidate.peer() == peer) {
+            abandonBallot();
+        }
     }
 
     void onLeaderFound() {
+        if (pledgedTerm() != 0) {
+            return;
+        }
         ballot = null;
         failedBallots = 0;
         spokeAt = AwakeClock.NEVER;
     }
 
-    /** Does what is due while there is no leader. Returns whether this node may now lead. */
-    boolean advance(boolean canLead) {
+    /** Does what is due while there is no trusted leader, or a pledge stands. Returns whether this node may now lead. */
+    boolean advance(boolean canLead, boolean leaderMayReturn) {
         if (!won && hasWinningVotes()) {
             won = true;
             standing.spendTerm();
@@ -96,7 +124,7 @@ final class Election {
         }
         if (ballot == null) {
             canvassIfDue();
-            voteIfOutranked();
+            voteIfOutranked(leaderMayReturn);
         }
         return false;
     }
@@ -106,15 +134,35 @@ final class Election {
         return waitingForDisk ? Long.MAX_VALUE : spokeAt + HEARTBEAT_NS;
     }
 
-    void voteFor(int candidate, long term) {
+    void handOverTo(int successor) {
+        Heard heard = canvasses.get(successor);
+        voteFor(
+                successor,
+                Math.max(
+                        standing.firstFreeTerm(),
+                        heard == null ? 0 : heard.canvass().forTerm()),
+                false);
+    }
+
+    private void voteFor(int candidate, long term, boolean asPledge) {
         Invariant.check(term >= standing.firstFreeTerm(), "a node would vote twice in a term");
-        if (term > standing.term()) {
+        if (asPledge) {
+            standing.storePledge(term);
+        } else if (term > standing.term()) {
             enterTerm.accept(term);
         }
-        standing.spendTerm();
-        ballot = new Ballot(voter.link(candidate));
+        standing.spendThrough(term);
+        ballot = new Ballot(voter.link(candidate), term);
         spokeAt = AwakeClock.NEVER;
         repeat(ballot);
+    }
+
+    /** A pledge that was never released may have been used, so its term begins. */
+    private void abandonBallot() {
+        if (pledgedTerm() != 0) {
+            enterTerm.accept(pledgedTerm());
+        }
+        ballot = null;
     }
 
     private boolean hasWinningVotes() {
@@ -137,11 +185,11 @@ final class Election {
         if (cast.firstSentAt == AwakeClock.NEVER) {
             cast.firstSentAt = clock.now();
         }
-        if (clock.since(cast.firstSentAt) >= (3 * voter.detector().timeoutNs()) << failedBallots) {
+        if (clock.since(cast.firstSentAt) >= (3 * voter.detector().doubtNs()) << failedBallots) {
             failedBallots = Math.min(failedBallots + 1, MAX_DOUBLINGS);
-            ballot = null;
+            abandonBallot();
         } else if (takeTurnToSpeak()) {
-            cast.candidate.send(new Vote(voter.log().end(), voter.log().commitIndex(), standing.trust()));
+            cast.candidate.send(new Vote(voter.log().end(), voter.log().commitIndex(), standing.trust()), cast.term);
         }
     }
 
@@ -159,12 +207,12 @@ final class Election {
         return due;
     }
 
-    private void voteIfOutranked() {
+    private void voteIfOutranked(boolean asPledge) {
         Candidate self = candidate(voter.self(), ownCanvass(true));
         List<Candidate> candidates = new ArrayList<>(List.of(self));
         canvasses.forEach((peer, heard) -> {
             if (heard.canvass().standing()
-                    && clock.since(heard.at()) < voter.detector().timeoutNs()) {
+                    && clock.since(heard.at()) < voter.detector().doubtNs()) {
                 candidates.add(candidate(peer, heard.canvass()));
             }
         });
@@ -179,7 +227,7 @@ final class Election {
                 // The third voter may need this node's canvass to reach the same choice.
                 voter.links().forEach(link -> link.send(self.canvass()));
             }
-            voteFor(best.id(), term);
+            voteFor(best.id(), term, asPledge);
         }
     }
 

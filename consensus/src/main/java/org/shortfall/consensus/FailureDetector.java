@@ -6,9 +6,12 @@ import static org.shortfall.consensus.Sequencer.NOBODY;
 /**
  * Decides when a silent leader is lost. The timeout starts short, grows when a leader turns out to have been only
  * late, and shrinks back, so that one default suits both a quiet machine and an overloaded one.
+ *
+ * <p>Half way through the timeout the leader is in doubt. Votes are gathered from then on, which takes a far round trip,
+ * and a leader that speaks before the end keeps its term.
  */
 final class FailureDetector {
-    private static final long SHORTEST_TIMEOUT_NS = 42 * MS;
+    private static final long SHORTEST_TIMEOUT_NS = 82 * MS;
     private static final long LONGEST_TIMEOUT_NS = 1000 * MS;
     private static final long HALF_LIFE_NS = 5000 * MS;
 
@@ -20,7 +23,7 @@ final class FailureDetector {
     private long adjustedAt;
     private int lastLeader = NOBODY;
     private long heardAt;
-    private boolean suspected;
+    private boolean doubted;
 
     FailureDetector(AwakeClock clock) {
         this.clock = clock;
@@ -30,8 +33,14 @@ final class FailureDetector {
         return timeoutNs;
     }
 
+    /** A peer that has been silent for this long can't be counted on. */
+    long doubtNs() {
+        return timeoutNs / 2;
+    }
+
+    /** When the leader will be in doubt, or if it is already, lost. */
     long deadline() {
-        return heardAt + timeoutNs;
+        return heardAt + (doubted ? timeoutNs : doubtNs());
     }
 
     void heardLeader(int leader) {
@@ -40,26 +49,30 @@ final class FailureDetector {
         }
         lastLeader = leader;
         heardAt = clock.now();
-        suspected = false;
+        doubted = false;
     }
 
-    /** A suspect that speaks again was a false alarm, even if it has been deposed meanwhile. */
+    /** A doubted leader that speaks again was a false alarm, even if it has been deposed meanwhile. */
     void heard(int peer) {
-        if (suspected && peer == lastLeader) {
+        if (doubted && peer == lastLeader) {
             learnFromSilence();
             forget(peer);
         }
     }
 
-    /** Returns whether the leader has now been silent for too long. */
-    boolean suspects() {
-        suspected = clock.now() >= deadline();
-        return suspected;
+    /** Takes note of the leader's silence, and returns whether it has lasted the whole timeout. */
+    boolean findsLeaderLost() {
+        doubted = clock.since(heardAt) >= doubtNs();
+        return clock.since(heardAt) >= timeoutNs;
+    }
+
+    boolean doubts() {
+        return doubted;
     }
 
     /** The term is over, so further silence from a leader in good standing means nothing. */
     void stopWatching() {
-        if (!suspected) {
+        if (!doubted) {
             lastLeader = NOBODY;
         }
     }
@@ -67,7 +80,6 @@ final class FailureDetector {
     void forget(int peer) {
         if (peer == lastLeader) {
             lastLeader = NOBODY;
-            suspected = false;
         }
     }
 

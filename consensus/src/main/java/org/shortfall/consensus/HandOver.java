@@ -90,7 +90,7 @@ final class HandOver {
                 || !voter.standing().willingToLead();
         return better
                 && follower.stage() == Stage.FIT_TO_LEAD
-                && follower.silentNs() < voter.detector().timeoutNs()
+                && follower.silentNs() < voter.detector().doubtNs()
                 && voter.log().bytesAfter(follower.durableIndex())
                         < voter.settings().windowBytes();
     }

@@ -3,6 +3,7 @@ package org.shortfall.consensus;
 import static org.shortfall.consensus.AwakeClock.HEARTBEAT_NS;
 import static org.shortfall.consensus.AwakeClock.MS;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,9 @@ import org.shortfall.consensus.Message.Vote;
 final class Leadership {
     private static final long ISOLATED_AFTER_NS = 300 * MS;
 
+    /** At that stamp, and at those before the next one noted, nothing after the index was committed anywhere. */
+    private record Stamped(long stamp, long readIndex) {}
+
     private final Voter voter;
     private final EntryLog log;
     private final DiskLog disk;
@@ -24,9 +28,11 @@ final class Leadership {
     private final long firstIndex;
     private final List<Progress> followers = new ArrayList<>();
     private final HandOver handOver;
+    private final ArrayDeque<Stamped> stamps = new ArrayDeque<>();
     private long heartbeatAt = AwakeClock.NEVER;
     private long answeredAt;
     private long announcedIndex;
+    private long echoedReadIndex;
 
     Leadership(Voter voter, SnapshotServer snapshots, Map<Integer, Vote> votes) {
         this.voter = voter;
@@ -37,6 +43,7 @@ final class Leadership {
         this.handOver = new HandOver(voter, followers);
         this.answeredAt = clock.now();
         this.firstIndex = log.lastIndex() + 1;
+        this.echoedReadIndex = firstIndex;
         append(new byte[0]);
         for (Link link : voter.links()) {
             Progress follower = new Progress(voter, link);
@@ -71,7 +78,7 @@ final class Leadership {
         answeredAt = clock.now();
         countCopies();
         if (ack.stage().verified()) {
-            voter.reads().onProof(ack.echoedStamp(), readIndex());
+            voter.reads().onProof(ack.echoedStamp(), readIndexAt(ack.echoedStamp()));
             if (ack.wantsReply()) {
                 sendHeartbeat(follower);
             }
@@ -145,14 +152,25 @@ final class Leadership {
         return Math.max(firstIndex, knownIndex());
     }
 
+    /** Today's read index would do, but waiting for its commit would take a second round trip. */
+    private long readIndexAt(long echoedStamp) {
+        while (!stamps.isEmpty() && stamps.getFirst().stamp() <= echoedStamp) {
+            echoedReadIndex = stamps.removeFirst().readIndex();
+        }
+        return echoedReadIndex;
+    }
+
     private Notice notice() {
         return new Notice(log.commitIndex(), disk.durableIndex());
     }
 
     private void sendHeartbeat(Progress follower) {
+        long stamp = clock.stamp();
+        if (readIndex() > (stamps.isEmpty() ? echoedReadIndex : stamps.getLast().readIndex())) {
+            stamps.add(new Stamped(stamp, readIndex()));
+        }
         follower.link()
-                .send(new Heartbeat(
-                        notice(), follower.barrierIndex(), clock.stamp(), follower.trustedStamp(), readIndex()));
+                .send(new Heartbeat(notice(), follower.barrierIndex(), stamp, follower.trustedStamp(), readIndex()));
     }
 
     private void offerSnapshotIfNeeded(Progress follower) {

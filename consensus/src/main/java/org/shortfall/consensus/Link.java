@@ -44,7 +44,11 @@ final class Link {
     }
 
     void send(Message message) {
-        host.send(peer, new Envelope(linkId(ownBoot, peerBoot), standing.term(), message).encode(), message.urgent());
+        send(message, standing.term());
+    }
+
+    void send(Message message, long term) {
+        host.send(peer, new Envelope(linkId(ownBoot, peerBoot), term, message).encode(), message.urgent());
     }
 
     /** Returns whether the greeting made a new boot of the peer current. */

@@ -21,7 +21,10 @@ sealed interface Message {
      */
     record Canvass(long forTerm, LogEnd logEnd, Trust trust, boolean standing, boolean willing) implements Message {}
 
-    /** "You may lead this term, if your log is as up to date as mine." Binding, and sent once the term is durable. */
+    /**
+     * "You may lead this term, if your log is as up to date as mine." Binding, and sent once the term is durable. Its
+     * envelope has that term even if the sender has only pledged it; see {@link Election}.
+     */
     record Vote(LogEnd logEnd, long commitIndex, Trust trust) implements Message {}
 
     /** Only a term's leader sends these. */

@@ -11,6 +11,9 @@ import org.shortfall.consensus.Message.Vote;
 
 /** Moves a voter between leading, following and looking for a leader, and gives each role its messages. */
 final class Roles {
+    /** A vote for a later term, which this node holds while its leader may yet come back. */
+    private record Pledge(int from, long term, Vote vote) {}
+
     private final Voter voter;
     private final Standing standing;
     private final SnapshotServer snapshots;
@@ -21,6 +24,7 @@ final class Roles {
     /** Outlasts a suspicion, in case it was a false alarm. */
     private @Nullable Following following;
 
+    private @Nullable Pledge pledge;
     private int leader = NOBODY;
 
     /** A term whose leader is known to have left office. Its delayed messages must not bring it back. */
@@ -48,13 +52,17 @@ final class Roles {
     }
 
     void enterTerm(long term) {
-        standing.enterTerm(term);
+        standing.enterTerm(Math.max(term, election.pledgedTerm()));
+        pledge = null;
         leaveRole();
         election.onNewTerm();
     }
 
     /** Nothing that the peer's earlier boot said may count from now on: its disk may no longer back it. */
     void onPeerRestarted(int peer) {
+        if (pledge != null && pledge.from() == peer) {
+            pledge = null;
+        }
         election.onPeerRestarted(peer);
         voter.detector().forget(peer);
         if (leadership != null) {
@@ -69,6 +77,19 @@ final class Roles {
         election.onCanvass(from, canvass);
         if (follows(from) && canvass.forTerm() > standing.term()) {
             vacateTerm();
+        }
+    }
+
+    /** Whether a vote from this peer for a later term leaves this node a choice. A leader's is a hand-over. */
+    boolean takesPledgeFrom(int peer) {
+        return following != null && !follows(peer);
+    }
+
+    void onPledge(int from, long term, Vote vote) {
+        if (isLeaderTrusted() || term < standing.firstFreeTerm()) {
+            decline(term);
+        } else {
+            pledge = new Pledge(from, term, vote);
         }
     }
 
@@ -89,6 +110,9 @@ final class Roles {
         if (following == null) {
             following = new Following(voter, voter.link(from), fetch, snapshots);
             standing.spendTerm();
+        } else if (voter.detector().doubts()) {
+            // This node has canvassed, and a pledge in answer would hold up its voter.
+            decline(pledge == null ? standing.firstFreeTerm() : pledge.term());
         }
         Invariant.check(leadership == null && following.leader() == from, "a term has two leaders");
         leader = from;
@@ -102,20 +126,23 @@ final class Roles {
         if (leadership != null && leadership.isolated()) {
             voter.host().onEvent("stepping down: no follower answers");
             vacateTerm();
-        } else if (following != null && leader != NOBODY && voter.detector().suspects()) {
+        } else if (following != null && leader != NOBODY && voter.detector().findsLeaderLost()) {
             leader = NOBODY;
         }
     }
 
     void advance() {
-        if (following != null) {
+        if (pledge != null && leader == NOBODY) {
+            redeem(pledge);
+        }
+        if (following != null && election.pledgedTerm() == 0) {
             following.advance();
         }
         if (leadership != null) {
             leadership.advance();
             handOverIfReady(leadership.handOver());
         }
-        if (leader == NOBODY && election.advance(!fetch.installing())) {
+        if (isElecting() && election.advance(!fetch.installing(), following != null)) {
             takeOffice();
         }
     }
@@ -124,10 +151,32 @@ final class Roles {
         if (leadership != null) {
             return leadership.deadline();
         }
-        if (following != null && leader != NOBODY) {
-            return Math.min(following.deadline(), voter.detector().deadline());
+        if (following == null || leader == NOBODY) {
+            return election.deadline();
         }
-        return election.deadline();
+        return Math.min(
+                isElecting() ? election.deadline() : following.deadline(),
+                voter.detector().deadline());
+    }
+
+    private boolean isLeaderTrusted() {
+        return leadership != null || (leader != NOBODY && !voter.detector().doubts());
+    }
+
+    private boolean isElecting() {
+        return !isLeaderTrusted() || election.pledgedTerm() != 0;
+    }
+
+    private void decline(long term) {
+        pledge = null;
+        election.decline(term);
+    }
+
+    private void redeem(Pledge held) {
+        enterTerm(held.term());
+        if (standing.term() == held.term()) {
+            election.onVote(held.from(), held.vote());
+        }
     }
 
     private void takeOffice() {
@@ -151,7 +200,7 @@ final class Roles {
             vacateTerm();
         } else {
             voter.host().onEvent("handing over to " + voter.host().nameOf(successor));
-            election.voteFor(successor, standing.term() + 1);
+            election.handOverTo(successor);
         }
     }
 

@@ -68,8 +68,12 @@ public final class Sequencer {
         }
         if (link.admits(envelope)) {
             voter.detector().heard(from);
-            learnTerm(envelope.term());
-            dispatch(from, envelope);
+            if (envelope.message() instanceof Vote vote && envelope.term() > term() && roles.takesPledgeFrom(from)) {
+                roles.onPledge(from, envelope.term(), vote);
+            } else {
+                learnTerm(envelope.term());
+                dispatch(from, envelope);
+            }
         }
         if (envelope.message() instanceof Hello hello) {
             link.answer(hello);

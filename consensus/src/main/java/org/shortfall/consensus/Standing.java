@@ -13,6 +13,7 @@ final class Standing {
     private long termWrite;
     private long repairWrite;
     private long spentTerm;
+    private long pledgedTerm;
     private boolean floorKnown;
     private Trust trust;
     private boolean retiring;
@@ -49,7 +50,18 @@ final class Standing {
     }
 
     void spendTerm() {
-        spentTerm = term;
+        spendThrough(term);
+    }
+
+    /** This boot will neither vote nor win in that term or an earlier one. */
+    void spendThrough(long lastTerm) {
+        spentTerm = Math.max(spentTerm, lastTerm);
+    }
+
+    /** Stores a later term without entering it. A restart forgets the pledge, and so must start in its term. */
+    void storePledge(long laterTerm) {
+        pledgedTerm = laterTerm;
+        termWrite = writeHardState();
     }
 
     /** Both peers' terms have been heard. Whatever an earlier boot promised, it did so at or below this term. */
@@ -85,7 +97,7 @@ final class Standing {
     }
 
     long writeHardState() {
-        return disk.writeHardState(term, trust == Trust.DAMAGED);
+        return disk.writeHardState(Math.max(term, pledgedTerm), trust == Trust.DAMAGED);
     }
 
     void retire() {
