@@ -45,7 +45,7 @@ final class AccountCodec {
             putBig(account.cash(currency).amount());
         }
         put(account.lots.size());
-        account.lots.forEach((instrument, book, opened, quantity) -> {
+        account.lots.forEachInOrder((instrument, book, opened, quantity) -> {
             put(instrument - lastInstrument);
             lastInstrument = instrument;
             put(2L * book + (opened ? 1 : 0));
@@ -90,7 +90,9 @@ final class AccountCodec {
 
     private static void readLots(ByteBuffer in, Lots lots) {
         int instrument = 0;
-        for (long left = get(in); left > 0; left--) {
+        int count = Math.toIntExact(get(in));
+        lots.makeRoomFor(Math.min(count, in.remaining()));
+        for (int left = count; left > 0; left--) {
             instrument += Math.toIntExact(get(in));
             long bookAndOpened = get(in);
             int book = Math.toIntExact(bookAndOpened >>> 1);
@@ -100,7 +102,7 @@ final class AccountCodec {
             if (quantity == Lots.WIDE) {
                 lots.set(instrument, book, opened, getBig(in));
             } else {
-                lots.append(instrument, book, opened, quantity);
+                lots.put(instrument, book, opened, quantity);
             }
         }
     }

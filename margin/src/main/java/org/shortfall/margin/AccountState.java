@@ -42,6 +42,10 @@ final class AccountState {
         return currency == Terms.USD ? usd : foreign.computeIfAbsent(currency, _ -> new Balance());
     }
 
+    long touch() {
+        return usd.touch() + lots.pairCount();
+    }
+
     /** The currencies whose balance is not zero, in order. */
     List<Integer> currencies() {
         List<Integer> currencies = new ArrayList<>();

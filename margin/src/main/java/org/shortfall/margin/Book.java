@@ -12,9 +12,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Decimals;
+import org.shortfall.model.Gains;
 import org.shortfall.model.Method;
 
 /**
@@ -28,8 +30,8 @@ import org.shortfall.model.Method;
 public final class Book {
     /** The most fills that may be expected before a {@link #prefetch}. */
     public static final int PREFETCH_FILLS = 64;
-    /** About 100 microseconds of {@link #reprice}. */
-    public static final int MARKS_IN_SLICE = 192;
+    /** About half a millisecond of {@link #reprice}. An epoch that fits in one slice needs no copy of the totals. */
+    public static final int MARKS_IN_SLICE = 1536;
 
     /** What reaching an account costs, and what building its exposure costs for each lot, in {@link Pass}'s units. */
     private static final int ACCOUNT_WORK = 100;
@@ -41,7 +43,7 @@ public final class Book {
     private final List<Pass> passes = new ArrayList<>();
     private final Map<Integer, Set<Integer>> pastHolders = new HashMap<>();
     private final BitSet defined = new BitSet();
-    private final BitSet inShortfall = new BitSet();
+
     private final Prefetcher prefetcher = new Prefetcher();
     private final AccountCodec codec = new AccountCodec();
     private @Nullable AccountState[] accounts = new AccountState[0];
@@ -76,7 +78,7 @@ public final class Book {
         }
         if (old.terms().kind().isOption() && !old.scenarios().isEmpty() && !gains.isEmpty()) {
             beforeTermsChange();
-            engine.replaceScenarios(instrument, gains);
+            engine.replaceScenarios(instrument, Gains.copyOf(gains));
         } else {
             relist(instrument, () -> instruments.setScenarios(instrument, gains));
         }
@@ -108,7 +110,9 @@ public final class Book {
     public boolean reprice(int[] changed, long[] marks, int most) {
         if (!engine.isRepricing()) {
             passes.forEach(Pass::beforeMarksChange);
-            Arrays.stream(changed).forEach(this::requireDefined);
+            for (int instrument : changed) {
+                requireDefined(instrument);
+            }
         }
         return engine.reprice(changed, marks, most);
     }
@@ -148,7 +152,8 @@ public final class Book {
 
     /** Reads ahead what the expected fills will change. It only makes them faster. */
     public void prefetch() {
-        prefetcher.fetch(accounts, instruments, engine);
+        prefetcher.fetchLots(accounts);
+        prefetcher.fetchPositions(engine);
     }
 
     public void fill(int account, int book, int instrument, long quantity, long price) {
@@ -175,24 +180,13 @@ public final class Book {
         return isFirst;
     }
 
-    /** Every lot of an instrument that is not zero, by account and then book. It searches each account. */
-    public List<Holder> holders(int instrument) {
-        List<Holder> holders = new ArrayList<>();
-        defined.stream()
-                .forEach(account ->
-                        account(account).lots.of(instrument).forEach(lot -> holders.add(new Holder(account, lot))));
-        return holders;
-    }
-
-    /** The same for several instruments, in one search. */
+    /** Every lot of these instruments that is not zero, by account, instrument and book. It searches each account. */
     public List<Holder> holders(BitSet among) {
         List<Holder> holders = new ArrayList<>();
-        int first = among.nextSetBit(0);
+        IntPredicate isChosen = among::get;
         defined.stream()
-                .forEach(account -> account(account)
-                        .lots
-                        .among(among, first)
-                        .forEach(lot -> holders.add(new Holder(account, lot))));
+                .forEach(account ->
+                        account(account).lots.among(isChosen).forEach(lot -> holders.add(new Holder(account, lot))));
         return holders;
     }
 
@@ -268,13 +262,13 @@ public final class Book {
      */
     public Pass sweep(Listener crossed) {
         passes.forEach(Pass::beforeMarksChange);
-        BitSet doubtful = engine.doubtfulAccounts(inShortfall::get);
+        BitSet doubtful = engine.mayHaveCrossed();
         return begin(doubtful, doubtful, true, account -> {
             int work = work(account);
-            if (engine.mayHaveLeft(account, inShortfall.get(account))) {
+            if (engine.mayHaveLeftItsSide(account)) {
                 Valuation valuation = value(account);
-                if (valuation.margin().inShortfall() != inShortfall.get(account)) {
-                    inShortfall.flip(account);
+                if (valuation.margin().inShortfall() != engine.wasInShortfall(account)) {
+                    engine.changeSides(account);
                     crossed.valued(account, valuation);
                 }
             }
@@ -284,7 +278,7 @@ public final class Book {
 
     /** Whether the last sweep to reach the account found it in shortfall. */
     public boolean wasInShortfall(int account) {
-        return inShortfall.get(account);
+        return engine.wasInShortfall(account);
     }
 
     /** Starts to value every account as of now, nearly all from a copy of the totals. Sweeps are not affected. */
@@ -294,7 +288,7 @@ public final class Book {
 
     /** The same for the accounts that are in shortfall now. */
     public Pass valueShortfalls(Listener listener) {
-        return valueFromCopy(engine.doubtfulAccounts(_ -> false), (account, valuation) -> {
+        return valueFromCopy(engine.mayBeInShortfall(), (account, valuation) -> {
             if (valuation.margin().inShortfall()) {
                 listener.valued(account, valuation);
             }
@@ -305,7 +299,7 @@ public final class Book {
     public Pass visitEveryone(IntConsumer visitor) {
         return begin((BitSet) defined.clone(), new BitSet(), false, account -> {
             visitor.accept(account);
-            return ACCOUNT_WORK + 3 * account(account).lots.size();
+            return ACCOUNT_WORK + 3 * account(account).lots.pairCount();
         });
     }
 
@@ -313,7 +307,7 @@ public final class Book {
         return ACCOUNT_WORK
                 + (engine.follows(account)
                         ? 0
-                        : BUILD_WORK * account(account).lots.size());
+                        : BUILD_WORK * account(account).lots.pairCount());
     }
 
     private Pass valueFromCopy(BitSet chosen, Listener listener) {

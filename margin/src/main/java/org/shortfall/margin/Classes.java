@@ -3,7 +3,7 @@ package org.shortfall.margin;
 import static org.shortfall.model.Scenarios.POINTS;
 
 import java.math.BigInteger;
-import java.util.List;
+import org.shortfall.model.Gains;
 import org.shortfall.model.Kind;
 
 /**
@@ -15,6 +15,8 @@ import org.shortfall.model.Kind;
  * twentieth. Only the others, the {@link MovingClasses}, are looked at on every tick.
  */
 final class Classes extends Records {
+    private static final int LAST_POINT = POINTS - 1;
+
     private static final int CELL = 0;
     private static final int STOCK_UNITS = 1;
     private static final int MINIMUM = 2;
@@ -49,15 +51,15 @@ final class Classes extends Records {
     private double restingFloor = Double.NEGATIVE_INFINITY;
 
     Classes(Terms underlying, long mark) {
-        super(WIDTH);
+        super(WIDTH, REACH);
         this.underlying = underlying;
         this.mark = mark;
     }
 
     /** Whether a class, or a new one if there is no slot, can take this change and keep its sums in 64 bits. */
-    boolean admits(int slot, List<Long> scenarios, long oldUnits, long units) {
+    boolean admits(int slot, Gains scenarios, long oldUnits, long units) {
         long reach = slot == NO_SLOT ? 0 : data[WIDTH * slot + REACH];
-        return (reach + reachSteps(scenarios, units) - reachSteps(scenarios, oldUnits)) * REACH_STEP < MOST_REACH;
+        return (reach + reachAdded(scenarios, oldUnits, units)) * REACH_STEP < MOST_REACH;
     }
 
     MovingClasses moving() {
@@ -68,8 +70,32 @@ final class Classes extends Records {
         return data[WIDTH * slot + OPTION_UNITS] != 0;
     }
 
-    long touch(int slot) {
-        return data[WIDTH * slot] + data[WIDTH * slot + WIDTH / 2] + data[WIDTH * slot + WIDTH - 1] + gains[0];
+    long touch() {
+        return end + largestStockUnits + moving.end;
+    }
+
+    /** Names a class that is about to change, or where a new one would go if there is no slot. */
+    void expectClass(int slot, Reads reads) {
+        int at = indexOfRecordOrNext(slot);
+        reads.add(data, at);
+        reads.add(data, at + WIDTH / 2);
+        reads.add(data, at + WIDTH - 1);
+        reads.add(gains, LAST_POINT);
+    }
+
+    /** Reads what a tick will need. */
+    long touchMoving() {
+        return gains[LAST_POINT] + oldGains[LAST_POINT] + moving.data.length;
+    }
+
+    /** Reads what {@link #moveMinimums} will need. */
+    long touchMinimums(Quantities longs) {
+        long read = 0;
+        for (int i = 0; i < longs.end; i++) {
+            int at = indexOfOwner(longs, i);
+            read += data[at] + data[at + OPTIONS_LOSS];
+        }
+        return read;
     }
 
     /** A class with no options yet, which adds nothing to what its stock is charged. */
@@ -87,17 +113,17 @@ final class Classes extends Records {
         place(WIDTH * slot);
     }
 
-    void setOption(int slot, List<Long> scenarios, long optionMark, long oldUnits, long units, Totals totals) {
+    void setOption(int slot, Gains scenarios, long optionMark, long oldUnits, long units, Totals totals) {
         int at = WIDTH * slot;
         count(at, -1, totals);
         long least = Long.MAX_VALUE;
         for (int point = 0; point < POINTS; point++) {
-            data[at + OPTION_GAINS + point] += (units - oldUnits) * scenarios.get(point);
+            data[at + OPTION_GAINS + point] += (units - oldUnits) * scenarios.at(point);
             least = Math.min(least, data[at + OPTION_GAINS + point]);
         }
         data[at + OPTIONS_LOSS] = -least;
         data[at + OPTION_UNITS] += Math.abs(units) - Math.abs(oldUnits);
-        data[at + REACH] += reachSteps(scenarios, units) - reachSteps(scenarios, oldUnits);
+        data[at + REACH] += reachAdded(scenarios, oldUnits, units);
         data[at + MINIMUM] += minimum(units, optionMark) - minimum(oldUnits, optionMark);
         count(at, 1, totals);
         place(at);
@@ -105,18 +131,20 @@ final class Classes extends Records {
 
     /** A cheap option's mark has moved. Each of {@code longs} is a long position in it, owned by its class's slot. */
     void moveMinimums(Quantities longs, long changePerContract, Totals totals) {
-        // On its own, this loop has many records on their way from memory at once.
         for (int i = 0; i < longs.end; i++) {
-            int slot = Quantities.ownerIn(longs.data[i]);
-            data[WIDTH * slot + MINIMUM] += longs.quantity(i) * changePerContract;
-        }
-        for (int i = 0; i < longs.end; i++) {
-            int at = WIDTH * Quantities.ownerIn(longs.data[i]);
+            int at = indexOfOwner(longs, i);
+            long change = longs.quantity(i) * changePerContract;
+            data[at + MINIMUM] += change;
             boolean restsAboveAnyMinimum = data[at + STOCK_UNITS] != 0 && data[at + MOVING] == 0;
-            if (longs.quantity(i) != 0 && !restsAboveAnyMinimum) {
-                countMinimum(at, longs.quantity(i) * changePerContract, totals);
+            if (change != 0 && !restsAboveAnyMinimum) {
+                countMinimum(at, change, totals);
             }
         }
+    }
+
+    /** A free record's owner is no class, so any will do for its quantity of zero. */
+    private static int indexOfOwner(Quantities longs, int slot) {
+        return longs.quantity(slot) == 0 ? 0 : WIDTH * Quantities.ownerIn(longs.data[slot]);
     }
 
     /** The class is moving or has no stock, and its minimum has already been changed by {@code change}. */
@@ -154,7 +182,7 @@ final class Classes extends Records {
         mark = newMark;
         long[] after = gains();
         double largestChange =
-                (double) (Math.abs(after[0] - before[0]) + Math.abs(after[POINTS - 1] - before[POINTS - 1]) + 2);
+                (double) (Math.abs(after[0] - before[0]) + Math.abs(after[LAST_POINT] - before[LAST_POINT]) + 2);
         if (largestStockUnits * Math.max(largest(before), largest(after)) < WIDE_STOCK_GAIN
                 && totals.reserve(2 * largestChange * largestStockUnits)) {
             moving.move(mark, before, after, totals.cells(), this);
@@ -194,7 +222,9 @@ final class Classes extends Records {
     /** Adds a class's charge to its sleeve's requirement, or takes it off if {@code sign} is -1. */
     private void count(int at, int sign, Totals totals) {
         int cell = (int) data[at + CELL];
-        if (isWide(at)) {
+        if (data[at + STOCK_UNITS] == 0) {
+            totals.add(cell, sign, Math.max(data[at + OPTIONS_LOSS], data[at + MINIMUM]));
+        } else if (isWide(at)) {
             totals.add(cell, wideCharge(at, data[at + MINIMUM]).multiply(BigInteger.valueOf(sign)));
         } else {
             int point = worstPoint(at);
@@ -243,7 +273,7 @@ final class Classes extends Records {
     /** If the stock's own worst point leads all the others and any minimum, a rise only widens that lead. */
     private boolean restsWithItsStock(int at) {
         long stock = data[at + STOCK_UNITS];
-        int point = stock > 0 ? 0 : POINTS - 1;
+        int point = stock > 0 ? 0 : LAST_POINT;
         if (isWide(at) || mark <= 0) {
             return false;
         }
@@ -307,18 +337,22 @@ final class Classes extends Records {
     }
 
     private static double largest(long[] stockGains) {
-        return (double) Math.max(Math.abs(stockGains[0]), Math.abs(stockGains[POINTS - 1]));
+        return (double) Math.max(Math.abs(stockGains[0]), Math.abs(stockGains[LAST_POINT]));
     }
 
     private static long minimum(long units, long optionMark) {
         return Math.abs(units) * Rules.classMinimum(units < 0, optionMark);
     }
 
-    private static long reachSteps(List<Long> scenarios, long units) {
+    private static long reachAdded(Gains scenarios, long oldUnits, long units) {
         long largest = Rules.CLASS_MINIMUM;
         for (int point = 0; point < POINTS; point++) {
-            largest = Math.max(largest, Math.abs(scenarios.get(point)));
+            largest = Math.max(largest, Math.abs(scenarios.at(point)));
         }
+        return reachSteps(largest, units) - reachSteps(largest, oldUnits);
+    }
+
+    private static long reachSteps(long largest, long units) {
         return (long) Math.ceil(Math.min(Math.abs((double) units) * largest, MOST_REACH) / REACH_STEP);
     }
 }

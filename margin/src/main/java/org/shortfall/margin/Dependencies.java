@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /** Counts an account's uses of each feed and of overridden marks, so that closing a position needs no search. */
 final class Dependencies {
-    private int[] usesByFeed = new int[0];
+    private long[] usesByFeed = new long[1];
     private long feedMask;
     private int overriddenUses;
 
@@ -14,6 +14,10 @@ final class Dependencies {
 
     boolean overridden() {
         return overriddenUses > 0;
+    }
+
+    void expect(Reads reads) {
+        reads.add(usesByFeed, 0);
     }
 
     /** {@code uses} is 1 or -1. */

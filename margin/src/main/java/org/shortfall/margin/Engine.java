@@ -6,9 +6,10 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Gains;
 import org.shortfall.model.Method;
 
 /**
@@ -26,6 +27,8 @@ final class Engine {
 
     private final BitSet unfollowed = new BitSet();
     private final BitSet withSetAside = new BitSet();
+    private final BitSet inShortfall = new BitSet();
+    private final Prefetcher prefetcher = new Prefetcher();
     private @Nullable Exposure[] exposures = new Exposure[0];
     private int repriced;
 
@@ -80,9 +83,8 @@ final class Engine {
         }
     }
 
-    @Nullable
-    Exposure exposure(int account) {
-        return exposures[account];
+    Exposure followed(int account) {
+        return Objects.requireNonNull(exposures[account]);
     }
 
     ByInstrument index() {
@@ -116,9 +118,9 @@ final class Engine {
     }
 
     /** Replaces one vector by another. That is routine, so it touches only the classes that hold the option. */
-    void replaceScenarios(int option, List<Long> gains) {
+    void replaceScenarios(int option, Gains gains) {
         Terms terms = instruments.terms(option);
-        List<Long> old = instruments.scenarios(option);
+        Gains old = instruments.scenarios(option);
         List<Held> inClasses =
                 positionsIn(option).stream().filter(Held::byPortfolio).toList();
         for (Held held : inClasses) {
@@ -173,13 +175,37 @@ final class Engine {
         }
         index.applyMarks();
         Exposure exposure = exposures[account];
-        if (exposure == null) {
-            exposure = exposures[account] = new Exposure(index, account, state);
-            unfollowed.clear(account);
-            irregular.clear(account);
-            noteIfIrregular(account, exposure);
+        return (exposure == null ? follow(account, state) : exposure).value(totals, latestMarks);
+    }
+
+    private Exposure follow(int account, AccountState state) {
+        Exposure exposure = exposures[account] = new Exposure(index, account, state);
+        LongArrayList batch = new LongArrayList();
+        state.lots.forEach((instrument, book, _, quantity) -> {
+            if (quantity == 0) {
+                return;
+            }
+            batch.addLong(instrument);
+            batch.addLong(quantity);
+            if (!prefetcher.add(account, book, instrument)) {
+                addAll(batch, exposure);
+            }
+        });
+        addAll(batch, exposure);
+        exposure.setInShortfall(inShortfall.get(account));
+        unfollowed.clear(account);
+        irregular.clear(account);
+        noteIfIrregular(account, exposure);
+        return exposure;
+    }
+
+    /** Empties a batch of instruments and quantities, which the prefetcher has been told of. */
+    private void addAll(LongArrayList batch, Exposure exposure) {
+        prefetcher.fetchPositions(this);
+        for (int i = 0; i < batch.size(); i += 2) {
+            exposure.add((int) batch.getLong(i), batch.getLong(i + 1));
         }
-        return exposure.value(totals, latestMarks);
+        batch.clear();
     }
 
     Copy copy() {
@@ -211,18 +237,38 @@ final class Engine {
         }
     }
 
+    /** As the last sweep to reach the account found it. */
+    boolean wasInShortfall(int account) {
+        return inShortfall.get(account);
+    }
+
+    /** A sweep has found a followed account on the other side of zero. */
+    void changeSides(int account) {
+        inShortfall.flip(account);
+        followed(account).setInShortfall(inShortfall.get(account));
+    }
+
     /** Includes every account that is no longer on the side that it was, and few others. */
-    BitSet doubtfulAccounts(IntPredicate wasInShortfall) {
+    BitSet mayHaveCrossed() {
+        return doubtfulAccounts(true);
+    }
+
+    /** Includes every account that is in shortfall, and few others. */
+    BitSet mayBeInShortfall() {
+        return doubtfulAccounts(false);
+    }
+
+    private BitSet doubtfulAccounts(boolean sinceLastSweep) {
         index.applyMarks();
         BitSet doubtful = (BitSet) irregular.clone();
-        totals.addDoubtfulAccounts(wasInShortfall, doubtful);
+        totals.addDoubtfulAccounts(sinceLastSweep, doubtful);
         return doubtful;
     }
 
-    /** A closer look at one of the {@link #doubtfulAccounts}, that is still much cheaper than a conversion. */
-    boolean mayHaveLeft(int account, boolean shortfall) {
+    /** A closer look at one that {@link #mayHaveCrossed}, which is still much cheaper than a conversion. */
+    boolean mayHaveLeftItsSide(int account) {
         Exposure exposure = exposures[account];
-        return exposure == null || exposure.mayHaveLeft(shortfall);
+        return exposure == null || exposure.mayHaveLeft(inShortfall.get(account));
     }
 
     private void noteIfIrregular(int account, Exposure exposure) {
@@ -236,10 +282,6 @@ final class Engine {
         Exposure exposure = followed(held.account());
         exposure.add(held.instrument(), quantity);
         noteIfIrregular(held.account(), exposure);
-    }
-
-    private Exposure followed(int account) {
-        return Objects.requireNonNull(exposures[account]);
     }
 
     private List<Held> positionsIn(int instrument) {

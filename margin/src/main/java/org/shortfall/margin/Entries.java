@@ -2,46 +2,65 @@ package org.shortfall.margin;
 
 import static org.shortfall.margin.Records.NO_SLOT;
 
-import java.util.List;
-import org.agrona.collections.Int2IntHashMap;
+import java.util.stream.IntStream;
+import org.shortfall.model.Gains;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Method;
 
-/** One account's records in the lists of {@link ByInstrument}: where they are, and how a position changes them. */
-final class Entries {
-    // A key is an instrument and one of these.
-    private static final int POSITION = 0;
-    private static final int SHORT_OPTION = 1;
-    private static final int CLASS = 2;
-    private static final int CLASS_LONG = 3;
-    private static final int KEY_SHIFT = 2;
-
+/**
+ * One account's records in the lists of {@link ByInstrument}: where they are, and how a position changes them.
+ *
+ * <p>An instrument has up to two. One is its position. An option's other is among the {@link ShortOptions}, or among
+ * the long options in classes. Anything else's other is the class that it heads.
+ */
+final class Entries extends Table {
     private static final double MOST_UNITS = 0x1p58;
-    private static final float LOAD_FACTOR = 0.8f;
+    private static final long NO_SLOTS = slots(NO_SLOT, NO_SLOT);
 
     private final ByInstrument index;
     private final Method method;
-    private final Int2IntHashMap slots;
 
-    Entries(ByInstrument index, Method method) {
+    Entries(ByInstrument index, Method method, int expected) {
+        super(expected);
         this.index = index;
         this.method = method;
-        slots = new Int2IntHashMap(0, LOAD_FACTOR, NO_SLOT, false);
     }
 
-    int size() {
-        return slots.size();
+    /** Names the slots that a change of position will look up. {@code head} heads the instrument's family. */
+    void expectSlots(int instrument, int head, Reads reads) {
+        expect(key(instrument), reads);
+        if (head != instrument && method == Method.PORTFOLIO) {
+            expect(key(head), reads);
+        }
+    }
+
+    /** Names the records that it will change. */
+    void expectRecords(int instrument, int head, Reads reads) {
+        long slots = slotsOf(instrument);
+        index.positions(instrument).expectRecord(positionIn(slots), reads);
+        if (!index.instruments().terms(instrument).kind().isOption()) {
+            if (otherIn(slots) != NO_SLOT) {
+                index.classes(head).expectClass(otherIn(slots), reads);
+            }
+        } else if (inClass(instrument)
+                && !index.instruments().terms(head).kind().isOption()) {
+            index.classLongs(instrument).expectRecord(otherIn(slots), reads);
+            index.classes(head).expectClass(classSlot(head), reads);
+        } else if (!inClass(instrument)) {
+            index.shortOptions(head).expectRecord(otherIn(slots), reads);
+        }
     }
 
     long quantity(int instrument) {
-        int slot = positionSlot(instrument);
+        int slot = positionIn(slotsOf(instrument));
         return slot == NO_SLOT ? 0 : index.positions(instrument).quantity(slot);
     }
 
+    /** Those that have a position. */
     int[] instruments() {
-        return slots.keySet().stream()
-                .filter(key -> key == key(key >>> KEY_SHIFT, POSITION))
-                .mapToInt(key -> key >>> KEY_SHIFT)
+        return IntStream.iterate(0, at -> at < pairs.length, at -> at + 2)
+                .filter(at -> pairs[at] != 0 && positionIn(pairs[at + 1]) != NO_SLOT)
+                .map(at -> (int) (pairs[at] >>> 1) - 1)
                 .toArray();
     }
 
@@ -56,7 +75,9 @@ final class Entries {
         if (!inClass(instrument)) {
             return -quantity * terms.multiplier() <= Quantities.MOST;
         }
-        return terms.currency() == index.instruments().terms(terms.underlying()).currency()
+        Terms underlying = index.instruments().terms(terms.underlying());
+        return terms.currency() == underlying.currency()
+                && !underlying.kind().isOption()
                 && index.classes(terms.underlying())
                         .admits(
                                 classSlot(terms.underlying()),
@@ -65,116 +86,136 @@ final class Entries {
                                 quantity * terms.multiplier());
     }
 
-    /** Where a position is in {@link Positions}, or {@link Records#NO_SLOT}. */
-    int positionSlot(int instrument) {
-        return slots.get(key(instrument, POSITION));
+    /** Both of an instrument's slots. Either may be absent. */
+    private long slotsOf(int instrument) {
+        int at = find(key(instrument));
+        return at < 0 ? NO_SLOTS : pairs[at + 1];
     }
 
-    /** Where a class is in {@link Classes}, or {@link Records#NO_SLOT}. */
-    int classSlot(int underlying) {
-        return method == Method.PORTFOLIO ? slots.get(key(underlying, CLASS)) : NO_SLOT;
+    private static int positionIn(long slots) {
+        return (int) slots;
     }
 
-    /** Changes a position, and with it the sleeve's totals. */
-    void set(int sleeve, int instrument, Terms terms, long oldQuantity, long quantity) {
-        Positions positions = index.positions(instrument);
-        int slot = slot(positions, instrument, POSITION);
-        positions.set(slot, sleeve, method, quantity, index.appliedMark(instrument), index.totals());
-        if (quantity == 0) {
-            release(positions, instrument, POSITION);
-        }
-        if (terms.kind() == Kind.STOCK && method == Method.PORTFOLIO) {
-            setStockInClass(instrument, quantity * terms.multiplier());
-        } else if (terms.kind().isOption() && inClass(instrument)) {
-            setOptionInClass(sleeve, instrument, terms, oldQuantity, quantity);
-        } else if (terms.kind().isOption() && Math.min(oldQuantity, quantity) < 0) {
-            setShortOption(sleeve, instrument, terms, Math.max(0, -quantity) * terms.multiplier());
-        }
-    }
-
-    /** Whether the class that holds this option could take a new vector for it. */
-    boolean admitsScenarios(int option, Terms terms, List<Long> gains) {
-        return index.classes(terms.underlying())
-                .admits(classSlot(terms.underlying()), gains, 0, quantity(option) * terms.multiplier());
-    }
-
-    /** An option in a class has a new vector. */
-    void replaceScenarios(int option, Terms terms, List<Long> old) {
-        Classes classes = index.classes(terms.underlying());
-        int slot = classSlot(terms.underlying());
-        long units = quantity(option) * terms.multiplier();
-        classes.setOption(slot, old, index.appliedMark(option), units, 0, index.totals());
-        classes.setOption(
-                slot, index.instruments().scenarios(option), index.appliedMark(option), 0, units, index.totals());
-    }
-
-    private void setStockInClass(int stock, long units) {
-        int slot = classSlot(stock);
-        if (slot != NO_SLOT) {
-            index.classes(stock).setStock(slot, units, index.totals());
-        }
-    }
-
-    private void setOptionInClass(int sleeve, int option, Terms terms, long oldQuantity, long quantity) {
-        int underlying = terms.underlying();
-        Classes classes = index.classes(underlying);
-        int slot = classSlot(underlying);
-        if (slot == NO_SLOT) {
-            Terms head = index.instruments().terms(underlying);
-            slot = classes.open(sleeve, head.kind() == Kind.STOCK ? quantity(underlying) * head.multiplier() : 0);
-            slots.put(key(underlying, CLASS), slot);
-        }
-        classes.setOption(
-                slot,
-                index.instruments().scenarios(option),
-                index.appliedMark(option),
-                oldQuantity * terms.multiplier(),
-                quantity * terms.multiplier(),
-                index.totals());
-        if (quantity > 0) {
-            Quantities longs = index.classLongs(option);
-            longs.put(slot(longs, option, CLASS_LONG), slot, quantity);
-        } else if (oldQuantity > 0) {
-            release(index.classLongs(option), option, CLASS_LONG);
-        }
-        if (!classes.hasOptions(slot)) {
-            release(classes, underlying, CLASS);
-        }
-    }
-
-    private void setShortOption(int sleeve, int option, Terms terms, long units) {
-        ShortOptions list = index.shortOptions(terms.underlying());
-        list.set(
-                slot(list, option, SHORT_OPTION),
-                sleeve,
-                terms,
-                units,
-                index.appliedMark(terms.underlying()),
-                index.totals());
-        if (units == 0) {
-            release(list, option, SHORT_OPTION);
-        }
+    private static int otherIn(long slots) {
+        return (int) (slots >> Integer.SIZE);
     }
 
     private boolean inClass(int option) {
         return Rules.joinsClass(method, !index.instruments().scenarios(option).isEmpty());
     }
 
-    /** Finds the account's record in a list, or makes one. */
-    private int slot(Records list, int instrument, int kind) {
-        int slot = slots.get(key(instrument, kind));
+    /** Changes a position, and with it the sleeve's totals. */
+    void set(int sleeve, int instrument, Terms terms, long oldQuantity, long quantity) {
+        long before = slotsOf(instrument);
+        Positions positions = index.positions(instrument);
+        int position = slotIn(positions, positionIn(before));
+        int other = otherIn(before);
+        positions.set(position, sleeve, method, quantity, index.totals());
+        if (!terms.kind().isOption()) {
+            if (other != NO_SLOT && terms.kind() == Kind.STOCK) {
+                index.classes(instrument).setStock(other, quantity * terms.multiplier(), index.totals());
+            }
+        } else if (inClass(instrument)) {
+            int classSlot = setOptionInClass(sleeve, instrument, terms, oldQuantity, quantity);
+            other = setClassLong(other, instrument, classSlot, quantity);
+        } else if (Math.min(oldQuantity, quantity) < 0) {
+            other = setShortOption(other, sleeve, terms, Math.max(0, -quantity) * terms.multiplier());
+        }
+        long after = slots(keptIf(quantity != 0, positions, position), other);
+        if (after != before) {
+            store(instrument, after);
+        }
+    }
+
+    /** Whether the class that holds this option could take a new vector for it. */
+    boolean admitsScenarios(int option, Terms terms, Gains gains) {
+        return index.classes(terms.underlying())
+                .admits(classSlot(terms.underlying()), gains, 0, quantity(option) * terms.multiplier());
+    }
+
+    /** An option in a class has a new vector. */
+    void replaceScenarios(int option, Terms terms, Gains old) {
+        Classes classes = index.classes(terms.underlying());
+        int slot = classSlot(terms.underlying());
+        long units = quantity(option) * terms.multiplier();
+        long mark = index.positions(option).mark();
+        classes.setOption(slot, old, mark, units, 0, index.totals());
+        classes.setOption(slot, index.instruments().scenarios(option), mark, 0, units, index.totals());
+    }
+
+    private int classSlot(int underlying) {
+        return otherIn(slotsOf(underlying));
+    }
+
+    /** Returns the class's slot, which is free again if that was its last option. */
+    private int setOptionInClass(int sleeve, int option, Terms terms, long oldQuantity, long quantity) {
+        int underlying = terms.underlying();
+        Classes classes = index.classes(underlying);
+        long before = slotsOf(underlying);
+        int slot = otherIn(before);
         if (slot == NO_SLOT) {
-            slot = list.allocate();
-            slots.put(key(instrument, kind), slot);
+            Terms head = index.instruments().terms(underlying);
+            slot = classes.open(sleeve, head.kind() == Kind.STOCK ? quantity(underlying) * head.multiplier() : 0);
+        }
+        classes.setOption(
+                slot,
+                index.instruments().scenarios(option),
+                index.positions(option).mark(),
+                oldQuantity * terms.multiplier(),
+                quantity * terms.multiplier(),
+                index.totals());
+        long after = slots(positionIn(before), keptIf(classes.hasOptions(slot), classes, slot));
+        if (after != before) {
+            store(underlying, after);
         }
         return slot;
     }
 
-    private void release(Records list, int instrument, int kind) {
-        list.release(slots.remove(key(instrument, kind)));
+    private int setClassLong(int oldSlot, int option, int classSlot, long quantity) {
+        if (oldSlot == NO_SLOT && quantity <= 0) {
+            return NO_SLOT;
+        }
+        Quantities longs = index.classLongs(option);
+        int slot = slotIn(longs, oldSlot);
+        longs.put(slot, classSlot, quantity);
+        return keptIf(quantity > 0, longs, slot);
     }
 
-    private static int key(int instrument, int kind) {
-        return instrument << KEY_SHIFT | kind;
+    private int setShortOption(int oldSlot, int sleeve, Terms terms, long units) {
+        ShortOptions list = index.shortOptions(terms.underlying());
+        int slot = slotIn(list, oldSlot);
+        list.set(slot, sleeve, terms, units, index.totals());
+        return keptIf(units != 0, list, slot);
+    }
+
+    private static int slotIn(Records list, int slot) {
+        return slot == NO_SLOT ? list.allocate() : slot;
+    }
+
+    private static int keptIf(boolean inUse, Records list, int slot) {
+        if (inUse) {
+            return slot;
+        }
+        list.release(slot);
+        return NO_SLOT;
+    }
+
+    private void store(int instrument, long slots) {
+        int at = find(key(instrument));
+        if (at < 0) {
+            insert(at, key(instrument), slots);
+        } else if (slots == NO_SLOTS) {
+            remove(at);
+        } else {
+            pairs[at + 1] = slots;
+        }
+    }
+
+    private static long slots(int position, int other) {
+        return (long) other << Integer.SIZE | Integer.toUnsignedLong(position);
+    }
+
+    private static long key(int instrument) {
+        return (instrument + 1L) << 1;
     }
 }

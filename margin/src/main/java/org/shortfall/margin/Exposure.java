@@ -9,6 +9,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Margin;
 
@@ -32,6 +33,8 @@ final class Exposure {
     private final int usdSleeve;
     private List<ForeignSleeve> foreign = List.of();
     private List<Integer> familiesSetAside = List.of();
+    /** Their lots, which take a search of the account to find. Null once they may have changed. */
+    private @Nullable List<Lot> lotsSetAside;
 
     private static final class ForeignSleeve {
         final int currency;
@@ -44,6 +47,7 @@ final class Exposure {
         }
     }
 
+    /** It starts with the cash. The caller {@linkplain #add adds} the lots. */
     Exposure(ByInstrument index, int account, AccountState state) {
 
         this.account = account;
@@ -51,10 +55,9 @@ final class Exposure {
         instruments = index.instruments();
         totals = index.totals();
         usdSleeve = totals.open(account);
-        entries = new Entries(index, state.method);
+        entries = new Entries(index, state.method, state.lots.size());
         state.currencies()
                 .forEach(currency -> addCash(currency, state.cash(currency).amount()));
-        state.lots.forEachNet(this::add);
     }
 
     /** Whether the account's USD sleeve is all there is to it. */
@@ -78,7 +81,8 @@ final class Exposure {
     void lotChanged(int instrument, long quantity) {
         int family = instruments.terms(instrument).head(instrument);
         if (hasSetAside() && familiesSetAside.removeIf(other -> other == family)) {
-            lotsOf(family).forEach(lot -> add(lot.instrument(), Lots.narrow(lot.quantity())));
+            lotsSetAside = null;
+            lotsOf(List.of(family)).forEach(lot -> add(lot.instrument(), Lots.narrow(lot.quantity())));
         } else {
             add(instrument, quantity);
         }
@@ -102,6 +106,7 @@ final class Exposure {
             members(family).forEachInt(this::remove);
             familiesSetAside = new ArrayList<>(familiesSetAside);
             familiesSetAside.add(family);
+            lotsSetAside = null;
         }
     }
 
@@ -111,7 +116,18 @@ final class Exposure {
 
     /** For {@link Prefetcher}. */
     long touch() {
-        return totals.cells()[Totals.equityCell(usdSleeve)] + dependencies.feedMask();
+        return dependencies.feedMask() + entries.pairCount();
+    }
+
+    /** Names what a change of position will need first. */
+    void expectSlots(int instrument, int head, Reads reads) {
+        entries.expectSlots(instrument, head, reads);
+        dependencies.expect(reads);
+        reads.add(totals.cells(), Totals.equityCell(usdSleeve));
+    }
+
+    void setInShortfall(boolean isInShortfall) {
+        totals.setInShortfall(usdSleeve, isInShortfall);
     }
 
     void close() {
@@ -203,15 +219,15 @@ final class Exposure {
     }
 
     private List<Lot> lotsSetAside() {
-        List<Lot> lots = new ArrayList<>();
-        familiesSetAside.forEach(family -> lots.addAll(lotsOf(family)));
-        return lots;
+        if (lotsSetAside == null) {
+            lotsSetAside = lotsOf(familiesSetAside);
+        }
+        return lotsSetAside;
     }
 
-    private List<Lot> lotsOf(int family) {
-        List<Lot> lots = new ArrayList<>();
-        members(family).forEachInt(member -> lots.addAll(state.lots.of(member)));
-        return lots;
+    private List<Lot> lotsOf(List<Integer> families) {
+        return state.lots.among(
+                instrument -> families.contains(instruments.terms(instrument).head(instrument)));
     }
 
     /** An option belongs to its underlying's family, even if there are options on it. */

@@ -12,11 +12,13 @@ import java.util.function.IntToLongFunction;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Gains;
+import org.shortfall.model.Scenarios;
 
 /** A book's terms, vectors and latest marks. */
 final class Instruments implements Market {
     private static final int END = -1;
 
+    private final BitSet defined = new BitSet();
     private final BitSet overridden = new BitSet();
     private final Set<Integer> currencies = new HashSet<>();
     private @Nullable Terms[] terms = new Terms[0];
@@ -33,7 +35,7 @@ final class Instruments implements Market {
     }
 
     boolean isDefined(int instrument) {
-        return instrument >= 0 && instrument < terms.length && terms[instrument] != null;
+        return instrument >= 0 && defined.get(instrument);
     }
 
     /** Whether the instrument's underlying and currency are defined too. */
@@ -44,10 +46,11 @@ final class Instruments implements Market {
     }
 
     Terms terms(int instrument) {
-        if (!isDefined(instrument)) {
+        Terms known = instrument >= 0 && instrument < terms.length ? terms[instrument] : null;
+        if (known == null) {
             throw new IllegalArgumentException("instrument " + instrument + " is not defined");
         }
-        return Objects.requireNonNull(terms[instrument]);
+        return known;
     }
 
     long mark(int instrument) {
@@ -72,10 +75,15 @@ final class Instruments implements Market {
         return vectors[instrument];
     }
 
-    /** Reads the mark and both ends of the terms, to bring them into the cache. */
+    /** Reads both ends of the terms, to bring them into the cache. */
     long touch(int instrument) {
         Terms known = terms(instrument);
-        return marks[instrument] + known.multiplier() + known.rates().longRate();
+        return known.multiplier() + known.feed();
+    }
+
+    long touchScenarios(int option) {
+        Gains vector = vectors[option];
+        return vector.isEmpty() ? 0 : vector.at(Scenarios.POINTS - 1);
     }
 
     IntArrayList optionsOn(int underlying) {
@@ -95,6 +103,7 @@ final class Instruments implements Market {
         makeRoomFor(Math.max(instrument, newTerms.underlying()));
         Terms old = terms[instrument];
         terms[instrument] = newTerms;
+        defined.set(instrument);
         if (old != null && old.kind().isOption()) {
             unlink(instrument, old.underlying());
         }

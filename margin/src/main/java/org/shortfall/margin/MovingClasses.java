@@ -24,7 +24,7 @@ final class MovingClasses extends Records {
     private static final double FLOAT_ERROR = 1e-6;
 
     MovingClasses() {
-        super(WIDTH);
+        super(WIDTH, RANGE);
     }
 
     /** A class's charge less its stock's alone, given its worst point and what its options gain there. */

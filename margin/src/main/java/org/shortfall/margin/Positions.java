@@ -15,11 +15,19 @@ final class Positions extends Quantities {
 
     private final Terms terms;
     private final boolean hasScenarios;
+    private long mark;
     private long largestQuantity;
 
-    Positions(Terms terms, boolean hasScenarios) {
+    // What a unit, or a future's contract, is charged at the mark. An array would be one more wait for memory.
+    private long rulesLong;
+    private long rulesShort;
+    private long portfolioLong;
+    private long portfolioShort;
+
+    Positions(Terms terms, boolean hasScenarios, long mark) {
         this.terms = terms;
         this.hasScenarios = hasScenarios;
+        setMark(mark);
     }
 
     @FunctionalInterface
@@ -39,23 +47,42 @@ final class Positions extends Quantities {
         return ownerIn(record) >>> 1;
     }
 
-    void set(int slot, int sleeve, Method method, long quantity, long mark, Totals totals) {
-        count(data[slot], -1, mark, totals);
+    /** The mark at which these positions stand in the totals. */
+    long mark() {
+        return mark;
+    }
+
+    long touch() {
+        return end + portfolioShort;
+    }
+
+    /** Reads what a tick needs beyond {@link #touch}. */
+    long touchTerms() {
+        return data.length + terms.multiplier() + terms.feed();
+    }
+
+    void set(int slot, int sleeve, Method method, long quantity, Totals totals) {
+        count(data[slot], -1, totals);
         put(slot, 2 * sleeve + (method == Method.PORTFOLIO ? 1 : 0), quantity);
-        count(data[slot], 1, mark, totals);
+        count(data[slot], 1, totals);
         largestQuantity = Math.max(largestQuantity, Math.abs(quantity));
     }
 
     /** {@code scratch} has room for {@link #COLUMNS}. */
-    void move(long oldMark, long mark, Totals totals, long[] scratch) {
+    void move(long newMark, Totals totals, long[] scratch) {
+        long oldMark = mark;
+        for (int column = 0; column < COLUMNS; column++) {
+            scratch[column] = chargeEach(column);
+        }
+        setMark(newMark);
         long largestChange = Math.abs(mark - oldMark);
         for (int column = 0; column < COLUMNS; column++) {
-            long change = chargeEach(column, mark) - chargeEach(column, oldMark);
+            long change = chargeEach(column) - scratch[column];
             largestChange = Math.max(largestChange, Math.abs(change));
             scratch[column] = (isShort(column) ? -change : change) * terms.multiplier();
         }
         if (!totals.reserve((double) largestChange * terms.multiplier() * largestQuantity)) {
-            moveWithChecks(oldMark, mark, totals);
+            moveWithChecks(oldMark, newMark, totals);
             return;
         }
         addToAll((mark - oldMark) * terms.multiplier(), scratch, totals.cells());
@@ -68,12 +95,15 @@ final class Positions extends Quantities {
     /** Most of an epoch's time goes here. */
     private void addToAll(long valueEach, long[] chargeEach, long[] cells) {
         long[] records = data;
+        // Both lengths are powers of two, and the compiler knows that an index masked by one needs no check.
+        int cellMask = cells.length - 1;
+        int columnMask = chargeEach.length - 1;
         for (int slot = 0, slots = end; slot < slots; slot++) {
             long record = records[slot];
             long quantity = quantityIn(record);
-            int sleeve = sleeveIn(record);
-            cells[Totals.equityCell(sleeve)] += quantity * valueEach;
-            cells[Totals.requirementCell(sleeve)] += quantity * chargeEach[column(record)];
+            cells[((int) record & ~1) & cellMask] += quantity * valueEach;
+            cells[((int) record | 1) & cellMask] +=
+                    quantity * chargeEach[(int) Long.rotateLeft(record, 1) & columnMask];
         }
     }
 
@@ -86,17 +116,21 @@ final class Positions extends Quantities {
         }
     }
 
-    private void moveWithChecks(long oldMark, long mark, Totals totals) {
+    private void moveWithChecks(long oldMark, long newMark, Totals totals) {
+        setMark(oldMark);
+        for (int slot = 0; slot < end; slot++) {
+            count(data[slot], -1, totals);
+        }
+        setMark(newMark);
         largestQuantity = 0;
         for (int slot = 0; slot < end; slot++) {
-            count(data[slot], -1, oldMark, totals);
-            count(data[slot], 1, mark, totals);
+            count(data[slot], 1, totals);
             largestQuantity = Math.max(largestQuantity, Math.abs(quantity(slot)));
         }
     }
 
     /** Adds a position to its sleeve's totals, or takes it off if {@code sign} is -1. */
-    private void count(long record, int sign, long mark, Totals totals) {
+    private void count(long record, int sign, Totals totals) {
         long quantity = quantityIn(record);
         if (quantity == 0) {
             return;
@@ -105,9 +139,7 @@ final class Positions extends Quantities {
         int requirement = Totals.requirementCell(sleeve);
         totals.add(Totals.equityCell(sleeve), sign * quantity * terms.multiplier(), mark);
         totals.add(
-                requirement,
-                sign * Math.abs(quantity) * Rules.chargesPerContract(terms),
-                chargeEach(column(record), mark));
+                requirement, sign * Math.abs(quantity) * Rules.chargesPerContract(terms), chargeEach(column(record)));
         long beyond = unitsBeyondLiquid(quantity);
         if (beyond > 0) {
             totals.add(requirement, sign * beyond, Rules.concentrationCharge(terms, mark));
@@ -131,16 +163,27 @@ final class Positions extends Quantities {
         return (column & 1) != 0;
     }
 
-    private long chargeEach(int column, long mark) {
-        Method method = method(column);
-        if (terms.kind().isOption() && (isShort(column) || Rules.joinsClass(method, hasScenarios))) {
-            return 0;
-        }
-        if (terms.kind() == Kind.STOCK && method == Method.PORTFOLIO) {
+    private long chargeEach(int column) {
+        long underRules = isShort(column) ? rulesShort : rulesLong;
+        long underPortfolio = isShort(column) ? portfolioShort : portfolioLong;
+        return method(column) == Method.PORTFOLIO ? underPortfolio : underRules;
+    }
+
+    /** A short option's charge, and any option's in a class, is not counted here. */
+    private void setMark(long newMark) {
+        mark = newMark;
+        boolean isOption = terms.kind().isOption();
+        rulesLong = Rules.longCharge(terms, mark);
+        rulesShort = isOption ? 0 : Rules.shortCharge(terms, mark);
+        if (terms.kind() == Kind.STOCK) {
             long down = Rules.stockGain(terms.rates(), mark, 0);
             long up = Rules.stockGain(terms.rates(), mark, Scenarios.POINTS - 1);
-            return isShort(column) ? Math.max(down, up) : -Math.min(down, up);
+            portfolioLong = -Math.min(down, up);
+            portfolioShort = Math.max(down, up);
+        } else {
+            boolean inClass = isOption && Rules.joinsClass(Method.PORTFOLIO, hasScenarios);
+            portfolioLong = inClass ? 0 : rulesLong;
+            portfolioShort = rulesShort;
         }
-        return isShort(column) ? Rules.shortCharge(terms, mark) : Rules.longCharge(terms, mark);
     }
 }

@@ -2,125 +2,112 @@ package org.shortfall.margin;
 
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.shortfall.model.Gains;
 
 /**
- * The next few fills, for {@link Book#prefetch}. A fill spends its time waiting for memory, a dozen times in a row.
- * Java cannot prefetch, but it can read: each loop here is short and goes one pointer deeper for every fill, so the
- * processor overlaps their waits. It changes no value.
+ * The next few changes of position, whose time would go in waiting for memory a dozen times in a row. Each loop here
+ * is short and goes one pointer deeper for all of them, so that their waits overlap: see {@link Reads}. It changes no
+ * value.
  */
 final class Prefetcher {
     private static final int FILLS = Book.PREFETCH_FILLS;
-
-    private static final int LONGS_PER_LINE = 8;
-    private static final int PAGE_LINES = 9;
+    private static final int MOST_READS_EACH = 6;
 
     private final int[] accounts = new int[FILLS];
     private final int[] books = new int[FILLS];
     private final int[] traded = new int[FILLS];
     private final int[] heads = new int[FILLS];
-    private final int[] positionSlots = new int[FILLS];
-    private final int[] classSlots = new int[FILLS];
-    private final long[][] pages = new long[FILLS][];
-    private final Lots.PageSearch search = new Lots.PageSearch(FILLS);
-    private final Records[] lists = new Records[2 * FILLS];
+    /** The rows that are options. */
+    private final int[] options = new int[FILLS + 1];
+
     private int count;
 
     @SuppressWarnings("unused") // Written so that the compiler keeps the reads.
     private long sum;
 
-    void add(int account, int book, int instrument) {
+    /** Returns whether there is room for another. */
+    boolean add(int account, int book, int instrument) {
         accounts[count] = account;
         books[count] = book;
         traded[count++] = instrument;
+        return count < FILLS;
     }
 
-    void fetch(@Nullable AccountState[] states, Instruments instruments, Engine engine) {
-        sum = fetchInstruments(instruments, engine.index())
-                + fetchLots(states)
-                + findSlots(engine)
-                + fetchRecords(engine.index())
-                + fetchVacancies(engine.index());
+    void fetchLots(@Nullable AccountState[] states) {
+        long read = 0;
+        for (int i = 0; i < count; i++) {
+            read += Objects.requireNonNull(states[accounts[i]]).touch();
+        }
+        Reads reads = new Reads(2 * count);
+        for (int i = 0; i < count; i++) {
+            Objects.requireNonNull(states[accounts[i]]).lots.expect(traded[i], books[i], reads);
+        }
+        sum = read + reads.fetch();
+    }
+
+    /** Ends the batch. */
+    void fetchPositions(Engine engine) {
+        long read = fetchTerms(engine.index().instruments());
+        keepFollowed(engine);
+        read += fetchOwners(engine) + fetchOtherLists(engine.index());
+        Reads reads = new Reads(MOST_READS_EACH * count);
+        for (int i = 0; i < count; i++) {
+            engine.followed(accounts[i]).expectSlots(traded[i], heads[i], reads);
+        }
+        read += reads.fetch();
+        for (int i = 0; i < count; i++) {
+            engine.followed(accounts[i]).entries().expectRecords(traded[i], heads[i], reads);
+        }
+        sum = read + reads.fetch();
         count = 0;
     }
 
-    private long fetchInstruments(Instruments instruments, ByInstrument index) {
+    private long fetchTerms(Instruments instruments) {
         long read = 0;
         for (int i = 0; i < count; i++) {
-            read += instruments.touch(traded[i])
-                    + index.appliedMark(traded[i])
-                    + instruments.scenarios(traded[i]).size();
-        }
-        for (int i = 0; i < count; i++) {
-            heads[i] = instruments.terms(traded[i]).head(traded[i]);
-            Gains scenarios = instruments.scenarios(traded[i]);
-            read += scenarios.isEmpty() ? 0 : scenarios.at(0) + scenarios.at(scenarios.size() - 1);
+            read += instruments.touch(traded[i]);
         }
         return read;
     }
 
-    private long fetchLots(@Nullable AccountState[] states) {
+    private void keepFollowed(Engine engine) {
+        int kept = 0;
+        for (int i = 0; i < count; i++) {
+            accounts[kept] = accounts[i];
+            traded[kept] = traded[i];
+            kept += engine.follows(accounts[i]) ? 1 : 0;
+        }
+        count = kept;
+    }
+
+    private long fetchOwners(Engine engine) {
+        ByInstrument index = engine.index();
         long read = 0;
         for (int i = 0; i < count; i++) {
-            AccountState state = Objects.requireNonNull(states[accounts[i]]);
-            read += state.lots.size() + state.cash(Terms.USD).touch();
-            search.set(i, state.lots, traded[i], books[i]);
+            read += engine.followed(accounts[i]).touch();
         }
-        search.run(count, pages);
-        for (int line = 0; line < PAGE_LINES; line++) {
-            for (int i = 0; i < count; i++) {
-                read += pages[i][Math.min(line * LONGS_PER_LINE, pages[i].length - 1)];
-            }
+        for (int i = 0; i < count; i++) {
+            read += index.positions(traded[i]).touch();
         }
         return read;
     }
 
-    private long findSlots(Engine engine) {
+    private long fetchOtherLists(ByInstrument index) {
+        int optionCount = 0;
+        for (int i = 0; i < count; i++) {
+            heads[i] = index.instruments().terms(traded[i]).head(traded[i]);
+            options[optionCount] = i;
+            optionCount += heads[i] == traded[i] ? 0 : 1;
+        }
         long read = 0;
         for (int i = 0; i < count; i++) {
-            Exposure exposure = engine.exposure(accounts[i]);
-            read += exposure == null ? 0 : exposure.touch() + exposure.entries().size();
+            read += index.touchClasses(heads[i]);
         }
-        for (int i = 0; i < count; i++) {
-            Exposure exposure = engine.exposure(accounts[i]);
-            positionSlots[i] =
-                    exposure == null ? Records.NO_SLOT : exposure.entries().positionSlot(traded[i]);
-            classSlots[i] =
-                    exposure == null ? Records.NO_SLOT : exposure.entries().classSlot(heads[i]);
+        for (int n = 0; n < optionCount; n++) {
+            read += index.touchOptionLists(traded[options[n]], heads[options[n]]);
         }
-        return read;
-    }
-
-    private long fetchVacancies(ByInstrument index) {
-        int listed = 0;
-        for (int i = 0; i < count; i++) {
-            listed = positionSlots[i] == Records.NO_SLOT ? index.listsOf(traded[i], lists, listed) : listed;
-        }
-        long read = 0;
-        for (int i = 0; i < listed; i++) {
-            read += lists[i].end;
-        }
-        for (int i = 0; i < listed; i++) {
-            read += lists[i].touchVacancy();
-        }
-        return read;
-    }
-
-    private long fetchRecords(ByInstrument index) {
-        long read = 0;
-        for (int i = 0; i < count; i++) {
-            read += positionSlots[i] == Records.NO_SLOT ? 0 : index.positions(traded[i]).end;
-            read += classSlots[i] == Records.NO_SLOT ? 0 : index.classes(heads[i]).end;
-        }
-        for (int i = 0; i < count; i++) {
-            read += positionSlots[i] == Records.NO_SLOT
-                    ? 0
-                    : index.positions(traded[i]).quantity(positionSlots[i]);
-        }
-        for (int i = 0; i < count; i++) {
-            read += classSlots[i] == Records.NO_SLOT
-                    ? 0
-                    : index.classes(heads[i]).touch(classSlots[i]);
+        for (int n = 0; n < optionCount; n++) {
+            read += index.instruments().touchScenarios(traded[options[n]])
+                    + index.instruments().touch(heads[options[n]]);
         }
         return read;
     }

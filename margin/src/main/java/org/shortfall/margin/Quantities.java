@@ -8,7 +8,7 @@ class Quantities extends Records {
     static final int OWNER_BITS = Totals.SLEEVE_BITS + 1;
 
     Quantities() {
-        super(1);
+        super(1, 0);
     }
 
     static long pack(int owner, long quantity) {

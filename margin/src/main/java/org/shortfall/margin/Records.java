@@ -4,52 +4,81 @@ import java.util.Arrays;
 
 /**
  * Records of a few longs each, side by side in one array so that a walk over them streams from memory. A record keeps
- * its slot for life. A free one is all zeros, which every walk must be able to treat like any other.
+ * its slot for life. A free one is all zeros but for a link to the next, and every walk must be able to treat it like
+ * any other.
  */
 abstract class Records {
     static final int NO_SLOT = -1;
 
-    private static final int[] NONE_FREE = {};
+    private static final int FETCHED_LONGS = 512;
 
     long[] data;
     /** Every record in use lies before this index in {@link #data}. */
     int end;
 
-    private final int width;
-    private int[] free = NONE_FREE;
+    private final byte width;
+    private final byte linkAt;
+    /** The length of {@link #data}, which would take a wait for memory to read from there. */
+    private int capacity;
+
+    private int firstFree = NO_SLOT;
     private int freeCount;
 
-    Records(int width) {
-        this.width = width;
-        data = new long[2 * width];
+    /** A free record has the next one's slot, plus one, at {@code linkAt}. */
+    Records(int width, int linkAt) {
+        this.width = (byte) width;
+        this.linkAt = (byte) linkAt;
+        capacity = 2 * width;
+        data = new long[capacity];
     }
 
     final boolean isEmpty() {
         return end == freeCount * width;
     }
 
+    /** Gives a record of zeros. */
     final int allocate() {
-        if (freeCount > 0) {
-            return free[--freeCount];
+        int slot = firstFree;
+        if (slot != NO_SLOT) {
+            firstFree = (int) data[width * slot + linkAt] - 1;
+            freeCount--;
+            data[width * slot + linkAt] = 0;
+            return slot;
         }
-        int slot = end / width;
-        if (end == data.length) {
-            data = Arrays.copyOf(data, width * (slot + slot / 6 + 2));
+        slot = end / width;
+        if (end == capacity) {
+            capacity = width * (slot + slot / 4 + 2);
+            data = Arrays.copyOf(data, capacity);
         }
         end += width;
         return slot;
     }
 
-    /** For {@link Prefetcher}: reads where the next new record would go. */
-    final long touchVacancy() {
-        return data[freeCount > 0 ? width * free[freeCount - 1] : Math.min(end, data.length - 1)];
+    final void release(int slot) {
+        for (int at = width * slot; at < width * (slot + 1); at++) {
+            data[at] = 0;
+        }
+        data[width * slot + linkAt] = firstFree + 1L;
+        firstFree = slot;
+        freeCount++;
     }
 
-    final void release(int slot) {
-        Arrays.fill(data, width * slot, width * (slot + 1), 0);
-        if (freeCount == free.length) {
-            free = Arrays.copyOf(free, 2 * freeCount + 2);
+    /** Names a record that is about to change, or the next to be allocated if there is no slot. */
+    final void expectRecord(int slot, Reads reads) {
+        reads.add(data, indexOfRecordOrNext(slot));
+    }
+
+    final int indexOfRecordOrNext(int slot) {
+        int next = firstFree == NO_SLOT ? Math.min(end, capacity - width) : width * firstFree;
+        return slot == NO_SLOT ? next : width * slot;
+    }
+
+    /** Reads the start of the list, which the processor cannot guess as it does the rest. */
+    final long touchStart() {
+        long read = 0;
+        for (int at = 0, until = Math.min(end, FETCHED_LONGS); at < until; at += Reads.LONGS_PER_LINE) {
+            read += data[at];
         }
-        free[freeCount++] = slot;
+        return read;
     }
 }

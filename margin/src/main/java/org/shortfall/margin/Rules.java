@@ -83,11 +83,6 @@ final class Rules {
             return floor + atLeastZero(byRate - outOfTheMoney - floor);
         }
 
-        /** No short option's charge differs between the two by more than this. */
-        static long largestChange(Underlying a, Underlying b) {
-            return Math.abs(a.byRate - b.byRate) + Math.abs(a.mark - b.mark);
-        }
-
         private static long tenth(long price) {
             return (atLeastZero(price) + 9) / 10;
         }

@@ -3,7 +3,6 @@ package org.shortfall.margin;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.function.IntPredicate;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
 import org.shortfall.model.Decimals;
@@ -28,6 +27,9 @@ final class Totals {
     private final IntArrayList unused = new IntArrayList();
     private long[] cells = new long[0];
     private int[] accounts = new int[0];
+    /** A bit for each sleeve whose account the last sweep found in shortfall. */
+    private long[] inShortfall = new long[0];
+
     private int sleeves;
     private double reserved;
 
@@ -44,7 +46,8 @@ final class Totals {
             if (sleeves == 1 << SLEEVE_BITS) {
                 throw new IllegalStateException("one partition cannot hold more than " + sleeves + " balances");
             }
-            accounts = Arrays.copyOf(accounts, Math.max(16, 2 * sleeves));
+            accounts = Arrays.copyOf(accounts, Math.max(Long.SIZE, 2 * sleeves));
+            inShortfall = Arrays.copyOf(inShortfall, accounts.length / Long.SIZE);
             cells = Arrays.copyOf(cells, 2 * accounts.length);
         }
         int sleeve = unused.isEmpty() ? sleeves++ : unused.popInt();
@@ -55,6 +58,7 @@ final class Totals {
     void close(int sleeve) {
         put(equityCell(sleeve), BigInteger.ZERO);
         put(requirementCell(sleeve), BigInteger.ZERO);
+        setInShortfall(sleeve, false);
         accounts[sleeve] = UNUSED;
         unused.pushInt(sleeve);
     }
@@ -124,17 +128,41 @@ final class Totals {
         return isNarrow(cell / 2) ? narrow : narrow.add(spilled.getOrDefault(cell, BigInteger.ZERO));
     }
 
-    /** Adds the accounts that have a wide sleeve, or one that is near zero or not on the side it was. */
-    void addDoubtfulAccounts(IntPredicate wasInShortfall, BitSet doubtful) {
-        for (int sleeve = 0; sleeve < sleeves; sleeve++) {
-            int account = accounts[sleeve];
-            // Halved, so that it cannot wrap. Rounding to cents takes less than two from an excess.
-            long halfExcess = (cells[equityCell(sleeve)] >> 1) - (cells[requirementCell(sleeve)] >> 1);
-            if (account != UNUSED && (wasInShortfall.test(account) ? halfExcess >= 0 : halfExcess <= PER_CENT)) {
-                doubtful.set(account);
+    void setInShortfall(int sleeve, boolean isInShortfall) {
+        long others = inShortfall[sleeve / Long.SIZE] & ~(1L << sleeve);
+        inShortfall[sleeve / Long.SIZE] = others | (isInShortfall ? 1L << sleeve : 0);
+    }
+
+    /**
+     * Adds the accounts that have a wide sleeve, or one that is near zero or on the other side of it.
+     *
+     * @param sinceLastSweep if false, every account counts as having been above zero
+     */
+    void addDoubtfulAccounts(boolean sinceLastSweep, BitSet doubtful) {
+        for (int first = 0; first < sleeves; first += Long.SIZE) {
+            long found = doubtfulSleeves(first, sinceLastSweep ? inShortfall[first / Long.SIZE] : 0);
+            for (; found != 0; found &= found - 1) {
+                int sleeve = first + Long.numberOfTrailingZeros(found);
+                if (sleeve < sleeves && accounts[sleeve] != UNUSED) {
+                    doubtful.set(accounts[sleeve]);
+                }
             }
         }
         wideSleeves.stream().forEach(sleeve -> doubtful.set(accounts[sleeve]));
+    }
+
+    /** Judges 64 sleeves with no branch, as every epoch looks at them all. */
+    private long doubtfulSleeves(int first, long wereInShortfall) {
+        long[] all = cells;
+        long below = 0;
+        long belowOrNear = 0;
+        for (int sleeve = first + Long.SIZE - 1; sleeve >= first; sleeve--) {
+            // Quartered, so that it cannot wrap. Rounding to cents takes less than two from an excess.
+            long quarterExcess = (all[equityCell(sleeve)] >> 2) - (all[requirementCell(sleeve)] >> 2);
+            below = below << 1 | quarterExcess >>> 63;
+            belowOrNear = belowOrNear << 1 | (quarterExcess - PER_CENT) >>> 63;
+        }
+        return (wereInShortfall & ~below) | (~wereInShortfall & belowOrNear);
     }
 
     private void spillIfLarge(int cell) {

@@ -6,6 +6,7 @@ import static org.shortfall.model.Decimals.ONE;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -170,8 +171,10 @@ final class RandomDay {
 
     private void split(int instrument) {
         BigInteger ratio = BigInteger.valueOf(random.nextBoolean() ? random.nextInt(4) : inputs.quantity());
-        assertThat(book.holders(instrument)).isEqualTo(plain.holders(instrument));
-        for (Book.Holder holder : book.holders(instrument)) {
+        BitSet chosen = new BitSet();
+        chosen.set(instrument);
+        assertThat(book.holders(chosen)).isEqualTo(plain.holders(instrument));
+        for (Book.Holder holder : book.holders(chosen)) {
             BigInteger quantity = holder.lot().quantity().multiply(ratio);
             book.setQuantity(holder.account(), holder.lot().book(), instrument, quantity);
             plain.account(holder.account()).setQuantity(holder.lot().book(), instrument, quantity);

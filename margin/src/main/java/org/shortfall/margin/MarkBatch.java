@@ -1,0 +1,153 @@
+package org.shortfall.margin;
+
+import java.util.BitSet;
+
+/**
+ * Applies marks to the lists of {@link ByInstrument}, a few dozen lists of one kind at a time. Most lists are short, so
+ * their time would go in waiting for memory one by one. They are read ahead together, as {@link Prefetcher} explains.
+ */
+final class MarkBatch {
+    /** This many lists' starts still fit the cache. */
+    private static final int LISTS = 48;
+
+    private final ByInstrument index;
+    private final Moves positions = new Moves();
+    private final Moves shortOptions = new Moves();
+    private final Moves classes = new Moves();
+    /** Their values are changes in what a unit adds to a minimum, not marks. */
+    private final Moves minimums = new Moves();
+
+    private final long[] scratch = new long[Positions.COLUMNS];
+
+    @SuppressWarnings("unused") // Written so that the compiler keeps the reads that fetch memory ahead.
+    private long touched;
+
+    private static final class Moves {
+        final int[] instruments = new int[LISTS];
+        final long[] values = new long[LISTS];
+        int count;
+
+        /** Returns whether it is now full. */
+        boolean addIfIn(BitSet wanted, int instrument, long value) {
+            instruments[count] = instrument;
+            values[count] = value;
+            count += wanted.get(instrument) ? 1 : 0;
+            return count == LISTS;
+        }
+    }
+
+    MarkBatch(ByInstrument index) {
+        this.index = index;
+    }
+
+    /** The totals mean nothing from now until {@link #apply}. */
+    void add(int instrument, long mark) {
+        if (positions.addIfIn(index.withPositions, instrument, mark)) {
+            movePositions();
+        }
+        if (shortOptions.addIfIn(index.withShortOptions, instrument, mark)) {
+            moveShortOptions();
+        }
+        if (classes.addIfIn(index.withClasses, instrument, mark)) {
+            moveClasses();
+        }
+    }
+
+    void apply() {
+        movePositions();
+        moveMinimums();
+        moveShortOptions();
+        moveClasses();
+    }
+
+    private void movePositions() {
+        int[] ids = positions.instruments;
+        int count = positions.count;
+        long read = 0;
+        for (int i = 0; i < count; i++) {
+            read += index.positions(ids[i]).touch();
+        }
+        for (int i = 0; i < count; i++) {
+            read += index.positions(ids[i]).touchTerms();
+        }
+        for (int i = 0; i < count; i++) {
+            read += index.positions(ids[i]).touchStart();
+        }
+        touched = read;
+        for (int i = 0; i < count; i++) {
+            movePositions(ids[i], positions.values[i]);
+        }
+        positions.count = 0;
+    }
+
+    private void movePositions(int instrument, long mark) {
+        Positions list = index.positions(instrument);
+        long minimumChange = Rules.classMinimum(false, mark) - Rules.classMinimum(false, list.mark());
+        if (mark != list.mark()) {
+            list.move(mark, index.totals(), scratch);
+        }
+        if (minimumChange != 0 && minimums.addIfIn(index.withClassLongs, instrument, minimumChange)) {
+            moveMinimums();
+        }
+    }
+
+    private void moveMinimums() {
+        int[] ids = minimums.instruments;
+        int count = minimums.count;
+        long read = 0;
+        for (int i = 0; i < count; i++) {
+            read += index.classLongs(ids[i]).data.length + classesHolding(ids[i]).data.length;
+        }
+        for (int i = 0; i < count; i++) {
+            read += index.classLongs(ids[i]).touchStart();
+        }
+        for (int i = 0; i < count; i++) {
+            read += classesHolding(ids[i]).touchMinimums(index.classLongs(ids[i]));
+        }
+        touched = read;
+        for (int i = 0; i < count; i++) {
+            long changePerContract =
+                    minimums.values[i] * index.instruments().terms(ids[i]).multiplier();
+            classesHolding(ids[i]).moveMinimums(index.classLongs(ids[i]), changePerContract, index.totals());
+        }
+        minimums.count = 0;
+    }
+
+    private Classes classesHolding(int option) {
+        return index.classes(index.instruments().terms(option).underlying());
+    }
+
+    private void moveShortOptions() {
+        int[] ids = shortOptions.instruments;
+        int count = shortOptions.count;
+        long read = 0;
+        for (int i = 0; i < count; i++) {
+            read += index.shortOptions(ids[i]).touch();
+        }
+        for (int i = 0; i < count; i++) {
+            read += index.shortOptions(ids[i]).touchStart();
+        }
+        touched = read;
+        for (int i = 0; i < count; i++) {
+            index.shortOptions(ids[i]).move(shortOptions.values[i], index.totals());
+        }
+        shortOptions.count = 0;
+    }
+
+    private void moveClasses() {
+        int[] ids = classes.instruments;
+        int count = classes.count;
+        long read = 0;
+        for (int i = 0; i < count; i++) {
+            read += index.classes(ids[i]).touchMoving();
+        }
+        for (int i = 0; i < count; i++) {
+            read += index.classes(ids[i]).moving().touchStart();
+        }
+        touched = read;
+        for (int i = 0; i < count; i++) {
+            index.classes(ids[i]).move(classes.values[i], index.totals());
+        }
+        classes.count = 0;
+    }
+}
