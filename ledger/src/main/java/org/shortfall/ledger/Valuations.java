@@ -104,6 +104,7 @@ public final class Valuations extends AbstractList<@Nullable Valuation> implemen
                     add(rows[i], locals[i]);
                 }
             }
+            book.prefetchValues(locals, size);
             PackedMargins values = new PackedMargins(size, 1);
             int[] recent = new int[RECENT];
             for (int i = 0; i < size; i++) {
@@ -112,9 +113,7 @@ public final class Valuations extends AbstractList<@Nullable Valuation> implemen
                     values.set(i, values, earlier);
                     values.setNote(i, FEEDS, values.note(earlier, FEEDS));
                 } else {
-                    org.shortfall.margin.Valuation value = book.value(locals[i]);
-                    values.set(i, value.margin());
-                    values.setNote(i, FEEDS, value.feedMask());
+                    values.setNote(i, FEEDS, book.value(locals[i], values, i));
                     recent[locals[i] % RECENT] = i;
                 }
             }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Gains;
 import org.shortfall.model.Method;
+import org.shortfall.model.PackedMargins;
 
 /**
  * The margin engine for one partition of the accounts, confined to one thread. Accounts, instruments and books are
@@ -225,6 +226,16 @@ public final class Book {
     /** The account's exact value now. */
     public Valuation value(int account) {
         return engine.value(account, account(account));
+    }
+
+    /** The same as a row, which for most accounts makes no object. Returns the {@linkplain Valuation mask of feeds}. */
+    public long value(int account, PackedMargins into, int row) {
+        return engine.value(account, account(account), into, row);
+    }
+
+    /** Reads ahead what valuing the first {@code count} of these defined accounts will need. It only makes that faster. */
+    public void prefetchValues(int[] valued, int count) {
+        prefetcher.fetchValues(valued, count, engine);
     }
 
     /** A copy of the account, for {@link Reference}. */

@@ -18,7 +18,6 @@ final class ByInstrument {
     final BitSet withPositions = new BitSet();
     final BitSet withShortOptions = new BitSet();
     final BitSet withClasses = new BitSet();
-    final BitSet withClassLongs = new BitSet();
 
     private @Nullable Positions[] positions = new Positions[0];
     private @Nullable ShortOptions[] shortOptions = new ShortOptions[0];
@@ -41,6 +40,11 @@ final class ByInstrument {
 
     boolean isHeld(int instrument) {
         return withPositions.get(instrument) && !positions(instrument).isEmpty();
+    }
+
+    boolean isHeldLongInClasses(int option) {
+        Quantities list = classLongs[option];
+        return list != null && !list.isEmpty();
     }
 
     Positions positions(int instrument) {
@@ -70,7 +74,7 @@ final class ByInstrument {
     Quantities classLongs(int option) {
         Quantities list = classLongs[option];
         if (list == null) {
-            withClassLongs.set(option);
+
             list = classLongs[option] = new Quantities();
         }
         return list;
@@ -87,7 +91,7 @@ final class ByInstrument {
         return endOf(classLongs[option]) + endOf(shortOptions[underlying]);
     }
 
-    private static int endOf(@Nullable Records list) {
+    private static long endOf(@Nullable Records list) {
         return list == null ? 0 : list.end;
     }
 
@@ -103,7 +107,7 @@ final class ByInstrument {
         withPositions.clear(instrument);
         withShortOptions.clear(instrument);
         withClasses.clear(instrument);
-        withClassLongs.clear(instrument);
+
         positions[instrument] = null;
         shortOptions[instrument] = null;
         classes[instrument] = null;

@@ -11,6 +11,7 @@ import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Gains;
 import org.shortfall.model.Method;
+import org.shortfall.model.PackedMargins;
 
 /**
  * The derived half of a {@link Book}, which hears of each change to the facts. It starts to follow an account when
@@ -170,16 +171,35 @@ final class Engine {
     }
 
     Valuation value(int account, AccountState state) {
+        return upToDate(account, state).value(visibleTotals(), latestMarks);
+    }
+
+    /** Returns the mask of feeds. */
+    long value(int account, AccountState state, PackedMargins into, int row) {
+        return upToDate(account, state).value(visibleTotals(), latestMarks, into, row);
+    }
+
+    long touchValue(int account) {
+        Exposure exposure = exposures[account];
+        return exposure == null ? 0 : exposure.touchValue();
+    }
+
+    private Totals visibleTotals() {
+        return isRepricing() ? beforeRepricing : totals;
+    }
+
+    private Exposure upToDate(int account, AccountState state) {
         if (isRepricing()) {
-            return followed(account).value(beforeRepricing, latestMarks);
+            return followed(account);
         }
         index.applyMarks();
         Exposure exposure = exposures[account];
-        return (exposure == null ? follow(account, state) : exposure).value(totals, latestMarks);
+        return exposure == null ? follow(account, state) : exposure;
     }
 
     private Exposure follow(int account, AccountState state) {
-        Exposure exposure = exposures[account] = new Exposure(index, account, state);
+        Exposure exposure = new Exposure(index, account, state);
+        exposures[account] = exposure;
         LongArrayList batch = new LongArrayList();
         state.lots.forEach((instrument, book, _, quantity) -> {
             if (quantity == 0) {

@@ -12,6 +12,7 @@ import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Margin;
+import org.shortfall.model.PackedMargins;
 
 /**
  * An account as the engine follows it: its {@link Entries}, and a sleeve of the {@link Totals} for each currency. It
@@ -140,16 +141,43 @@ final class Exposure {
 
     /** By these totals and the currencies' marks that go with them. Families set aside take the latest marks. */
     Valuation value(Totals sums, IntToLongFunction rates) {
-        if (!isPlain() || !sums.isNarrow(usdSleeve)) {
+        if (!isInLongs(sums)) {
             return valueInDecimals(sums, rates);
         }
-        long[] cells = sums.cells();
         Margin margin = new Margin(
-                BigDecimal.valueOf(Math.floorDiv(cells[Totals.equityCell(usdSleeve)], PER_CENT), 2),
-                BigDecimal.valueOf(Math.ceilDiv(cells[Totals.requirementCell(usdSleeve)], PER_CENT), 2),
+                BigDecimal.valueOf(equityCents(sums), 2),
+                BigDecimal.valueOf(requirementCents(sums), 2),
                 state.incomplete,
                 dependencies.overridden());
         return new Valuation(margin, dependencies.feedMask());
+    }
+
+    /** The same, making no object for a plain account. Returns the mask of feeds. */
+    long value(Totals sums, IntToLongFunction rates, PackedMargins into, int row) {
+        if (!isInLongs(sums)) {
+            Valuation valuation = valueInDecimals(sums, rates);
+            into.set(row, valuation.margin());
+            return valuation.feedMask();
+        }
+        into.set(row, equityCents(sums), requirementCents(sums), state.incomplete, dependencies.overridden());
+        return dependencies.feedMask();
+    }
+
+    /** Reads what a value will need. */
+    long touchValue() {
+        return dependencies.feedMask() + (state.incomplete ? 1 : 0) + totals.cells()[Totals.equityCell(usdSleeve)];
+    }
+
+    private boolean isInLongs(Totals sums) {
+        return isPlain() && sums.isNarrow(usdSleeve);
+    }
+
+    private long equityCents(Totals sums) {
+        return Math.floorDiv(sums.cells()[Totals.equityCell(usdSleeve)], PER_CENT);
+    }
+
+    private long requirementCents(Totals sums) {
+        return Math.ceilDiv(sums.cells()[Totals.requirementCell(usdSleeve)], PER_CENT);
     }
 
     /** False only if the account is certainly still on the given side. It spares a sweep the exact conversions. */

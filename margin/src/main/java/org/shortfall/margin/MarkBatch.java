@@ -1,10 +1,10 @@
 package org.shortfall.margin;
 
-import java.util.BitSet;
-
 /**
  * Applies marks to the lists of {@link ByInstrument}, a few dozen lists of one kind at a time. Most lists are short, so
- * their time would go in waiting for memory one by one. They are read ahead together, as {@link Prefetcher} explains.
+ * their time would go in waiting for memory one by one. They are read ahead together, as {@link Reads} explains.
+ *
+ * <p>It must ask only for lists that exist: a new one would start at a mark that this batch may have left behind.
  */
 final class MarkBatch {
     /** This many lists' starts still fit the cache. */
@@ -28,10 +28,14 @@ final class MarkBatch {
         int count;
 
         /** Returns whether it is now full. */
-        boolean addIfIn(BitSet wanted, int instrument, long value) {
+        boolean add(int instrument, long value) {
+            return addIf(true, instrument, value);
+        }
+
+        boolean addIf(boolean wanted, int instrument, long value) {
             instruments[count] = instrument;
             values[count] = value;
-            count += wanted.get(instrument) ? 1 : 0;
+            count += wanted ? 1 : 0;
             return count == LISTS;
         }
     }
@@ -42,13 +46,13 @@ final class MarkBatch {
 
     /** The totals mean nothing from now until {@link #apply}. */
     void add(int instrument, long mark) {
-        if (positions.addIfIn(index.withPositions, instrument, mark)) {
+        if (positions.addIf(index.withPositions.get(instrument), instrument, mark)) {
             movePositions();
         }
-        if (shortOptions.addIfIn(index.withShortOptions, instrument, mark)) {
+        if (shortOptions.addIf(index.withShortOptions.get(instrument), instrument, mark)) {
             moveShortOptions();
         }
-        if (classes.addIfIn(index.withClasses, instrument, mark)) {
+        if (classes.addIf(index.withClasses.get(instrument), instrument, mark)) {
             moveClasses();
         }
     }
@@ -86,7 +90,7 @@ final class MarkBatch {
         if (mark != list.mark()) {
             list.move(mark, index.totals(), scratch);
         }
-        if (minimumChange != 0 && minimums.addIfIn(index.withClassLongs, instrument, minimumChange)) {
+        if (minimumChange != 0 && index.isHeldLongInClasses(instrument) && minimums.add(instrument, minimumChange)) {
             moveMinimums();
         }
     }

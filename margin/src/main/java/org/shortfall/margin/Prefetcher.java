@@ -61,6 +61,15 @@ final class Prefetcher {
         count = 0;
     }
 
+    /** For reads, not changes. */
+    void fetchValues(int[] valued, int size, Engine engine) {
+        long read = 0;
+        for (int i = 0; i < size; i++) {
+            read += engine.touchValue(valued[i]);
+        }
+        sum = read;
+    }
+
     private long fetchTerms(Instruments instruments) {
         long read = 0;
         for (int i = 0; i < count; i++) {

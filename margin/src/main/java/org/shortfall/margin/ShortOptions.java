@@ -32,7 +32,7 @@ final class ShortOptions extends Records {
     }
 
     long touch() {
-        return data.length + contracts.length;
+        return (long) data.length + contracts.length;
     }
 
     /** {@code units} is the size of the position. */

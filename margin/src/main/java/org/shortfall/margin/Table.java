@@ -106,8 +106,8 @@ abstract class Table {
     /** The capacity is mixed in, or pairs copied in the order of a larger table would pile up in a growing one. */
     private int home(long key) {
         long hash = ((key >>> 1) + capacity) * GOLDEN;
-        hash = (hash ^ hash >>> 32) * GOLDEN;
-        return 2 * (int) ((hash >>> 32) * capacity >>> 32);
+        hash = (hash ^ (hash >>> 32)) * GOLDEN;
+        return 2 * (int) (((hash >>> 32) * capacity) >>> 32);
     }
 
     private int next(int at) {

@@ -159,8 +159,8 @@ final class Totals {
         for (int sleeve = first + Long.SIZE - 1; sleeve >= first; sleeve--) {
             // Quartered, so that it cannot wrap. Rounding to cents takes less than two from an excess.
             long quarterExcess = (all[equityCell(sleeve)] >> 2) - (all[requirementCell(sleeve)] >> 2);
-            below = below << 1 | quarterExcess >>> 63;
-            belowOrNear = belowOrNear << 1 | (quarterExcess - PER_CENT) >>> 63;
+            below = (below << 1) | (quarterExcess >>> 63);
+            belowOrNear = (belowOrNear << 1) | ((quarterExcess - PER_CENT) >>> 63);
         }
         return (wereInShortfall & ~below) | (~wereInShortfall & belowOrNear);
     }

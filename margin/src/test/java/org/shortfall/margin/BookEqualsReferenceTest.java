@@ -34,6 +34,13 @@ class BookEqualsReferenceTest {
         new RandomDay(seed, 6, 6, 4, 0.4).run(300);
     }
 
+    /** On these days a cheap option that nobody holds any more ticks together with its underlying, whose terms changed. */
+    @Test
+    void anEpochStartsNoListAtAMarkThatItHasLeft() {
+        new RandomDay(5022, 10, 3, 2, 0).run(600);
+        new RandomDay(8331, 6, 12, 8, 0).run(600);
+    }
+
     @Test
     void theseDaysHaveCrossingsToFind() {
         assertThat(new RandomDay(1, 6, 12, 8, 0).run(2_000)).isGreaterThan(50);

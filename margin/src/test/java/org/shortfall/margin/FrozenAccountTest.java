@@ -34,12 +34,37 @@ class FrozenAccountTest {
         }
     }
 
+    /** Nothing but the changes looks at the frozen account, so its trades stay noted for as long as they may. */
+    @Test
+    void losesNoTradeMadeWhileItWasFrozen() {
+        for (int seed = 0; seed < 20; seed++) {
+            SplittableRandom random = new SplittableRandom(seed);
+            AccountState account = new AccountState(Method.RULES);
+            AccountState neverFrozen = new AccountState(Method.RULES);
+            for (int round = 0; round < 50; round++) {
+                Moment moment = new Moment(new FrozenAccount(account), new AccountCodec().write(neverFrozen));
+                changeAlike(account, neverFrozen, 1 + 20 * seed, random);
+                assertThat(FrozenAccount.writer().apply(moment.frozen())).isEqualTo(moment.bytes());
+                changeAlike(account, neverFrozen, 1 + 20 * seed, random);
+            }
+            assertThat(new AccountCodec().write(account)).isEqualTo(new AccountCodec().write(neverFrozen));
+        }
+    }
+
     @Test
     void cannotBeWrittenTwice() {
         FrozenAccount frozen = new FrozenAccount(new AccountState(Method.RULES));
         var _ = FrozenAccount.writer().apply(frozen);
         assertThatIllegalStateException()
                 .isThrownBy(() -> FrozenAccount.writer().apply(frozen));
+    }
+
+    private static void changeAlike(AccountState one, AccountState other, int instruments, SplittableRandom random) {
+        for (int left = random.nextInt(1 << random.nextInt(8)); left > 0; left--) {
+            long seed = random.nextLong();
+            change(one, instruments, new SplittableRandom(seed));
+            change(other, instruments, new SplittableRandom(seed));
+        }
     }
 
     private static void change(AccountState account, int instruments, SplittableRandom random) {

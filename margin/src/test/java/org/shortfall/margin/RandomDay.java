@@ -14,6 +14,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Method;
+import org.shortfall.model.PackedMargins;
 
 /** Runs seeded operations on a {@link Book} and a {@link PlainBook}, and holds the two equal. */
 final class RandomDay {
@@ -191,8 +192,7 @@ final class RandomDay {
             book.setMarks(changed, marks, changed.length);
         } else {
             while (!book.reprice(changed, marks, 1)) {
-                int account = random.nextInt(accounts);
-                assertThat(book.value(account)).isEqualTo(plain.value(account));
+                checkValue(random.nextInt(accounts));
             }
         }
         for (int i = 0; i < changed.length; i++) {
@@ -239,7 +239,12 @@ final class RandomDay {
     }
 
     private void checkValue(int account) {
-        assertThat(book.value(account)).isEqualTo(plain.value(account));
+        Valuation expected = plain.value(account);
+        PackedMargins row = new PackedMargins(1, 0);
+        book.prefetchValues(new int[] {account}, 1);
+        assertThat(book.value(account, row, 0)).isEqualTo(expected.feedMask());
+        assertThat(row.get(0)).isEqualTo(expected.margin());
+        assertThat(book.value(account)).isEqualTo(expected);
     }
 
     private void checkBytes(int account) {
