@@ -13,6 +13,7 @@ import org.shortfall.model.Limits;
  * @param timeout how long a call is tried before its outcome is given up as unknown
  * @param maxInFlight how many inputs may be unanswered at once, and apart from them how many reads
  * @param waitsForRoom whether a call past that bound blocks its caller, or fails at once as overloaded
+ * @param pinnedShard a shard for which it stays with the home site in any case, or 0
  */
 public record ClientOptions(
         ClusterFolder folder,
@@ -21,7 +22,8 @@ public record ClientOptions(
         boolean pinned,
         Duration timeout,
         int maxInFlight,
-        boolean waitsForRoom) {
+        boolean waitsForRoom,
+        int pinnedShard) {
     public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
     public static final int MAX_IN_FLIGHT = 262_144;
 
@@ -33,6 +35,18 @@ public record ClientOptions(
                 1,
                 Duration.ofDays(1).toMillis());
         Limits.whole("maxInFlight", maxInFlight, 1, MAX_IN_FLIGHT);
+        Limits.whole("the pinned shard", pinnedShard, 0, folder.config().shardCount());
+    }
+
+    public ClientOptions(
+            ClusterFolder folder,
+            String site,
+            String apiToken,
+            boolean pinned,
+            Duration timeout,
+            int maxInFlight,
+            boolean waitsForRoom) {
+        this(folder, site, apiToken, pinned, timeout, maxInFlight, waitsForRoom, 0);
     }
 
     public static ClientOptions of(Path clusterFolder, String site, String apiToken) {
@@ -44,20 +58,28 @@ public record ClientOptions(
     }
 
     public ClientOptions pinnedToSite() {
-        return new ClientOptions(folder, site, apiToken, true, timeout, maxInFlight, waitsForRoom);
+        return new ClientOptions(folder, site, apiToken, true, timeout, maxInFlight, waitsForRoom, pinnedShard);
+    }
+
+    public ClientOptions pinnedToSiteFor(int shard) {
+        return new ClientOptions(folder, site, apiToken, pinned, timeout, maxInFlight, waitsForRoom, shard);
+    }
+
+    boolean isPinnedFor(int shard) {
+        return pinned || shard == pinnedShard;
     }
 
     public ClientOptions withTimeout(Duration newTimeout) {
-        return new ClientOptions(folder, site, apiToken, pinned, newTimeout, maxInFlight, waitsForRoom);
+        return new ClientOptions(folder, site, apiToken, pinned, newTimeout, maxInFlight, waitsForRoom, pinnedShard);
     }
 
     public ClientOptions withMaxInFlight(int newMaxInFlight) {
-        return new ClientOptions(folder, site, apiToken, pinned, timeout, newMaxInFlight, waitsForRoom);
+        return new ClientOptions(folder, site, apiToken, pinned, timeout, newMaxInFlight, waitsForRoom, pinnedShard);
     }
 
     /** For callers that must never block, such as a server's event loop. */
     public ClientOptions failingWhenFull() {
-        return new ClientOptions(folder, site, apiToken, pinned, timeout, maxInFlight, false);
+        return new ClientOptions(folder, site, apiToken, pinned, timeout, maxInFlight, false, pinnedShard);
     }
 
     /** Leaves out the API token. */

@@ -44,7 +44,7 @@ final class Lane {
                 .findFirst()
                 .orElseThrow(() -> new InvalidInputException(
                         "site " + context.options().site() + " has no node of shard " + shard));
-        choice = new SiteChoice(home, context.options().pinned() ? List.of(home) : links);
+        choice = new SiteChoice(home, context.options().isPinnedFor(shard) ? List.of(home) : links);
     }
 
     int shard() {

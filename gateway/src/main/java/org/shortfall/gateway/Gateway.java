@@ -44,7 +44,10 @@ public final class Gateway implements AutoCloseable {
     private final Semaphore bodyRoom = new Semaphore(BODY_ROOM_BYTES);
     private final Metrics metrics = new Metrics();
     private final @Nullable SslContext tls;
+
+    /** A node speaks for its own shard itself. For another it asks its site's node, or another site's if that can't serve. */
     private final ShortfallClient ownSite;
+
     private final ShortfallClient anySite;
     private final Router router;
     private final List<NetworkLoop> loops;
@@ -54,10 +57,10 @@ public final class Gateway implements AutoCloseable {
         tls = cluster.tls() ? Tls.forGateway(folder, node) : null;
         ClientOptions options =
                 ClientOptions.of(folder, node.site(), folder.adminToken()).failingWhenFull();
-        ownSite = ShortfallClient.open(options.pinnedToSite().withTimeout(READ_TIMEOUT));
+        ownSite = ShortfallClient.open(options.pinnedToSiteFor(node.shard()).withTimeout(READ_TIMEOUT));
         anySite = ShortfallClient.open(options.withTimeout(WRITE_TIMEOUT));
         router = new Router(routes(node), access, Token.empty(cluster.id().toString(), cluster.shardCount()));
-        loops = IntStream.range(0, Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, MOST_LOOPS))
+        loops = IntStream.range(0, Math.clamp(Runtime.getRuntime().availableProcessors() * 3 / 8, 1, MOST_LOOPS))
                 .mapToObj(index -> new NetworkLoop(node.name() + "-http-" + index))
                 .toList();
     }

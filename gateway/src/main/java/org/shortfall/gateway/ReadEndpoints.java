@@ -20,7 +20,7 @@ import org.shortfall.protocol.service.Listing;
 import org.shortfall.protocol.service.Query;
 import org.shortfall.protocol.service.SuspenseList;
 
-/** The calls that read replicated state, at this node's own site. */
+/** The calls that read replicated state. */
 final class ReadEndpoints {
     static final int MAX_COSTLY_CALLS = 4;
     private static final int DEFAULT_LIMIT = 100;

@@ -4,11 +4,36 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class MinorityTest {
     private static final String DEPOSIT = "[{'source':'bank','sequence':%d,'account':'A','amount':'5'}]";
+
+    @Test
+    void aNodeAnswersForAShardWhoseNodeAtItsSiteIsDown(@TempDir Path folder) throws Exception {
+        try (HttpCluster cluster = new HttpCluster(folder, 2, false)) {
+            String account = IntStream.iterate(0, i -> i + 1)
+                    .mapToObj(i -> "A" + i)
+                    .filter(name -> cluster.folder.config().shardOf(name) == 2)
+                    .findFirst()
+                    .orElseThrow();
+            String body = "[{'account':'%s','cash':'5'}]".formatted(account);
+            String token =
+                    cluster.post("c1", "/v1/accounts", body).ok().get("token").asText();
+
+            cluster.stopNode("c2");
+
+            for (String query : new String[] {"", "?after=" + token}) {
+                JsonNode answer =
+                        cluster.get("c1", "/v1/accounts/" + account + query).ok();
+                assertThat(answer.get("equity").asText()).isEqualTo("5.00");
+            }
+            assertThat(cluster.get("c1", "/v1/export").ok().get("total").asInt())
+                    .isOne();
+        }
+    }
 
     @Test
     void overTlsALoneSiteRefusesInputsAndServesOnlyStaleReads(@TempDir Path folder) throws Exception {
