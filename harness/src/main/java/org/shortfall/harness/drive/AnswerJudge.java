@@ -64,7 +64,7 @@ final class AnswerJudge {
     }
 
     Batch takeRereads(int most) {
-        Batch batch = new Batch();
+        Batch batch = new Batch(0);
         for (Reread next; batch.size() < most && (next = rereads.poll()) != null; ) {
             batch.add(next.purpose(), next.account(), next.scheduledNs());
         }

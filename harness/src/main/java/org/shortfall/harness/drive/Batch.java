@@ -2,14 +2,13 @@ package org.shortfall.harness.drive;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.shortfall.harness.workload.Accounts;
 
 /** The accounts and scheduled moments of the fills or reads that go to the client in one call. */
 final class Batch {
-    private int[] accounts = new int[32];
-    private long[] scheduledNs = new long[32];
-    private Purpose[] purposes = new Purpose[32];
+    private int[] accounts;
+    private long[] scheduledNs;
+    private Purpose[] purposes;
     private int size;
 
     /** Why an answer is wanted. */
@@ -19,11 +18,19 @@ final class Batch {
         READ
     }
 
+    /** It has room for somewhat more than expected, and grows. */
+    Batch(int expectedSize) {
+        int capacity = 8 + expectedSize + expectedSize / 2;
+        accounts = new int[capacity];
+        scheduledNs = new long[capacity];
+        purposes = new Purpose[capacity];
+    }
+
     void add(Purpose purpose, int account, long atNs) {
         if (size == accounts.length) {
-            accounts = Arrays.copyOf(accounts, 4 * size);
-            scheduledNs = Arrays.copyOf(scheduledNs, 4 * size);
-            purposes = Arrays.copyOf(purposes, 4 * size);
+            accounts = Arrays.copyOf(accounts, 2 * size);
+            scheduledNs = Arrays.copyOf(scheduledNs, 2 * size);
+            purposes = Arrays.copyOf(purposes, 2 * size);
         }
         accounts[size] = account;
         scheduledNs[size] = atNs;
@@ -47,8 +54,10 @@ final class Batch {
     }
 
     List<String> names(Accounts all) {
-        return IntStream.range(0, size)
-                .mapToObj(index -> all.name(accounts[index]))
-                .toList();
+        String[] names = new String[size];
+        for (int index = 0; index < size; index++) {
+            names[index] = all.name(accounts[index]);
+        }
+        return Arrays.asList(names);
     }
 }

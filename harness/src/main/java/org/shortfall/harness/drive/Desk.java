@@ -9,7 +9,7 @@ import org.shortfall.harness.workload.Source;
 import org.shortfall.model.Fill;
 
 /**
- * Sends some venues' fills and reads through one client, open loop: each when it falls due, whatever has been answered.
+ * Sends some venues' fills and reads through a client, open loop: each when it falls due, whatever has been answered.
  * When the client pushes back the desk falls behind, and the waits still run from the schedule.
  */
 final class Desk implements Worker {
@@ -28,10 +28,12 @@ final class Desk implements Worker {
     private RereadRound round = new RereadRound(0);
     private long nextRereadNs;
     private long begunWaits;
+    private int lastFills;
+    private int lastReads;
 
-    Desk(Stage stage, List<Source> sources) {
+    Desk(Stage stage, ShortfallClient client, List<Source> sources) {
         this.stage = stage;
-        client = stage.openClient();
+        this.client = client;
         venues = sources.stream().map(source -> new Venue(stage, source)).toList();
         judge = new AnswerJudge(stage);
         sendMeter = Meter.of(stage.schedule());
@@ -44,19 +46,18 @@ final class Desk implements Worker {
 
     @Override
     public void work() {
-        try (client) {
-            while (!judge.hasFailed() && (nextDueNs() != Long.MAX_VALUE || judge.endedWaits() < begunWaits)) {
-                long nowNs = stage.clock().nowNs();
-                boolean hasRoom = judge.queuedRereads() < MAX_QUEUED_REREADS;
-                if (hasRoom) {
-                    sendFills(nowNs);
-                    sendReads(nowNs);
-                }
-                reread(nowNs);
-                if (!hasRoom || nextDueNs() > nowNs) {
-                    long wakeNs = Math.clamp(nextDueNs(), nowNs + Stage.PACE_NS, nowNs + REREAD_PAUSE_NS);
-                    stage.clock().sleepUntil(wakeNs);
-                }
+
+        while (!judge.hasFailed() && (nextDueNs() != Long.MAX_VALUE || judge.endedWaits() < begunWaits)) {
+            long nowNs = stage.clock().nowNs();
+            boolean hasRoom = judge.queuedRereads() < MAX_QUEUED_REREADS;
+            if (hasRoom) {
+                sendFills(nowNs);
+                sendReads(nowNs);
+            }
+            reread(nowNs);
+            if (!hasRoom || nextDueNs() > nowNs) {
+                long wakeNs = Math.clamp(nextDueNs(), nowNs + Stage.PACE_NS, nowNs + REREAD_PAUSE_NS);
+                stage.clock().sleepUntil(wakeNs);
             }
         }
     }
@@ -70,9 +71,10 @@ final class Desk implements Worker {
     }
 
     private void sendFills(long nowNs) {
-        Batch batch = new Batch();
-        List<Fill> fills = new ArrayList<>();
+        Batch batch = new Batch(lastFills);
+        List<Fill> fills = new ArrayList<>(lastFills);
         venues.forEach(venue -> venue.takeFills(nowNs, batch, fills));
+        lastFills = batch.size();
         if (batch.size() > 0) {
             begunWaits += batch.size();
             sendMeter.time(
@@ -82,8 +84,9 @@ final class Desk implements Worker {
     }
 
     private void sendReads(long nowNs) {
-        Batch batch = new Batch();
+        Batch batch = new Batch(lastReads);
         venues.forEach(venue -> venue.takeReads(nowNs, batch));
+        lastReads = batch.size();
         if (batch.size() > 0) {
             begunWaits += batch.size();
             client.readAll(batch.names(stage.workload().accounts()), judge.forReads(batch));

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.harness.results.Meter;
 import org.shortfall.harness.results.Part;
@@ -17,7 +18,12 @@ import org.shortfall.harness.workload.Source;
 
 /** One part of a run, under way. It has as many clients and threads as its rates need. */
 public final class Traffic {
-    private static final long FILLS_AND_READS_PER_DESK_S = 200_000;
+    private static final long READS_PER_DESK_S = 1_000_000;
+    /** Making up a fill costs a desk about as much as this many reads. */
+    private static final long READS_PER_FILL = 5;
+    /** Each client sends frames at its own pace, and packets are dear. */
+    private static final int DESKS_PER_CLIENT = 2;
+
     private static final long TICKS_PER_TICKER_S = 750_000;
 
     /** With more, a ticker spends half of its time waiting for memory. */
@@ -36,9 +42,11 @@ public final class Traffic {
     public Traffic(Stage stage, @Nullable ClusterFolder floor) {
         this.stage = stage;
         Part part = stage.part();
-        long askedPerS = stage.highest(load -> load.fillsPerS() + load.readsPerS()) / Source.SITES / part.parts();
-        deal(sources(), Math.ceilDiv(askedPerS, FILLS_AND_READS_PER_DESK_S))
-                .forEach(hand -> start(new Desk(stage, hand)));
+        long askedPerS = stage.highest(load -> READS_PER_FILL * load.fillsPerS() + load.readsPerS())
+                / Source.SITES
+                / part.parts();
+        List<List<Source>> hands = deal(sources(), Math.ceilDiv(askedPerS, READS_PER_DESK_S));
+        deal(hands, Math.ceilDiv(hands.size(), DESKS_PER_CLIENT)).forEach(this::startDesks);
         CompletableFuture<Void> desks = CompletableFuture.allOf(jobs.toArray(CompletableFuture<?>[]::new));
 
         List<Integer> feeds = IntStream.range(0, stage.run().book().feeds())
@@ -48,14 +56,14 @@ public final class Traffic {
         long perTickerS =
                 stage.run().book().instruments() > CACHED_INSTRUMENTS ? TICKS_PER_TICKER_S / 2 : TICKS_PER_TICKER_S;
         long tickers = Math.ceilDiv(stage.highest(Load::ticksPerS) / part.parts(), perTickerS);
-        deal(feeds, tickers).forEach(hand -> start(new Ticker(stage, hand, desks::isDone)));
+        deal(feeds, tickers).forEach(hand -> jobs.add(start(new Ticker(stage, hand, desks::isDone))));
 
         nodeWatcher = new NodeWatcher(stage);
         if (part.observes()) {
-            start(nodeWatcher);
-            start(new BreachWatcher(stage));
+            jobs.add(start(nodeWatcher));
+            jobs.add(start(new BreachWatcher(stage)));
             if (floor != null && floor.config().site(part.site()).preferred()) {
-                start(new FloorTimer(stage, floor));
+                jobs.add(start(new FloorTimer(stage, floor)));
             }
         }
     }
@@ -78,12 +86,19 @@ public final class Traffic {
                 .toList();
     }
 
-    private void start(Worker worker) {
+    private void startDesks(List<List<Source>> hands) {
+        ShortfallClient client = stage.openClient();
+        CompletableFuture<?>[] desks =
+                hands.stream().map(hand -> start(new Desk(stage, client, hand))).toArray(CompletableFuture<?>[]::new);
+        jobs.add(CompletableFuture.allOf(desks).whenComplete((_, _) -> client.close()));
+    }
+
+    private CompletableFuture<Void> start(Worker worker) {
         String name = worker.getClass().getSimpleName().toLowerCase(Locale.ROOT) + "-"
                 + stage.part().site();
         workers.add(worker);
-        jobs.add(CompletableFuture.runAsync(
-                worker::work, job -> Thread.ofPlatform().daemon().name(name).start(job)));
+        return CompletableFuture.runAsync(
+                worker::work, job -> Thread.ofPlatform().daemon().name(name).start(job));
     }
 
     public String site() {
