@@ -17,6 +17,7 @@ import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.shortfall.model.Amendment;
 import org.shortfall.model.Answer;
@@ -37,6 +38,7 @@ public final class Json {
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
             .addModule(new SimpleModule()
+                    .addSerializer(Streamed.class, new StreamedSerializer())
                     .addSerializer(BigDecimal.class, as(BigDecimal::toPlainString))
                     .addSerializer(LocalDate.class, as(LocalDate::toString))
                     .addSerializer(Token.class, as(Token::toString))
@@ -47,9 +49,16 @@ public final class Json {
                     .addSerializer(Amendment.OfFill.class, as(ReportViews::ofFill))
                     .addSerializer(Tick.class, as(InputViews::tick))
                     .addSerializer(Scenarios.class, as(InputViews::scenarios))
-                    .addSerializer(Margin.class, as(JsonViews::margin))
-                    .addSerializer(Answer.class, as(JsonViews::answer)))
+                    .addSerializer(Margin.class, as(margin -> streamed(field -> JsonViews.margin(margin, field))))
+                    .addSerializer(Answer.class, as(answer -> streamed(field -> JsonViews.answer(answer, field)))))
             .build();
+
+    /** Takes an object's fields, in order. */
+    interface Fields {
+        void add(String name, Object value);
+    }
+
+    private record Streamed(Consumer<Fields> view) {}
 
     private Json() {}
 
@@ -71,6 +80,18 @@ public final class Json {
         return fields;
     }
 
+    /** A view's fields, to which more may be added. */
+    static Map<String, Object> fields(Consumer<Fields> view) {
+        Map<String, Object> fields = object();
+        view.accept(fields::put);
+        return fields;
+    }
+
+    /** A value that is encoded as a view's fields, with no map between. */
+    static Object streamed(Consumer<Fields> view) {
+        return new Streamed(view);
+    }
+
     /** Such as {@code cash_movement}. */
     static String typeOf(Object value) {
         return new PropertyNamingStrategies.SnakeCaseStrategy()
@@ -89,5 +110,27 @@ public final class Json {
                 provider.defaultSerializeValue(view.apply(value), out);
             }
         };
+    }
+
+    private static final class StreamedSerializer extends JsonSerializer<Streamed> {
+        @Override
+        public void serialize(Streamed object, JsonGenerator out, SerializerProvider provider) throws IOException {
+            out.writeStartObject();
+            object.view().accept((name, value) -> {
+                try {
+                    out.writeFieldName(name);
+                    switch (value) {
+                        case String text -> out.writeString(text);
+                        case Boolean flag -> out.writeBoolean(flag);
+                        case Long number -> out.writeNumber(number);
+                        case Integer number -> out.writeNumber(number);
+                        default -> provider.defaultSerializeValue(value, out);
+                    }
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            });
+            out.writeEndObject();
+        }
     }
 }

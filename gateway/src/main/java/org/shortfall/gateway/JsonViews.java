@@ -1,6 +1,5 @@
 package org.shortfall.gateway;
 
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.shortfall.client.NodeReport;
@@ -15,14 +14,17 @@ public final class JsonViews {
     private JsonViews() {}
 
     public static Map<String, Object> answer(Answer answer) {
-        Map<String, Object> fields = Json.object("account", answer.account());
-        fields.putAll(margin(answer.margin()));
-        fields.putAll(tag(answer.tag()));
-        fields.put("price_age_ms", answer.priceAgeMs());
-        fields.put("stale", answer.stale());
-        fields.put("incomplete", answer.margin().incomplete());
-        fields.put("overridden", answer.margin().overridden());
-        return fields;
+        return Json.fields(field -> answer(answer, field));
+    }
+
+    static void answer(Answer answer, Json.Fields field) {
+        field.add("account", answer.account());
+        margin(answer.margin(), field);
+        tag(answer.tag(), field);
+        field.add("price_age_ms", answer.priceAgeMs());
+        field.add("stale", answer.stale());
+        field.add("incomplete", answer.margin().incomplete());
+        field.add("overridden", answer.margin().overridden());
     }
 
     public static Map<String, Object> status(ClusterConfig cluster, List<NodeReport> reports) {
@@ -35,17 +37,21 @@ public final class JsonViews {
                 "price_age_ms", Math.min(ageMs, Answer.UNKNOWN_AGE), "stale", stale || ageMs > Limits.FRESH_MS);
     }
 
-    static Map<String, Object> margin(Margin margin) {
-        Map<String, Object> fields = new LinkedHashMap<>();
-        fields.put("equity", margin.equity());
-        fields.put("requirement", margin.requirement());
-        fields.put("excess", margin.excess());
-        fields.put("shortfall", margin.shortfall());
-        return fields;
+    static void margin(Margin margin, Json.Fields field) {
+        field.add("equity", margin.equity());
+        field.add("requirement", margin.requirement());
+        field.add("excess", margin.excess());
+        field.add("shortfall", margin.shortfall());
     }
 
     static Map<String, Object> tag(Tag tag) {
-        return Json.object("shard", tag.shard(), "position", tag.position(), "epoch", tag.epoch());
+        return Json.fields(field -> tag(tag, field));
+    }
+
+    private static void tag(Tag tag, Json.Fields field) {
+        field.add("shard", tag.shard());
+        field.add("position", tag.position());
+        field.add("epoch", tag.epoch());
     }
 
     private static Map<String, Object> node(ClusterConfig cluster, NodeReport report) {

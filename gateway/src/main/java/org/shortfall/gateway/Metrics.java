@@ -1,6 +1,7 @@
 package org.shortfall.gateway;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -35,6 +36,8 @@ final class Metrics {
             .withoutExemplars()
             .build();
 
+    private final CounterDataPoint okResponses =
+            responses.labelValues(HttpResponseStatus.OK.codeAsText().toString());
     private final List<Collector> others = new CopyOnWriteArrayList<>();
 
     void include(List<Collector> collectors) {
@@ -42,7 +45,10 @@ final class Metrics {
     }
 
     void responded(HttpResponseStatus status) {
-        responses.labelValues(status.codeAsText().toString()).inc();
+        (status.equals(HttpResponseStatus.OK)
+                        ? okResponses
+                        : responses.labelValues(status.codeAsText().toString()))
+                .inc();
     }
 
     void subscriberCutOff() {

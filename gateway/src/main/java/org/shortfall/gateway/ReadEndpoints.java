@@ -64,7 +64,10 @@ final class ReadEndpoints {
         if (seen.value().isEmpty()) {
             return new HttpFailure(HttpResponseStatus.NOT_FOUND, "there is no account " + account).reply();
         }
-        return Reply.aging(ms -> withToken(JsonViews.answer(seen.value().get().agedBy(ms)), seen.token()));
+        return Reply.aging(ms -> Json.streamed(field -> {
+            JsonViews.answer(seen.value().get().agedBy(ms), field);
+            field.add("token", seen.token());
+        }));
     }
 
     private CompletableFuture<Reply> detail(Call call) {

@@ -23,7 +23,13 @@ record Router(List<Route> routes, Access access, Token emptyToken) {
         List<String> path = Route.split(uri.rawPath());
         Route route = find(head, path);
         Supplier<Grant> grant = route.role() == null ? () -> Grant.UNDECIDED : access.grantOf(bearerToken(head));
-        Call call = new Call(route, head.headers(), decode(path), parametersOf(uri), grant, emptyToken);
+        Call call = new Call(
+                route,
+                head.headers(),
+                uri.rawPath().indexOf('%') < 0 ? path : decode(path),
+                parametersOf(uri),
+                grant,
+                emptyToken);
         call.requireAccess();
         for (String name : call.parameterNames()) {
             if (route.role() != null && !route.parameters().contains(name)) {
