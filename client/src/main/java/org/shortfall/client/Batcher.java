@@ -36,6 +36,11 @@ final class Batcher {
     private boolean sentInputs;
 
     private Waiters<Optional<Answer>> sessionReads = new Waiters<>(0);
+
+    /** Reads whose tokens the node is known to have reached. They wait for nothing, so they can share the latest gate. */
+    private Waiters<Optional<Answer>> reachedReads = new Waiters<>(0);
+
+    private long reachedReadsPosition;
     private final Map<Gate, Waiters<Optional<Answer>>> gatedReads = new HashMap<>();
 
     Batcher(Context context, Lane lane, SettledRanges settled) {
@@ -84,7 +89,13 @@ final class Batcher {
     }
 
     void read(String account, Gate gate, Handler<Optional<Answer>> handler) {
-        Waiters<Optional<Answer>> reads = gatedReads.computeIfAbsent(gate, _ -> new Waiters<>(0));
+        Link link = lane.choice().current();
+        boolean reached = gate.mode() == Gate.Mode.AFTER && link != null && link.hasReached(gate.position());
+        if (reached) {
+            reachedReadsPosition = Math.max(reachedReadsPosition, gate.position());
+        }
+        Waiters<Optional<Answer>> reads =
+                reached ? reachedReads : gatedReads.computeIfAbsent(gate, _ -> new Waiters<>(0));
         addRead(reads, account, handler, 0);
         if (reads.size() == Wire.MAX_NAMES_IN_FRAME) {
             sendGatedReads();
@@ -182,6 +193,11 @@ final class Batcher {
     }
 
     private void sendGatedReads() {
+        if (reachedReads.size() > 0) {
+            lane.start(new ReadCall(context, lane, Gate.after(reachedReadsPosition), false, reachedReads));
+            reachedReads = new Waiters<>(withRoomToSpare(reachedReads.size()));
+            reachedReadsPosition = 0;
+        }
         if (!gatedReads.isEmpty()) {
             gatedReads.forEach((gate, reads) -> {
                 if (reads.size() > 0) {

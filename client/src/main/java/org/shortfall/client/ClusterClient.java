@@ -36,7 +36,8 @@ final class ClusterClient implements ShortfallClient {
         inbox = new Inbox(context.loop(), dispatcher::flush);
         inputs = new Window(context, inbox, "inputs");
         reads = new Window(context, inbox, "reads");
-        inbox.offer(dispatcher::flush);
+        // The first flush starts the timer, which dials the nodes.
+        inbox.offer(() -> {});
     }
 
     @Override
@@ -72,9 +73,9 @@ final class ClusterClient implements ShortfallClient {
         Gate gate = consistency.gate(floor.position(cluster().shardOf(NameSpace.ACCOUNT.check(account))));
         CompletableFuture<Optional<Answer>> answer = call(reads, handler -> {
             if (consistency.isSession() && gate.mode() != Gate.Mode.STALE_OK) {
-                dispatcher.batcherOf(account).readInSession(account, handler, 0);
+                dispatcher.read(List.of(account), handler);
             } else {
-                dispatcher.batcherOf(account).read(account, gate, handler);
+                dispatcher.read(account, gate, handler);
             }
         });
         return answer.thenApply(found ->

@@ -12,10 +12,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.shortfall.model.Answer;
-import org.shortfall.model.Clock;
 import org.shortfall.model.Input;
 import org.shortfall.model.SettledRange;
-import org.shortfall.model.Spacing;
+import org.shortfall.protocol.service.Gate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +35,9 @@ final class Dispatcher {
 
     private static final int MOST_SPACINGS = 4;
 
+    /** Reads are held too, but only if many callers shared the last send: one that waits for each answer never is. */
+    private static final int READERS_PER_SPACING = 25;
+
     /** A later tick means that this process was held up, which says nothing about a node's silence. */
     private static final long MAX_LISTENED_NS = 2 * BUSY_TICK_NS;
 
@@ -50,11 +52,12 @@ final class Dispatcher {
     private final List<Lane> lanes = new ArrayList<>();
     private final List<Batcher> batchers = new ArrayList<>();
     private final SettledRanges settled;
-    private final Spacing spacing;
+
     private final Set<Standing> standing = new LinkedHashSet<>();
     private Future<?> nextTick = CompletableFuture.completedFuture(null);
     private boolean idle = true;
     private boolean closed;
+    private int readers;
 
     private long tickedNs = System.nanoTime();
     private long busyNs = tickedNs;
@@ -62,7 +65,7 @@ final class Dispatcher {
 
     Dispatcher(Context context) {
         this.context = context;
-        spacing = new Spacing(Clock.SYSTEM, context.loop()::after, this::sendBatches);
+
         settled = new SettledRanges(context.cluster().shardCount());
         for (int shard = 1; shard <= context.cluster().shardCount(); shard++) {
             lanes.add(new Lane(context, shard));
@@ -78,7 +81,7 @@ final class Dispatcher {
         return lanes.get(shard - 1);
     }
 
-    Batcher batcherOf(String account) {
+    private Batcher batcherOf(String account) {
         return batchers.get(context.cluster().shardOf(account) - 1);
     }
 
@@ -108,20 +111,27 @@ final class Dispatcher {
     }
 
     void read(List<String> accounts, Handler<Optional<Answer>> handler) {
+        readers++;
         context.dictionary().expectAccounts(accounts);
         for (int index = 0; index < accounts.size(); index++) {
             batcherOf(accounts.get(index)).readInSession(accounts.get(index), handler, index);
         }
     }
 
-    /** Sends the open batches, and watches the links closely from now on. */
-    void flush() {
-        spacing.request();
+    void read(String account, Gate gate, Handler<Optional<Answer>> handler) {
+        readers++;
+        batcherOf(account).read(account, gate, handler);
+    }
+
+    /** Sends the open batches, and watches the links closely from now on. Returns how long to hold the next back. */
+    long flush() {
+        long holdNs = sendBatches();
         busyNs = System.nanoTime();
         if (idle && !closed) {
             nextTick.cancel(false);
             tick();
         }
+        return holdNs;
     }
 
     private long sendBatches() {
@@ -129,7 +139,9 @@ final class Dispatcher {
         for (Batcher batcher : batchers) {
             shards += batcher.sendAll() ? 1 : 0;
         }
-        return Math.min(shards, MOST_SPACINGS) * INPUT_SPACING_NS;
+        long readsHoldNs = Math.clamp(readers - 1, 0, READERS_PER_SPACING) * INPUT_SPACING_NS / READERS_PER_SPACING;
+        readers = 0;
+        return Math.max(readsHoldNs, Math.min(shards, MOST_SPACINGS) * INPUT_SPACING_NS);
     }
 
     void close() {

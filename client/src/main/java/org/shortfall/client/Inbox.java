@@ -2,26 +2,31 @@ package org.shortfall.client;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import org.shortfall.transport.NetworkLoop;
 
 /**
  * Carries callers' work to the loop. Whatever arrived while the loop was busy is taken together, so batches grow with
- * the load and a lone call waits for nothing. The {@link Window}s bound it.
+ * the load and a lone call waits for nothing. After a send it may rest, and callers then don't even wake the loop. The
+ * {@link Window}s bound it.
  */
 final class Inbox {
     /** The loop turns to its sockets this often. */
     private static final long SLICE_NS = 250_000;
 
-    private final Executor loop;
-    private final Runnable afterSlice;
+    private final NetworkLoop loop;
+    private final LongSupplier send;
+    private final Runnable runSlice = this::runSlice;
+
     private Queue<Runnable> arriving = new ArrayDeque<>();
     private Queue<Runnable> taken = new ArrayDeque<>();
     private boolean scheduled;
     private boolean closed;
 
-    Inbox(Executor loop, Runnable afterSlice) {
+    /** @param send sends what the tasks have gathered, and returns how long to rest */
+    Inbox(NetworkLoop loop, LongSupplier send) {
         this.loop = loop;
-        this.afterSlice = afterSlice;
+        this.send = send;
     }
 
     /** Any thread. False if the inbox is closed. */
@@ -32,7 +37,7 @@ final class Inbox {
         arriving.add(task);
         if (!scheduled) {
             scheduled = true;
-            loop.execute(this::runSlice);
+            loop.execute(runSlice);
         }
         return true;
     }
@@ -44,17 +49,25 @@ final class Inbox {
     }
 
     private void runSlice() {
+        long startNs = System.nanoTime();
+        long holdNs = 0;
         try {
             if (taken.isEmpty()) {
                 takeArrivals();
             }
-            long endNs = System.nanoTime() + SLICE_NS;
-            while (!taken.isEmpty() && System.nanoTime() - endNs < 0) {
+            while (!taken.isEmpty() && System.nanoTime() - startNs < SLICE_NS) {
                 taken.remove().run();
             }
-            afterSlice.run();
+            if (taken.isEmpty()) {
+                holdNs = send.getAsLong();
+            }
         } finally {
-            continueIfNeeded();
+            long restNs = startNs + holdNs - System.nanoTime();
+            if (restNs > 0) {
+                loop.after(restNs, runSlice);
+            } else {
+                continueIfNeeded();
+            }
         }
     }
 
@@ -67,7 +80,7 @@ final class Inbox {
     private synchronized void continueIfNeeded() {
         scheduled = !taken.isEmpty() || !arriving.isEmpty();
         if (scheduled) {
-            loop.execute(this::runSlice);
+            loop.execute(runSlice);
         }
     }
 }

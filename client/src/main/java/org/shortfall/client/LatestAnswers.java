@@ -23,6 +23,9 @@ final class LatestAnswers {
 
     private @Nullable PackedMargins[] pages = new PackedMargins[0];
 
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the reads.
+    private long fetched;
+
     /**
      * Replaces each answer that is older than one given before, and remembers the others.
      *
@@ -30,6 +33,7 @@ final class LatestAnswers {
      * @param valuedNs no later than when the answers' ages were right
      */
     void putInOrder(AnswerRows answers, int[] accounts, long valuedNs) {
+        fetch(answers, accounts);
         for (int row = 0; row < answers.size(); row++) {
             if (answers.has(row)) {
                 PackedMargins page = pageOf(accounts[row]);
@@ -41,6 +45,19 @@ final class LatestAnswers {
                 }
             }
         }
+    }
+
+    /** Reads both ends of each row ahead, so that the misses to memory overlap. */
+    private void fetch(AnswerRows answers, int[] accounts) {
+        long sum = 0;
+        for (int row = 0; row < answers.size(); row++) {
+            if (answers.has(row)) {
+                PackedMargins page = pageOf(accounts[row]);
+                int at = accounts[row] % PAGE_ROWS;
+                sum += page.equityCents(at) + page.note(at, VALUED_NS);
+            }
+        }
+        fetched = sum;
     }
 
     private static void remember(AnswerRows answers, int row, PackedMargins page, int at, long valuedNs) {

@@ -80,6 +80,17 @@ final class Link {
         return isOpen() && connection().isWritable();
     }
 
+    /** Whether the node has answered from this position or later, on the present connection. */
+    boolean hasReached(long position) {
+        return attempt != null && position <= attempt.reachedPosition;
+    }
+
+    void onAnswered(long position) {
+        if (attempt != null) {
+            attempt.reachedPosition = Math.max(attempt.reachedPosition, position);
+        }
+    }
+
     /** Whether a read may name its accounts by reference. Only while it is open. */
     boolean takesRefsInReads() {
         return Objects.requireNonNull(attempt).takesRefsInReads;
@@ -170,6 +181,7 @@ final class Link {
         private @Nullable Health health;
         private ByteWriter parts = new ByteWriter(0);
         private boolean takesRefsInReads;
+        private long reachedPosition;
 
         Attempt(long startedNs) {
             this.startedNs = startedNs;

@@ -50,6 +50,7 @@ final class ReadCall extends Call {
     void onResponse(Link from, Response response) {
         AnswerRows answers = ((Response.Answered) response).answers();
         context.saw(lane.shard(), gate, answers.newestPosition());
+        from.onAnswered(answers.newestPosition());
         numberAccountsThatExist(answers);
         if (session) {
             context.latest().putInOrder(answers, waiters.accountNumbers(), sentNs[from.member()]);

@@ -6,13 +6,17 @@ import static org.shortfall.node.session.FakeCluster.assertFails;
 import static org.shortfall.node.session.FakeCluster.fill;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.shortfall.client.Consistency;
+import org.shortfall.client.Handler;
 import org.shortfall.client.NodeReport;
 import org.shortfall.client.Seen;
 import org.shortfall.client.ShortfallClient;
+import org.shortfall.client.ShortfallException;
 import org.shortfall.client.ShortfallException.Reason;
 import org.shortfall.client.ShortfallPage;
 import org.shortfall.model.Answer;
@@ -54,6 +58,37 @@ class ReadTest extends WithCluster {
         assertThatThrownBy(() -> client.read(first, Consistency.after(Token.empty("another", 2))))
                 .isInstanceOf(InvalidInputException.class)
                 .hasMessageContaining("another cluster");
+    }
+
+    @Test
+    void tokensThatTheNodeHasReachedShareAFrameAndOneFromAheadGoesAlone() {
+        ShortfallClient client = cluster.pinned();
+        Token empty = client.token();
+        client.submitAll(List.of(fill(1, first, 1), fill(2, first, 1), fill(3, first, 1)))
+                .join();
+        client.read(first).join();
+        FakeNode node = cluster.node("a1");
+        node.gates.clear();
+
+        // A handler runs on the client's thread, so these reads all arrive together.
+        CompletableFuture<List<CompletableFuture<?>>> reads = new CompletableFuture<>();
+        client.readAll(List.of(first), new Handler<>() {
+            @Override
+            public void onResult(int index, Optional<Answer> answer) {
+                reads.complete(LongStream.of(1, 99, 2)
+                        .<CompletableFuture<?>>mapToObj(
+                                at -> client.read(first, Consistency.after(empty.including(1, at))))
+                        .toList());
+            }
+
+            @Override
+            public void onFailure(int index, ShortfallException failure) {
+                reads.completeExceptionally(failure);
+            }
+        });
+        reads.join().forEach(CompletableFuture::join);
+
+        assertThat(node.gates).contains(Gate.after(99), Gate.after(2)).doesNotContain(Gate.after(1));
     }
 
     @Test

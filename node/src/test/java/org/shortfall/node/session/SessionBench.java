@@ -1,5 +1,6 @@
 package org.shortfall.node.session;
 
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.util.Arrays;
 import java.util.List;
@@ -31,7 +32,7 @@ import org.shortfall.protocol.service.Reply;
 import org.shortfall.provision.Provisioner;
 import org.shortfall.provision.Topologies;
 
-/** Measures one client and one session over loopback TLS, in front of a replica that answers at once. */
+/** Measures one client over loopback TLS, in front of replicas that answer at once. The argument is how many shards. */
 final class SessionBench {
     private static final int BATCH = 256;
     private static final long RUN_NS = 2_000_000_000L;
@@ -48,14 +49,18 @@ final class SessionBench {
 
     public static void main(String[] args) throws Exception {
         ClusterFolder folder = Provisioner.create(
-                Files.createTempDirectory("session-bench"), Topologies.local(1, Topologies.freeBasePort(), true));
-        InstantNode node = new InstantNode(folder, folder.config().node("a1"));
-        node.start();
+                Files.createTempDirectory("session-bench"),
+                Topologies.local(args.length == 0 ? 1 : Integer.parseInt(args[0]), Topologies.freeBasePort(), true));
+        List<InstantNode> nodes = folder.config().nodes().stream()
+                .filter(node -> node.site().equals("a"))
+                .map(node -> new InstantNode(folder, node))
+                .toList();
+        nodes.forEach(InstantNode::start);
         try (ShortfallClient client = ShortfallClient.open(
                 ClientOptions.of(folder, "a", folder.adminToken()).pinnedToSite())) {
             new SessionBench().run(client);
         }
-        node.stop();
+        nodes.forEach(InstantNode::stop);
     }
 
     private void run(ShortfallClient client) {
@@ -84,13 +89,23 @@ final class SessionBench {
     private void rate(String what, IntConsumer sendBatch) {
         done.reset();
         long startNs = System.nanoTime();
+        long startCpuNs = clientCpuNs();
         long sent = 0;
         for (; System.nanoTime() - startNs < RUN_NS; sent++) {
             sendBatch.accept((int) (sent % batches.size()));
         }
         long items = sent * BATCH;
         FakeCluster.await(() -> done.sum() == items);
-        System.out.printf("%-22s %5.2f million/s%n", what, items * 1e3 / (System.nanoTime() - startNs));
+        System.out.printf(
+                "%-22s %5.2f million/s, %d ns each on the client's thread%n",
+                what, items * 1e3 / (System.nanoTime() - startNs), (clientCpuNs() - startCpuNs) / items);
+    }
+
+    private static long clientCpuNs() {
+        return Thread.getAllStackTraces().keySet().stream()
+                .filter(thread -> thread.getName().startsWith("shortfall-client"))
+                .mapToLong(thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()))
+                .sum();
     }
 
     private void roundTrips(ShortfallClient client) {
@@ -136,7 +151,7 @@ final class SessionBench {
         private long position;
 
         InstantNode(ClusterFolder folder, NodeConfig config) {
-            super(folder, config, new FakeShard(1), Access.only(folder.adminToken()));
+            super(folder, config, new FakeShard(config.shard()), Access.only(folder.adminToken()));
             List.of(ACCOUNTS, INSTRUMENTS, List.of("venue", "")).forEach(names -> names.forEach(state::intern));
         }
 
@@ -162,7 +177,7 @@ final class SessionBench {
 
         private AnswerRows answers(int count) {
             AnswerRows answers = new AnswerRows(count);
-            Answer answer = FakeShard.answer("", 12_345_678, new Tag(1, position, 1));
+            Answer answer = FakeShard.answer("", 12_345_678, new Tag(shard(), position, 1));
             for (int row = 0; row < count; row++) {
                 answers.set(row, answer);
             }
