@@ -3,6 +3,7 @@ package org.shortfall.consensus;
 import static org.shortfall.consensus.Invariant.check;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,16 +12,22 @@ final class EntryLog {
     /** What an entry costs beyond its payload, so that bounds in bytes also hold for tiny entries. */
     private static final int OVERHEAD_BYTES = 96;
 
-    private record Slot(Entry entry, long endOffset) {}
+    private static final int RECENT_ENTRIES = 128;
 
-    private @Nullable Slot[] ring = new Slot[16];
+    private final PayloadStore payloads;
+    /** Saves copying an entry back out for the followers and the state machine, which want it at once. */
+    private final @Nullable Entry[] recent = new Entry[RECENT_ENTRIES];
+
+    private long[] terms = new long[16];
+    private long[] endOffsets = new long[16];
     private LogEnd base;
     private long baseOffset;
     private long lastIndex;
     private long commitIndex;
     private long handedOutIndex;
 
-    EntryLog(StartState start) {
+    EntryLog(StartState start, Settings settings) {
+        payloads = new PayloadStore(settings.batchBytes(), settings.maxLogBytes() / 2);
         base = new LogEnd(start.snapshot().term(), start.snapshot().index());
         lastIndex = base.index();
         handedOutIndex = base.index();
@@ -54,7 +61,7 @@ final class EntryLog {
     }
 
     long termAt(long index) {
-        return index == base.index() ? base.term() : slot(index).entry().term();
+        return index == base.index() ? base.term() : terms[slot(index)];
     }
 
     boolean holds(long index, long term) {
@@ -63,7 +70,8 @@ final class EntryLog {
 
     /** The size of the entries in memory after one index and through another. */
     long bytesBetween(long after, long through) {
-        return endOffset(through) - endOffset(after);
+        long entries = Math.max(through, base.index()) - Math.max(after, base.index());
+        return endOffset(through) - endOffset(after) + entries * OVERHEAD_BYTES;
     }
 
     long bytesAfter(long index) {
@@ -77,7 +85,7 @@ final class EntryLog {
             if (!batch.isEmpty() && bytesBetween(after, index) > maxBytes) {
                 break;
             }
-            batch.add(slot(index).entry());
+            batch.add(entry(index));
         }
         return batch;
     }
@@ -86,14 +94,16 @@ final class EntryLog {
     void append(Entry entry) {
         check(entry.index() > commitIndex, "a committed entry would be overwritten");
         check(entry.index() <= lastIndex + 1, "the log would have a gap");
-        for (; lastIndex >= entry.index(); lastIndex--) {
-            ring[place(lastIndex, ring)] = null;
+        lastIndex = entry.index() - 1;
+        if (lastIndex - base.index() == terms.length) {
+            terms = grown(terms);
+            endOffsets = grown(endOffsets);
         }
-        if (lastIndex - base.index() == ring.length) {
-            grow();
-        }
-        long endOffset = endOffset(lastIndex) + sizeOf(entry);
-        ring[place(++lastIndex, ring)] = new Slot(entry, endOffset);
+        long offset = endOffset(lastIndex++);
+        payloads.write(offset, entry.payload());
+        terms[slot(lastIndex)] = entry.term();
+        endOffsets[slot(lastIndex)] = offset + entry.payload().length;
+        recent[place(lastIndex, RECENT_ENTRIES)] = entry;
     }
 
     static long sizeOf(Entry entry) {
@@ -107,15 +117,19 @@ final class EntryLog {
 
     @Nullable
     Entry nextCommitted() {
-        return handedOutIndex < commitIndex ? slot(++handedOutIndex).entry() : null;
+        if (handedOutIndex == commitIndex) {
+            return null;
+        }
+        Entry next = entry(++handedOutIndex);
+        recent[place(handedOutIndex, RECENT_ENTRIES)] = null;
+        return next;
     }
 
     void dropFirst() {
         check(base.index() < handedOutIndex, "an entry would be dropped before it is applied");
-        Slot first = slot(base.index() + 1);
-        base = new LogEnd(first.entry().term(), first.entry().index());
-        baseOffset = first.endOffset();
-        ring[place(base.index(), ring)] = null;
+        baseOffset = endOffset(base.index() + 1);
+        base = endAt(base.index() + 1);
+        payloads.dropBefore(baseOffset);
     }
 
     /** The state machine has jumped to a snapshot, which this log holds. */
@@ -127,33 +141,40 @@ final class EntryLog {
     /** The state machine has jumped to a snapshot that this log does not reach, or diverges from. */
     void resetTo(Snapshot snapshot) {
         check(snapshot.index() > commitIndex, "a snapshot would undo committed entries");
-        ring = new Slot[16];
+        baseOffset = endOffset(lastIndex);
+        payloads.dropBefore(baseOffset);
         base = new LogEnd(snapshot.term(), snapshot.index());
         lastIndex = snapshot.index();
         skipTo(snapshot);
     }
 
     private long endOffset(long index) {
-        return index <= base.index() ? baseOffset : slot(index).endOffset();
+        return index <= base.index() ? baseOffset : endOffsets[slot(index)];
     }
 
-    private Slot slot(long index) {
-        Slot slot = ring[place(index, ring)];
-        if (slot == null || slot.entry().index() != index) {
+    private Entry entry(long index) {
+        long term = terms[slot(index)];
+        Entry kept = recent[place(index, RECENT_ENTRIES)];
+        return kept != null && kept.index() == index
+                ? kept
+                : new Entry(index, term, payloads.read(endOffset(index - 1), endOffset(index)));
+    }
+
+    private int slot(long index) {
+        if (index <= base.index() || index > lastIndex) {
             throw new IllegalStateException("entry " + index + " is not in the log");
         }
-        return slot;
+        return place(index, terms.length);
     }
 
-    private void grow() {
-        @Nullable Slot[] larger = new Slot[ring.length * 2];
-        for (long index = base.index() + 1; index <= lastIndex; index++) {
-            larger[place(index, larger)] = slot(index);
-        }
-        ring = larger;
+    /** A ring of twice the length, in which each index finds what it found before. */
+    private static long[] grown(long[] ring) {
+        long[] larger = Arrays.copyOf(ring, 2 * ring.length);
+        System.arraycopy(ring, 0, larger, ring.length, ring.length);
+        return larger;
     }
 
-    private static int place(long index, @Nullable Slot[] slots) {
-        return (int) index & (slots.length - 1);
+    private static int place(long index, int ringLength) {
+        return (int) index & (ringLength - 1);
     }
 }

@@ -23,7 +23,7 @@ import org.shortfall.consensus.Message.Vote;
 record Envelope(long linkId, long term, Message message) {
     private static final int VERSION = 1;
 
-    byte[] encode() {
+    List<byte[]> encode() {
         WireWriter out = switch (message) {
             case Hello m ->
                 head(0).id(m.boot())
@@ -58,7 +58,7 @@ record Envelope(long linkId, long term, Message message) {
             case ChunkRequest m -> head(8).numbers(m.snapshotIndex(), m.offset(), m.length());
             case Chunk m -> head(9).numbers(m.snapshotIndex(), m.offset()).bytes(m.bytes());
         };
-        return out.finish();
+        return out.parts();
     }
 
     static Envelope decode(ByteBuffer bytes) {

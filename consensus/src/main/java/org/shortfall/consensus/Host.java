@@ -1,5 +1,7 @@
 package org.shortfall.consensus;
 
+import java.util.List;
+
 /**
  * Everything the sequencer does to the world. Calls come on the sequencer's thread, must not block, and must not call
  * back into the sequencer: queue the answer instead.
@@ -8,9 +10,10 @@ public interface Host {
     /**
      * Sends a message, which may be lost, delayed, duplicated or reordered.
      *
+     * @param parts the message is these, end to end. Nobody may change them
      * @param urgent small and wanted soon, so it should overtake the bulk traffic
      */
-    void send(int to, byte[] message, boolean urgent);
+    void send(int to, List<byte[]> parts, boolean urgent);
 
     /**
      * Appends a record to the one ordered log, to be answered by {@link Sequencer#onPersisted}.

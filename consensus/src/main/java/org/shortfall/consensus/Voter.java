@@ -19,7 +19,7 @@ record Voter(
     static Voter start(
             Settings settings, DiskState found, StartState start, RandomGenerator random, Host host, long nowNs) {
         AwakeClock clock = new AwakeClock(nowNs);
-        EntryLog log = new EntryLog(start);
+        EntryLog log = new EntryLog(start, settings);
         DiskLog disk = new DiskLog(host, clock, log);
         LogFold fold = start.fold();
         Standing standing = new Standing(disk, clock, fold.term(), found != DiskState.INTACT || fold.damaged());

@@ -1,13 +1,17 @@
 package org.shortfall.consensus;
 
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /** Writes the fields of a message or a record. Numbers take seven bits a byte, lowest first. */
 final class WireWriter {
-    private static final int SPARE_BYTES = 64;
+    private static final int BUFFER_BYTES = 64;
 
     private final int version;
-    private byte[] buffer = new byte[SPARE_BYTES];
+    private final List<byte[]> parts = new ArrayList<>();
+    private final byte[] buffer = new byte[BUFFER_BYTES];
     private int size;
 
     WireWriter(int version) {
@@ -46,28 +50,45 @@ final class WireWriter {
         return this;
     }
 
+    /** The value becomes a part of its own, and is not copied. */
     WireWriter bytes(byte[] value) {
         numbers(value.length);
-        reserve(value.length);
-        System.arraycopy(value, 0, buffer, size, value.length);
-        size += value.length;
+        endPart();
+        parts.add(value);
         return this;
     }
 
+    List<byte[]> parts() {
+        endPart();
+        return parts;
+    }
+
     byte[] finish() {
-        return size == buffer.length ? buffer : Arrays.copyOf(buffer, size);
+        return join(parts());
+    }
+
+    static byte[] join(List<byte[]> parts) {
+        int length = 0;
+        for (byte[] part : parts) {
+            length += part.length;
+        }
+        ByteBuffer whole = ByteBuffer.allocate(length);
+        parts.forEach(whole::put);
+        return whole.array();
     }
 
     private WireWriter put(int value) {
-        reserve(1);
+        if (size == buffer.length) {
+            endPart();
+        }
         buffer[size++] = (byte) value;
         return this;
     }
 
-    /** A single large payload gets an exact fit, so that it is copied once. */
-    private void reserve(int bytes) {
-        if (size + bytes > buffer.length) {
-            buffer = Arrays.copyOf(buffer, Math.max(size + bytes, 2 * buffer.length));
+    private void endPart() {
+        if (size > 0) {
+            parts.add(Arrays.copyOf(buffer, size));
+            size = 0;
         }
     }
 }

@@ -85,7 +85,7 @@ class CountingRulesTest {
 
     @Test
     void aMalformedMessageChangesNothing() {
-        byte[] whole = new Envelope(0, 9, VOTE).encode();
+        byte[] whole = WireWriter.join(new Envelope(0, 9, VOTE).encode());
         Status before = voter.status();
         assertThatThrownBy(() -> voter.onMessage(B, ByteBuffer.wrap(whole, 0, whole.length - 1), 1_000_000))
                 .isInstanceOf(IllegalArgumentException.class)

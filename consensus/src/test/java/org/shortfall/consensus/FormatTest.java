@@ -49,7 +49,9 @@ class FormatTest {
     @Test
     void messagesMatchTheGoldenFile() throws IOException {
         List<byte[]> golden = golden("messages-v1.hex");
-        assertThat(ENVELOPES).map(Envelope::encode).containsExactlyElementsOf(golden);
+        assertThat(ENVELOPES)
+                .map(envelope -> WireWriter.join(envelope.encode()))
+                .containsExactlyElementsOf(golden);
         assertThat(golden)
                 .map(bytes -> Envelope.decode(ByteBuffer.wrap(bytes)))
                 .usingRecursiveComparison()

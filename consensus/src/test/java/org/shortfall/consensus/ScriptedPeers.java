@@ -1,6 +1,7 @@
 package org.shortfall.consensus;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.shortfall.consensus.Message.Hello;
 
@@ -28,7 +29,7 @@ final class ScriptedPeers implements Host {
 
     /** Delivers a message, and then syncs the disk. A peer's boot id is its number. */
     void deliver(int from, long term, Message message) {
-        byte[] bytes = new Envelope(Link.linkId(from, greetings[from].boot()), term, message).encode();
+        byte[] bytes = WireWriter.join(new Envelope(Link.linkId(from, greetings[from].boot()), term, message).encode());
         sequencer.onMessage(from, ByteBuffer.wrap(bytes), ++nowNs);
         for (long synced = 0; synced < lastWrite; ) {
             synced = lastWrite;
@@ -37,8 +38,8 @@ final class ScriptedPeers implements Host {
     }
 
     @Override
-    public void send(int to, byte[] message, boolean urgent) {
-        if (Envelope.decode(ByteBuffer.wrap(message)).message() instanceof Hello hello) {
+    public void send(int to, List<byte[]> parts, boolean urgent) {
+        if (Envelope.decode(ByteBuffer.wrap(WireWriter.join(parts))).message() instanceof Hello hello) {
             greetings[to] = hello;
         }
     }

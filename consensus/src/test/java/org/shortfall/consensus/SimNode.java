@@ -127,7 +127,8 @@ final class SimNode implements Host {
     }
 
     @Override
-    public void send(int to, byte[] message, boolean urgent) {
+    public void send(int to, List<byte[]> parts, boolean urgent) {
+        byte[] message = WireWriter.join(parts);
         cluster.network.send(id, to, message.length, urgent, () -> {
             SimNode recipient = cluster.node(to);
             recipient.run(() -> recipient.sequencer.onMessage(id, ByteBuffer.wrap(message), recipient.clockNs()));

@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +48,7 @@ final class PeerLinks implements Surroundings, PeerMesh.Listener {
     }
 
     @Override
-    public boolean send(int member, byte[] message, boolean urgent) {
+    public boolean send(int member, List<byte[]> message, boolean urgent) {
         if (mesh == null) {
             return false;
         } else if (urgent) {
@@ -55,7 +56,9 @@ final class PeerLinks implements Surroundings, PeerMesh.Listener {
         } else if (!mesh.sendBulk(member, message)) {
             return false;
         }
-        bytesSent[member] += message.length;
+        for (byte[] part : message) {
+            bytesSent[member] += part.length;
+        }
         return true;
     }
 

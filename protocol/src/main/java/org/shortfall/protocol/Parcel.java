@@ -15,33 +15,43 @@ import org.shortfall.model.InvalidInputException;
 public record Parcel(long origin, long request, ByteBuffer body) {
     public static final long NO_ORIGIN = 0;
     private static final int VERSION = 1;
-    private static final int MOST_HEADER_BYTES = 8 + 10 + 5;
+    private static final int MOST_HEADER_BYTES = 8 + 10 + 10;
 
     public int sizeBytes() {
         return body.remaining();
     }
 
     public static byte[] pack(List<Parcel> parcels) {
-        int capacity = 1;
+        ByteWriter header = new ByteWriter(MOST_HEADER_BYTES);
+        int length = 1;
         for (Parcel parcel : parcels) {
-            capacity += MOST_HEADER_BYTES + parcel.sizeBytes();
+            length += parcel.writeHeader(header).size() + parcel.sizeBytes();
         }
-        ByteWriter out = new ByteWriter(capacity).u8(VERSION);
+        ByteBuffer out = ByteBuffer.allocate(length).put((byte) VERSION);
         for (Parcel parcel : parcels) {
-            ByteBuffer body = parcel.body;
-            out.i64(parcel.origin).varint(parcel.request).varint(body.remaining());
-            out.raw(body.array(), body.arrayOffset() + body.position(), body.remaining());
+            parcel.writeHeader(header);
+            out.put(header.array(), 0, header.size()).put(parcel.body.duplicate());
         }
-        return out.toArray();
+        return out.array();
+    }
+
+    private ByteWriter writeHeader(ByteWriter to) {
+        return to.clear().i64(origin).varint(request).varint(sizeBytes());
     }
 
     /** The parcels share {@code payload}. An empty payload, such as a new leader's first, has none. */
     public static List<Parcel> unpack(byte[] payload) {
+        return unpack(payload, 0);
+    }
+
+    /** The same, for a payload that starts further on in its array. */
+    public static List<Parcel> unpack(byte[] payload, int offset) {
         List<Parcel> parcels = new ArrayList<>();
-        if (payload.length == 0) {
+        if (payload.length == offset) {
             return parcels;
         }
         ByteReader in = new ByteReader(payload);
+        in.slice(offset);
         int version = in.u8();
         if (version != VERSION) {
             throw new InvalidInputException("an entry has the unknown format version " + version);

@@ -169,7 +169,7 @@ public final class Replica {
         switch (Topic.of(message)) {
             case SEQUENCER ->
                 sequencer.onMessage(member, ByteBuffer.wrap(message, 1, message.length - 1), clock.monotonicNs());
-            case PARCELS -> Parcel.unpack(Topic.content(message)).forEach(intake::offer);
+            case PARCELS -> Parcel.unpack(message, 1).forEach(intake::offer);
             case PRICES -> desk.fromPeer(member, Topic.content(message));
             case EASE -> {
                 report.count("requests_for_ease");
@@ -248,7 +248,7 @@ public final class Replica {
 
     private void reportHashes() {
         nextHashReportNs = clock.monotonicNs() + HASH_REPORT_NS;
-        byte[] message = Topic.STATE_HASHES.wrap(hashes.report());
+        List<byte[]> message = Topic.STATE_HASHES.wrap(hashes.report());
         for (int step = 1; step < Settings.VOTERS; step++) {
             surroundings.send((self + step) % Settings.VOTERS, message, false);
         }

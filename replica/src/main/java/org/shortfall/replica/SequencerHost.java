@@ -1,5 +1,6 @@
 package org.shortfall.replica;
 
+import java.util.List;
 import org.shortfall.consensus.ChunkRead;
 import org.shortfall.consensus.Host;
 import org.shortfall.consensus.Sequencer;
@@ -25,8 +26,8 @@ abstract class SequencerHost implements Host {
     abstract void onSnapshotReceived(Snapshot snapshot);
 
     @Override
-    public void send(int to, byte[] message, boolean urgent) {
-        surroundings.send(to, Topic.SEQUENCER.wrap(message), urgent);
+    public void send(int to, List<byte[]> parts, boolean urgent) {
+        surroundings.send(to, Topic.SEQUENCER.wrap(parts), urgent);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.shortfall.replica;
 
+import java.util.List;
 import java.util.Map;
 
 /** What a replica needs from the process around it. Called on the sequencer's thread. */
@@ -7,10 +8,11 @@ public interface Surroundings {
     /**
      * Sends to another replica. The message may be lost.
      *
+     * @param parts the message is these, end to end. Nobody may change them
      * @param urgent small and wanted soon, so it should overtake the bulk traffic
      * @return false if there was no room for it
      */
-    boolean send(int member, byte[] message, boolean urgent);
+    boolean send(int member, List<byte[]> parts, boolean urgent);
 
     /** Runs a task on the sequencer's thread, after a delay. */
     void after(long delayNs, Runnable task);

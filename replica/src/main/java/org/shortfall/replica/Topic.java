@@ -1,5 +1,6 @@
 package org.shortfall.replica;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.shortfall.model.InvalidInputException;
@@ -15,12 +16,17 @@ enum Topic {
 
     private static final List<Topic> ALL = List.of(values());
 
+    List<byte[]> wrap(byte[] content) {
+        return wrap(List.of(content));
+    }
+
+    /** The parts of a message on this topic. */
     @SuppressWarnings("EnumOrdinal") // The link's handshake versions this numbering.
-    byte[] wrap(byte[] content) {
-        byte[] message = new byte[1 + content.length];
-        message[0] = (byte) ordinal();
-        System.arraycopy(content, 0, message, 1, content.length);
-        return message;
+    List<byte[]> wrap(List<byte[]> content) {
+        List<byte[]> parts = new ArrayList<>(1 + content.size());
+        parts.add(new byte[] {(byte) ordinal()});
+        parts.addAll(content);
+        return parts;
     }
 
     static Topic of(byte[] message) {

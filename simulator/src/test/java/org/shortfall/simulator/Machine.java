@@ -2,6 +2,7 @@ package org.shortfall.simulator;
 
 import static org.shortfall.simulator.Timeline.MS;
 
+import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -186,8 +187,10 @@ final class Machine implements Surroundings {
     }
 
     @Override
-    public boolean send(int member, byte[] message, boolean urgent) {
-        network.send(site, member, message, urgent);
+    public boolean send(int member, List<byte[]> parts, boolean urgent) {
+        ByteArrayOutputStream message = new ByteArrayOutputStream();
+        parts.forEach(message::writeBytes);
+        network.send(site, member, message.toByteArray(), urgent);
         return true;
     }
 

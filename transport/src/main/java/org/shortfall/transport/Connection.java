@@ -58,7 +58,7 @@ public final class Connection {
      */
     @SuppressWarnings("FutureReturnValueIgnored") // a failed write closes the channel, which the listener hears
     public void send(byte[] message) {
-        Frames.checkSize(message, MAX_MESSAGE_BYTES);
+        Frames.checkSize(message.length, MAX_MESSAGE_BYTES);
         if (!channel.isActive()) {
             return;
         }

@@ -28,10 +28,9 @@ final class Frames {
         return start(channel, message.length).writeBytes(message);
     }
 
-    static void checkSize(byte[] message, int maxBytes) {
-        if (message.length > maxBytes) {
-            throw new InvalidInputException(
-                    "a message of " + message.length + " bytes is over the limit of " + maxBytes);
+    static void checkSize(int length, int maxBytes) {
+        if (length > maxBytes) {
+            throw new InvalidInputException("a message of " + length + " bytes is over the limit of " + maxBytes);
         }
     }
 }

@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import java.net.ProtocolException;
 import java.util.concurrent.ThreadLocalRandom;
 import org.shortfall.cluster.NodeConfig;
+import org.shortfall.transport.bundle.Outgoing;
 import org.shortfall.transport.bundle.Shape;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,11 +80,11 @@ final class PeerLink implements SocketBundle.Owner {
         return isConnected() ? SocketBundle.nowNs() - Math.max(urgent.heardNs(), bulk.heardNs()) : Long.MAX_VALUE;
     }
 
-    boolean sendBulk(byte[] message) {
+    boolean sendBulk(Outgoing message) {
         return isConnected() && bulk.send(message);
     }
 
-    void sendUrgent(byte[] message) {
+    void sendUrgent(Outgoing message) {
         if (isConnected()) {
             urgent.send(message);
         }

@@ -10,6 +10,7 @@ import java.util.concurrent.Future;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
+import org.shortfall.transport.bundle.Outgoing;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -75,18 +76,20 @@ public final class PeerMesh implements AutoCloseable {
     }
 
     /**
-     * Sends in order. The array must not change afterwards.
+     * Sends a message, which is these parts end to end, in order. They must not change afterwards.
      *
      * @return false, having sent nothing, if the link is down or full; {@link Listener#onWritable} follows
      */
-    public boolean sendBulk(int member, byte[] message) {
-        Frames.checkSize(message, MAX_BULK_BYTES);
+    public boolean sendBulk(int member, List<byte[]> parts) {
+        Outgoing message = Outgoing.of(parts);
+        Frames.checkSize(message.length(), MAX_BULK_BYTES);
         return link(member).sendBulk(message);
     }
 
     /** Sends ahead of bulk messages, in no set order. The message is dropped if the link is down or far behind. */
-    public void sendUrgent(int member, byte[] message) {
-        Frames.checkSize(message, MAX_URGENT_BYTES);
+    public void sendUrgent(int member, List<byte[]> parts) {
+        Outgoing message = Outgoing.of(parts);
+        Frames.checkSize(message.length(), MAX_URGENT_BYTES);
         link(member).sendUrgent(message);
     }
 

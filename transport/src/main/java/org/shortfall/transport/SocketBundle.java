@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Clock;
 import org.shortfall.model.Spacing;
 import org.shortfall.transport.bundle.Bundle;
+import org.shortfall.transport.bundle.Outgoing;
 import org.shortfall.transport.bundle.Shape;
 import org.shortfall.transport.bundle.Wire;
 
@@ -63,7 +64,7 @@ final class SocketBundle {
         return System.nanoTime() - ORIGIN_NS;
     }
 
-    boolean send(byte[] message) {
+    boolean send(Outgoing message) {
         boolean taken = bundle.offer(message);
         refused |= !taken;
         pollSoon();

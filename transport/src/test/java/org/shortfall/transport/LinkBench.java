@@ -22,6 +22,7 @@ final class LinkBench implements PeerMesh.Listener {
     private static final byte HEARTBEAT = 2;
     private static final byte STOP = 3;
     private static final int HEADER_BYTES = 1 + Long.BYTES;
+    private static final int TRANSFER_MESSAGE_BYTES = 100_000;
     private static final long HEARTBEAT_NS = 5_000_000;
     private static final List<Integer> FOLLOWERS = List.of(1, 2);
 
@@ -110,12 +111,12 @@ final class LinkBench implements PeerMesh.Listener {
         long cpuNs = cpuNs();
         long startNs = System.nanoTime();
         if (perSecond == 0) {
-            transfer((int) (bytes / 1e6), startNs);
+            transfer((int) (bytes / TRANSFER_MESSAGE_BYTES), startNs);
         }
         for (long i = 0; i < (long) perSecond * seconds; i++) {
             long dueNs = startNs + i * 1_000_000_000 / perSecond;
             LockSupport.parkNanos(dueNs - System.nanoTime());
-            byte[] message = header(DATA, dueNs, (int) (bytes / perSecond * random.nextDouble(0.5, 1.5)));
+            List<byte[]> message = header(DATA, dueNs, (int) (bytes / perSecond * random.nextDouble(0.5, 1.5)));
             loop.execute(
                     () -> FOLLOWERS.forEach(member -> peers[member].refused += mesh.sendBulk(member, message) ? 0 : 1));
         }
@@ -125,12 +126,16 @@ final class LinkBench implements PeerMesh.Listener {
         loop.await(() -> FOLLOWERS.forEach(member -> report(step, member, cores)));
     }
 
-    /** To member 2 only, a megabyte at a time. The longest round trip is then the time that it took. */
-    private void transfer(int megabytes, long startNs) {
+    /** To member 2 only, as fast as the link takes it. The longest round trip is then the time that it took. */
+    private void transfer(int messages, long startNs) {
         int[] sent = {0};
-        while (sent[0] < megabytes) {
-            byte[] message = header(DATA, startNs, 1_000_000);
-            loop.await(() -> sent[0] += mesh.sendBulk(2, message) ? 1 : 0);
+        while (sent[0] < messages) {
+            List<byte[]> message = header(DATA, startNs, TRANSFER_MESSAGE_BYTES);
+            loop.await(() -> {
+                while (sent[0] < messages && mesh.sendBulk(2, message)) {
+                    sent[0]++;
+                }
+            });
             LockSupport.parkNanos(1_000_000);
         }
     }
@@ -157,11 +162,11 @@ final class LinkBench implements PeerMesh.Listener {
         peer.refused = 0;
     }
 
-    private static byte[] header(byte kind, long value, int length) {
-        return ByteBuffer.allocate(Math.max(HEADER_BYTES, length))
+    private static List<byte[]> header(byte kind, long value, int length) {
+        return List.of(ByteBuffer.allocate(Math.max(HEADER_BYTES, length))
                 .put(kind)
                 .putLong(value)
-                .array();
+                .array());
     }
 
     private static long cpuNs() {

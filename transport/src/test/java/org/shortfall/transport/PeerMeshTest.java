@@ -42,7 +42,7 @@ class PeerMeshTest {
         }
 
         boolean send(int member, byte[] message) {
-            return CompletableFuture.supplyAsync(() -> mesh.sendBulk(member, message), loop)
+            return CompletableFuture.supplyAsync(() -> mesh.sendBulk(member, List.of(message)), loop)
                     .join();
         }
 
@@ -85,7 +85,7 @@ class PeerMeshTest {
             assertThat(c.send(0, c.messages.take())).isTrue();
             assertThat(a.messages.take()).isEqualTo(message);
         }
-        c.loop.execute(() -> c.mesh.sendUrgent(0, new byte[PeerMesh.MAX_URGENT_BYTES]));
+        c.loop.execute(() -> c.mesh.sendUrgent(0, List.of(new byte[PeerMesh.MAX_URGENT_BYTES])));
         assertThat(a.messages.take()).hasSize(PeerMesh.MAX_URGENT_BYTES);
     }
 

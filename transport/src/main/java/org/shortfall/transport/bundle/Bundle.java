@@ -37,7 +37,7 @@ public final class Bundle {
     }
 
     /** Takes the message, unless the window is full. */
-    public boolean offer(byte[] message) {
+    public boolean offer(Outgoing message) {
         if (sender.backlogBytes() >= shape.windowBytes()) {
             return false;
         }
@@ -85,7 +85,7 @@ public final class Bundle {
             lanes.confirm(Receipts.read(frame), nowNs);
         }
         if (frame.isReadable()) {
-            receiver.accept(Payload.read(frame));
+            receiver.accept(frame);
         }
     }
 

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The XOR of {@code count} consecutive segments, each padded with zeros to the longest. With a count of one it is the
@@ -39,13 +40,15 @@ record Payload(long first, int count, int lengths, byte[] bytes) {
         return new Payload(first, count, lengths, sum);
     }
 
-    static Payload read(ByteBuf frame) {
-        Payload payload =
-                new Payload(frame.readLong(), frame.readByte(), frame.readUnsignedShort(), ByteBufUtil.getBytes(frame));
-        if (payload.count < 1 || payload.count > MAX_COUNT || payload.bytes.length > Shape.MAX_SEGMENT_BYTES) {
-            throw new CorruptedFrameException(payload.bytes.length + " bytes stand for " + payload.count + " segments");
+    /** Null if all its segments come before the given one, as with most copies and parities. */
+    static @Nullable Payload readUnlessBefore(long wanted, ByteBuf frame) {
+        long first = frame.readLong();
+        int count = frame.readByte();
+        int lengths = frame.readUnsignedShort();
+        if (count < 1 || count > MAX_COUNT || frame.readableBytes() > Shape.MAX_SEGMENT_BYTES) {
+            throw new CorruptedFrameException(frame.readableBytes() + " bytes stand for " + count + " segments");
         }
-        return payload;
+        return first + count <= wanted ? null : new Payload(first, count, lengths, ByteBufUtil.getBytes(frame));
     }
 
     long end() {

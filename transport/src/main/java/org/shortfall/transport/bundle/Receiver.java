@@ -1,5 +1,6 @@
 package org.shortfall.transport.bundle;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -34,8 +35,9 @@ final class Receiver {
         return firstMissing;
     }
 
-    void accept(Payload payload) {
-        if (payload.end() <= firstMissing) {
+    void accept(ByteBuf frame) {
+        Payload payload = Payload.readUnlessBefore(firstMissing, frame);
+        if (payload == null) {
             return;
         }
         if (payload.count() == 1) {

@@ -6,7 +6,7 @@ import java.util.ArrayDeque;
 /** Queues messages, and cuts them into segments. A message is a 4-byte length, which is never split, and its bytes. */
 final class Segmenter {
     private final boolean splitsMessages;
-    private final ArrayDeque<byte[]> messages = new ArrayDeque<>();
+    private final ArrayDeque<Outgoing> messages = new ArrayDeque<>();
     private boolean headStarted;
     private int headOffset;
     private long queuedBytes;
@@ -15,9 +15,9 @@ final class Segmenter {
         this.splitsMessages = splitsMessages;
     }
 
-    void add(byte[] message) {
+    void add(Outgoing message) {
         messages.add(message);
-        queuedBytes += Integer.BYTES + message.length;
+        queuedBytes += Integer.BYTES + message.length();
     }
 
     long queuedBytes() {
@@ -32,15 +32,13 @@ final class Segmenter {
     byte[] cut(int maxBytes) {
         ByteBuffer segment = ByteBuffer.allocate(nextLength(maxBytes));
         while (segment.hasRemaining()) {
-            byte[] head = messages.getFirst();
+            Outgoing head = messages.getFirst();
             if (!headStarted) {
-                segment.putInt(head.length);
+                segment.putInt(head.length());
                 headStarted = true;
             }
-            int length = Math.min(segment.remaining(), head.length - headOffset);
-            segment.put(head, headOffset, length);
-            headOffset += length;
-            if (headOffset == head.length) {
+            headOffset += head.copy(headOffset, segment);
+            if (headOffset == head.length()) {
                 messages.removeFirst();
                 headStarted = false;
                 headOffset = 0;
@@ -52,8 +50,8 @@ final class Segmenter {
 
     private int nextLength(int maxBytes) {
         int length = headStarted ? -Integer.BYTES - headOffset : 0;
-        for (byte[] message : messages) {
-            int withMessage = length + Integer.BYTES + message.length;
+        for (Outgoing message : messages) {
+            int withMessage = length + Integer.BYTES + message.length();
             if (withMessage > maxBytes) {
                 if (splitsMessages && length + Integer.BYTES <= maxBytes) {
                     return maxBytes;

@@ -37,7 +37,7 @@ final class Sender {
         return keptBytes + segmenter.weightBytes();
     }
 
-    void add(byte[] message) {
+    void add(Outgoing message) {
         segmenter.add(message);
     }
 

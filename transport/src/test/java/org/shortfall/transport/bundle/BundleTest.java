@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -34,7 +35,7 @@ class BundleTest {
         for (int step = 0; step < 1000; step++) {
             byte[] message = new byte[random.nextInt(1 + (shape.maxMessageBytes() >> random.nextInt(20)))];
             random.nextBytes(message);
-            if (link.sending.offer(message)) {
+            if (link.sending.offer(inParts(message, random))) {
                 taken.add(Unpooled.wrappedBuffer(message));
             }
             int lane = random.nextInt(shape.lanes());
@@ -89,7 +90,7 @@ class BundleTest {
         SimulatedLink link = new SimulatedLink(BULK, 2 * MS);
         IntStream.range(0, BULK.lanes()).forEach(lane -> link.stall(lane, 1000 * MS));
         int taken = 0;
-        while (link.sending.offer(new byte[100_000])) {
+        while (link.sending.offer(Outgoing.of(List.of(new byte[100_000])))) {
             taken++;
             link.run(MS);
         }
@@ -119,6 +120,11 @@ class BundleTest {
         assertThatThrownBy(() -> link.receiving.receive(0, frame, 1)).hasMessageContaining("outside the limit");
     }
 
+    private static Outgoing inParts(byte[] message, Random random) {
+        int cut = random.nextInt(message.length + 1);
+        return Outgoing.of(List.of(Arrays.copyOf(message, cut), Arrays.copyOfRange(message, cut, message.length)));
+    }
+
     private static SimulatedLink warm(Shape shape, long roundTripNs) {
         SimulatedLink link = new SimulatedLink(shape, roundTripNs);
         longestWaitNs(link);
@@ -129,8 +135,8 @@ class BundleTest {
     private static long longestWaitNs(SimulatedLink link) {
         link.arrivals.clear();
         for (int i = 0; i < 1000; i++) {
-            assertThat(link.sending.offer(
-                            ByteBuffer.allocate(2500).putLong(link.nowNs).array()))
+            assertThat(link.sending.offer(Outgoing.of(List.of(
+                            ByteBuffer.allocate(2500).putLong(link.nowNs).array()))))
                     .isTrue();
             link.run(MS / 2);
         }
