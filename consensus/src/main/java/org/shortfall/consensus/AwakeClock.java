@@ -8,14 +8,17 @@ final class AwakeClock {
     static final long MS = 1_000_000;
     static final long HEARTBEAT_NS = 8 * MS;
 
+    /** While nothing is appended. Followers of release 0.1.0 give up after 42 ms. */
+    static final long IDLE_HEARTBEAT_NS = 32 * MS;
     /** Longer ago than any timer looks. */
     static final long NEVER = Long.MIN_VALUE / 2;
 
-    private static final long LONGEST_STEP_NS = HEARTBEAT_NS + 4 * MS;
+    private static final long LATENESS_NS = 4 * MS;
 
     private final long startNs;
     private long realNs;
     private long awakeNs;
+    private long wakeAtNs;
     private long lastStamp;
 
     AwakeClock(long nowNs) {
@@ -26,7 +29,7 @@ final class AwakeClock {
     void advanceTo(long nowNs) {
         long stepNs = Math.max(0, nowNs - realNs);
         realNs += stepNs;
-        awakeNs += Math.min(stepNs, LONGEST_STEP_NS);
+        awakeNs += Math.min(stepNs, Math.max(HEARTBEAT_NS, wakeAtNs - awakeNs) + LATENESS_NS);
     }
 
     long now() {
@@ -37,8 +40,9 @@ final class AwakeClock {
         return awakeNs - awakeAtNs;
     }
 
-    /** The host's time at which this clock will show the given reading. */
-    long toRealNs(long awakeAtNs) {
+    /** Returns the host's time at which this clock will show the given reading. A sleep until then is no pause. */
+    long sleepUntil(long awakeAtNs) {
+        wakeAtNs = awakeAtNs;
         return realNs + Math.max(0, awakeAtNs - awakeNs);
     }
 

@@ -1,5 +1,7 @@
 package org.shortfall.consensus;
 
+import static org.shortfall.consensus.AwakeClock.HEARTBEAT_NS;
+import static org.shortfall.consensus.AwakeClock.IDLE_HEARTBEAT_NS;
 import static org.shortfall.consensus.AwakeClock.MS;
 import static org.shortfall.consensus.Invariant.check;
 
@@ -9,6 +11,7 @@ import java.util.ArrayDeque;
 final class DiskLog {
     private static final long COMMIT_MARK_DELAY_NS = 20 * MS;
     private static final long STALLED_AFTER_NS = 400 * MS;
+    private static final long IDLE_AFTER_NS = 1000 * MS;
 
     /** Once that write is durable, so is the log through that index. */
     private record Pending(long writeNumber, long index) {}
@@ -21,6 +24,7 @@ final class DiskLog {
     private long durableWrite;
     private long durableIndex;
     private long waitingSince;
+    private long appendedAt;
     private long recordedCommit;
     private long commitRecordedAt;
 
@@ -36,6 +40,7 @@ final class DiskLog {
     /** Adds an entry to the log, both in memory and on disk. */
     void append(Entry entry) {
         log.append(entry);
+        appendedAt = clock.now();
         forgetFrom(entry.index());
         recordedCommit = log.commitIndex();
         commitRecordedAt = clock.now();
@@ -79,6 +84,16 @@ final class DiskLog {
 
     long durableIndex() {
         return durableIndex;
+    }
+
+    /** The time since the last entry. */
+    long quietNs() {
+        return clock.since(appendedAt);
+    }
+
+    /** A leader and its followers fall idle together, and then let each other sleep. */
+    long heartbeatNs() {
+        return quietNs() < IDLE_AFTER_NS ? HEARTBEAT_NS : IDLE_HEARTBEAT_NS;
     }
 
     boolean stalled() {

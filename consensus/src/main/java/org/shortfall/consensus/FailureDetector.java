@@ -22,7 +22,7 @@ final class FailureDetector {
     private long timeoutNs = SHORTEST_TIMEOUT_NS;
     private long adjustedAt;
     private int lastLeader = NOBODY;
-    private long heardAt;
+    private long silentFrom;
     private boolean doubted;
 
     FailureDetector(AwakeClock clock) {
@@ -40,15 +40,16 @@ final class FailureDetector {
 
     /** When the leader will be in doubt, or if it is already, lost. */
     long deadline() {
-        return heardAt + (doubted ? timeoutNs : doubtNs());
+        return silentFrom + (doubted ? timeoutNs : doubtNs());
     }
 
-    void heardLeader(int leader) {
+    /** @param heartbeatNs how long the leader may now take to speak again */
+    void heardLeader(int leader, long heartbeatNs) {
         if (leader == lastLeader) {
             learnFromSilence();
         }
         lastLeader = leader;
-        heardAt = clock.now();
+        silentFrom = clock.now() + heartbeatNs - AwakeClock.HEARTBEAT_NS;
         doubted = false;
     }
 
@@ -62,8 +63,8 @@ final class FailureDetector {
 
     /** Takes note of the leader's silence, and returns whether it has lasted the whole timeout. */
     boolean findsLeaderLost() {
-        doubted = clock.since(heardAt) >= doubtNs();
-        return clock.since(heardAt) >= timeoutNs;
+        doubted = clock.since(silentFrom) >= doubtNs();
+        return clock.since(silentFrom) >= timeoutNs;
     }
 
     boolean doubts() {
@@ -90,7 +91,7 @@ final class FailureDetector {
     }
 
     private void learnFromSilence() {
-        long silenceNs = clock.since(heardAt);
+        long silenceNs = clock.since(silentFrom);
         long wantedNs = Math.min(silenceNs * 3 / 2, Math.min(2 * timeoutNs, LONGEST_TIMEOUT_NS));
         if (wantedNs > timeoutNs && silenceNs < Math.max(LONGEST_HICCUP_NS, 2 * timeoutNs)) {
             adjust(wantedNs);

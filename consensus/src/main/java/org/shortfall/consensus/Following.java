@@ -157,7 +157,7 @@ final class Following {
         ackedDurableIndex = durableIndex();
         ackedGapEnd = gapEnd();
         long stamp = voter.clock().stamp();
-        leader.send(new Ack(
+        leader.sendRoutine(new Ack(
                 stamp,
                 leaderStamp,
                 matchIndex,

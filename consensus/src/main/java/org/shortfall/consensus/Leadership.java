@@ -1,6 +1,5 @@
 package org.shortfall.consensus;
 
-import static org.shortfall.consensus.AwakeClock.HEARTBEAT_NS;
 import static org.shortfall.consensus.AwakeClock.MS;
 
 import java.util.ArrayDeque;
@@ -16,6 +15,8 @@ import org.shortfall.consensus.Message.Vote;
 /** One term in office: appends entries, counts copies, and sends heartbeats. */
 final class Leadership {
     private static final long ISOLATED_AFTER_NS = 300 * MS;
+    /** While entries follow each other this closely, a notice waits to share the next one's packet. */
+    private static final long NOTICE_WAIT_NS = MS;
 
     /** At that stamp, and at those before the next one noted, nothing after the index was committed anywhere. */
     private record Stamped(long stamp, long readIndex) {}
@@ -32,6 +33,7 @@ final class Leadership {
     private long heartbeatAt = AwakeClock.NEVER;
     private long answeredAt;
     private long announcedIndex;
+    private long noticeHeldUntil;
     private long echoedReadIndex;
 
     Leadership(Voter voter, SnapshotServer snapshots, Map<Integer, Vote> votes) {
@@ -65,6 +67,8 @@ final class Leadership {
 
     /** Writes and sends at once: the leader's own disk is only one of the three that may supply the two copies. */
     void append(byte[] payload) {
+        announceProgress();
+        noticeHeldUntil = clock.now() + (disk.quietNs() < 2 * NOTICE_WAIT_NS ? NOTICE_WAIT_NS : 0);
         disk.append(new Entry(log.lastIndex() + 1, voter.standing().term(), payload));
         followers.forEach(Progress::sendNew);
     }
@@ -93,7 +97,7 @@ final class Leadership {
         countCopies();
         followers.forEach(Progress::sendNew);
         followers.forEach(Progress::repairIfDue);
-        if (clock.since(heartbeatAt) >= HEARTBEAT_NS) {
+        if (clock.since(heartbeatAt) >= disk.heartbeatNs()) {
             heartbeatAt = clock.now();
             voter.reads().takeAsk();
             followers.forEach(this::sendHeartbeat);
@@ -101,11 +105,14 @@ final class Leadership {
         } else if (voter.reads().takeAsk()) {
             followers.forEach(this::sendHeartbeat);
         }
-        announceProgress();
+        if (clock.now() >= noticeHeldUntil) {
+            announceProgress();
+        }
     }
 
     long deadline() {
-        return Math.min(heartbeatAt + HEARTBEAT_NS, voter.reads().askDeadline());
+        long deadline = Math.min(heartbeatAt + disk.heartbeatNs(), voter.reads().askDeadline());
+        return announcedIndex < knownIndex() ? Math.min(deadline, noticeHeldUntil) : deadline;
     }
 
     boolean isolated() {
@@ -139,7 +146,11 @@ final class Leadership {
         if (announcedIndex < knownIndex()) {
             announcedIndex = knownIndex();
             Notice notice = notice();
-            followers.stream().map(Progress::link).filter(Link::audible).forEach(link -> link.send(notice));
+            for (Progress follower : followers) {
+                if (follower.link().audible()) {
+                    follower.link().send(notice);
+                }
+            }
         }
     }
 
@@ -170,7 +181,7 @@ final class Leadership {
             stamps.add(new Stamped(stamp, readIndex()));
         }
         follower.link()
-                .send(new Heartbeat(notice(), follower.barrierIndex(), stamp, follower.trustedStamp(), readIndex()));
+                .sendRoutine(new Heartbeat(notice(), follower.barrierIndex(), stamp, follower.trustedStamp(), readIndex()));
     }
 
     private void offerSnapshotIfNeeded(Progress follower) {

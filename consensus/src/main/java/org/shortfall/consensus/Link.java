@@ -15,6 +15,10 @@ import org.shortfall.consensus.Message.Hello;
 final class Link {
     private static final long GREETING_INTERVAL_NS = 50 * MS;
     private static final long AUDIBLE_FOR_NS = 6 * GREETING_INTERVAL_NS;
+    private static final long BUSY_GREETING_INTERVAL_NS = 500 * MS;
+    private static final long URGENT_EVERY_NS = 24 * MS;
+    /** A term begins with backlogs on their way in both directions. */
+    private static final long ALL_URGENT_FOR_NS = 250 * MS;
 
     private final int peer;
     private final long ownBoot;
@@ -28,6 +32,7 @@ final class Link {
     private Trust peerTrust = Trust.UNVERIFIED;
     private long heardAt = AwakeClock.NEVER;
     private long greetedAt = AwakeClock.NEVER;
+    private long sentUrgentAt = AwakeClock.NEVER;
 
     Link(int peer, long ownBoot, Host host, AwakeClock clock, Standing standing, RandomGenerator random) {
         this.peer = peer;
@@ -48,7 +53,23 @@ final class Link {
     }
 
     void send(Message message, long term) {
-        host.send(peer, new Envelope(linkId(ownBoot, peerBoot), term, message).encode(), message.urgent());
+        send(message, term, message.urgent());
+    }
+
+    /**
+     * For heartbeats and acks. Most share the packets of the bulk traffic, and enough overtake it that a backlog there is
+     * never taken for silence.
+     */
+    void sendRoutine(Message message) {
+        boolean urgent = clock.since(sentUrgentAt) >= URGENT_EVERY_NS || standing.termAgeNs() < ALL_URGENT_FOR_NS;
+        if (urgent) {
+            sentUrgentAt = clock.now();
+        }
+        send(message, standing.term(), urgent);
+    }
+
+    private void send(Message message, long term, boolean urgent) {
+        host.send(peer, new Envelope(linkId(ownBoot, peerBoot), term, message).encode(), urgent);
     }
 
     /** Returns whether the greeting made a new boot of the peer current. */
@@ -82,7 +103,8 @@ final class Link {
 
     /** Greetings go on for ever, so that two followers already know that they hear each other when the leader dies. */
     void greetIfDue() {
-        if (clock.since(greetedAt) >= GREETING_INTERVAL_NS) {
+        boolean conversing = audible() && clock.since(sentUrgentAt) < GREETING_INTERVAL_NS;
+        if (clock.since(greetedAt) >= (conversing ? BUSY_GREETING_INTERVAL_NS : GREETING_INTERVAL_NS)) {
             greet();
         }
     }

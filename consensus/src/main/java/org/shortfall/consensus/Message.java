@@ -6,7 +6,7 @@ import java.util.List;
 sealed interface Message {
     /** Whether it should overtake bulk traffic. */
     default boolean urgent() {
-        return !(this instanceof Append || this instanceof Chunk);
+        return !(this instanceof Append || this instanceof Notice || this instanceof Chunk);
     }
 
     /** The boot handshake, and afterwards a sign of life. See {@link Link}. */
@@ -37,7 +37,7 @@ sealed interface Message {
      */
     record Append(LogEnd previous, long commitIndex, long pass, List<Entry> entries) implements FromLeader {}
 
-    /** How far the leader has got. It may overtake the entries that it speaks of. */
+    /** How far the leader has got. It travels with the entries, but may overtake those that it speaks of. */
     record Notice(long commitIndex, long durableIndex) implements FromLeader {}
 
     /**

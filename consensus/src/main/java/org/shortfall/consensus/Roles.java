@@ -117,7 +117,7 @@ final class Roles {
         Invariant.check(leadership == null && following.leader() == from, "a term has two leaders");
         leader = from;
         election.onLeaderFound();
-        voter.detector().heardLeader(from);
+        voter.detector().heardLeader(from, voter.disk().heartbeatNs());
         following.onMessage(message);
     }
 

@@ -43,7 +43,7 @@ public final class Sequencer {
     }
 
     /**
-     * Runs the timers, and returns the time by which to call again, at most 8 ms on. Other calls can bring that time
+     * Runs the timers, and returns the time by which to call again, at most 32 ms on. Other calls can bring that time
      * forward, so call this after each run of them, and after the messages that have already arrived.
      */
     public long tick(long nowNs) {
@@ -55,7 +55,7 @@ public final class Sequencer {
         advance();
         voter.disk().markCommitIfDue();
         snapshots.trimLog(roles.followers());
-        return clock.toRealNs(Math.min(roles.deadline(), clock.now() + AwakeClock.HEARTBEAT_NS));
+        return clock.sleepUntil(Math.min(roles.deadline(), clock.now() + voter.disk().heartbeatNs()));
     }
 
     /** Copies what it keeps. Throws {@link IllegalArgumentException}, changing nothing, if the message is malformed. */

@@ -10,6 +10,7 @@ final class Standing {
     private final DiskLog disk;
     private final AwakeClock clock;
     private long term;
+    private long termBeganAt;
     private long termWrite;
     private long repairWrite;
     private long spentTerm;
@@ -36,7 +37,12 @@ final class Standing {
     void enterTerm(long newTerm) {
         check(newTerm > term, "the term would go back");
         term = newTerm;
+        termBeganAt = clock.now();
         termWrite = writeHardState();
+    }
+
+    long termAgeNs() {
+        return clock.since(termBeganAt);
     }
 
     /** When this holds, so does everything that was written before the term began. */

@@ -11,6 +11,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.ClusterConfig;
@@ -21,9 +23,10 @@ import org.shortfall.transport.PeerMesh;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The real world around a replica: its peers' sockets, the log and the audit file. Confined to the sequencer's loop. */
+/** The real world around a replica: its peers' sockets, timers, the log and the audit file. Confined to its loop. */
 final class PeerLinks implements Surroundings, PeerMesh.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+    private static final long BUSY_TICK_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private final String node;
     private final Path auditFile;
@@ -33,6 +36,7 @@ final class PeerLinks implements Surroundings, PeerMesh.Listener {
     private final long[] bytesSent = new long[ClusterConfig.REPLICAS];
     private @Nullable PeerMesh mesh;
     private @Nullable Replica replica;
+    private @Nullable Future<?> nextTick;
 
     PeerLinks(String node, Path auditFile, NetworkLoop loop, StageThreads threads, Consumer<String> onDiverged) {
         this.loop = loop;
@@ -45,6 +49,7 @@ final class PeerLinks implements Surroundings, PeerMesh.Listener {
     void connect(PeerMesh toPeers, Replica toReplica) {
         mesh = toPeers;
         replica = toReplica;
+        tickSoon();
     }
 
     @Override
@@ -65,6 +70,19 @@ final class PeerLinks implements Surroundings, PeerMesh.Listener {
     @Override
     public void after(long delayNs, Runnable task) {
         loop.after(delayNs, () -> threads.run(task));
+    }
+
+    @Override
+    public void tickSoon() {
+        if (nextTick != null) {
+            nextTick.cancel(false);
+        }
+        nextTick = loop.schedule(() -> withReplica(this::tick), 0);
+    }
+
+    private void tick(Replica ticked) {
+        long waitNs = ticked.tick() - System.nanoTime();
+        nextTick = loop.schedule(() -> withReplica(this::tick), Math.max(waitNs, BUSY_TICK_NS));
     }
 
     @Override

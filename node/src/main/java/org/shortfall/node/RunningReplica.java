@@ -7,7 +7,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -31,7 +30,6 @@ import org.slf4j.LoggerFactory;
 
 /** A replica with its threads, sockets and files, from one start to its stop. */
 final class RunningReplica implements AutoCloseable {
-    private static final long BUSY_TICK_NS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final Duration HAND_OVER_PATIENCE = Duration.ofSeconds(2);
     // Long enough for clients to hear that this node has retired, and for its last replies to leave.
     private static final Duration DRAIN = Duration.ofMillis(150);
@@ -66,10 +64,7 @@ final class RunningReplica implements AutoCloseable {
             keep(replica::close);
             keep(threads);
             PeerMesh mesh = keep(PeerMesh.start(cluster, node, loop, links));
-            stages.sequencer().execute(() -> {
-                links.connect(mesh, replica);
-                tick();
-            });
+            stages.sequencer().execute(() -> links.connect(mesh, replica));
             List<NetworkLoop> clientLoops = IntStream.range(0, sizing.clientLoops())
                     .mapToObj(i -> keep(new NetworkLoop(node.name() + "-clients-" + i)))
                     .toList();
@@ -97,11 +92,6 @@ final class RunningReplica implements AutoCloseable {
                 Settings.of(config.memberNumber(node), priorities),
                 Long.getLong("shortfall.snapshotEveryBytes", ReplicaSettings.SNAPSHOT_EVERY_BYTES),
                 config.feedClockErrorNs());
-    }
-
-    private void tick() {
-        long waitNs = replica.tick() - System.nanoTime();
-        loop.after(Math.max(waitNs, BUSY_TICK_NS), () -> threads.run(this::tick));
     }
 
     Grant grantOf(String tokenHash) {

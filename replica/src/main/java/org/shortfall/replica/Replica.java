@@ -53,6 +53,7 @@ public final class Replica {
     private final ShardService service;
 
     private boolean stepScheduled;
+    private boolean busy;
     private long lastCommitIndex;
     private long busyUntilNs;
     private long nextHeartbeatNs;
@@ -149,7 +150,7 @@ public final class Replica {
             busyUntilNs = nowNs + BUSY_FOR_NS;
         }
         // Epochs and elections want fine timers, and an idle node wants to sleep.
-        boolean busy = nowNs - busyUntilNs < 0;
+        busy = nowNs - busyUntilNs < 0;
         boolean heartbeatDue = nowNs - nextHeartbeatNs >= 0;
         if (busy || heartbeatDue) {
             desk.tick();
@@ -162,7 +163,7 @@ public final class Replica {
             reportHashes();
         }
         step();
-        return busy ? nowNs : dueNs;
+        return busy ? nowNs : nowNs + Math.min(dueNs - nowNs, nextHeartbeatNs - nowNs);
     }
 
     public void onPeerMessage(int member, byte[] message) {
@@ -225,6 +226,10 @@ public final class Replica {
         intake.propose();
         applier.advance();
         gates.release(applier.appliedIndex());
+        if (!busy && sequencer.commitIndex() != lastCommitIndex) {
+            busy = true;
+            surroundings.tickSoon();
+        }
     }
 
     private void onDurable(long writeNumber) {

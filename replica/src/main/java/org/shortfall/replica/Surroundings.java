@@ -17,6 +17,9 @@ public interface Surroundings {
     /** Runs a task on the sequencer's thread, after a delay. */
     void after(long delayNs, Runnable task);
 
+    /** The replica has work again, and wants its next tick sooner than it last said. */
+    void tickSoon();
+
     /** Message bytes taken for this member since the process started. */
     long bytesSent(int member);
 

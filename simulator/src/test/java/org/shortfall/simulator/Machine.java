@@ -201,6 +201,11 @@ final class Machine implements Surroundings {
     }
 
     @Override
+    public void tickSoon() {
+        drive(Replica::tick);
+    }
+
+    @Override
     public long bytesSent(int member) {
         return 0;
     }

@@ -22,6 +22,8 @@ final class LaneDialer {
 
     private static final long SILENT_NS = 200_000_000;
     private static final long SILENT_DIAL_INTERVAL_NS = 50_000_000;
+    /** Every lane to a frozen peer fails, again and again, and not all in the same way. */
+    private static final long WARNING_INTERVAL_NS = 60_000_000_000L;
 
     private final ClusterConfig config;
     private final NodeConfig self;
@@ -33,7 +35,7 @@ final class LaneDialer {
     private final boolean[] dialing;
     private boolean urgentFirst;
     private long dialedNs = -SILENT_DIAL_INTERVAL_NS;
-    private String lastProblem = "";
+    private long warnedNs = -WARNING_INTERVAL_NS;
     private boolean closed;
 
     LaneDialer(ClusterConfig config, NodeConfig self, NodeConfig peer, Tls tls, NetworkLoop loop, PeerLink link) {
@@ -100,14 +102,13 @@ final class LaneDialer {
             throw new ProtocolException(closed ? "this node is stopping" : "the answer does not match the greeting");
         }
         dialing[hello.lane()] = false;
-        lastProblem = "";
         link.adopt(channel, reply);
     }
 
     private void failed(int lane, String problem) {
         dialing[lane] = false;
-        if (!closed && !problem.equals(lastProblem)) {
-            lastProblem = problem;
+        if (!closed && SocketBundle.nowNs() - warnedNs >= WARNING_INTERVAL_NS) {
+            warnedNs = SocketBundle.nowNs();
             LOG.warn("Can't link to {} at {}: {}", peer.name(), address, problem);
         }
     }

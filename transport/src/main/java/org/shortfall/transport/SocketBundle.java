@@ -97,13 +97,18 @@ final class SocketBundle {
         return bundle.roundTripNs();
     }
 
+    int packetBytes() {
+        return bundle.packetBytes();
+    }
+
     long stalledNs(int lane) {
         return bundle.stalledNs(lane, nowNs());
     }
 
     void probe() {
-        bundle.probe(nowNs());
-        poll();
+        if (bundle.probe(nowNs())) {
+            poll();
+        }
     }
 
     void close() {
@@ -148,7 +153,8 @@ final class SocketBundle {
             return;
         }
         long dueNs = bundle.poll(nowNs());
-        if (dueNs < timerNs) {
+        // A timer that has nothing left to do would still wake the thread.
+        if (dueNs != timerNs) {
             setTimer(dueNs);
         }
         if (refused && bundle.isHalfEmpty()) {
@@ -162,7 +168,7 @@ final class SocketBundle {
             timer.cancel(false);
         }
         timerNs = dueNs;
-        timer = loop.schedule(
+        timer = dueNs == Bundle.NEVER ? null : loop.schedule(
                 () -> {
                     timer = null;
                     timerNs = Bundle.NEVER;
@@ -190,6 +196,11 @@ final class SocketBundle {
         @Override
         public void flush() {
             channel.flush();
+        }
+
+        @Override
+        public int packetBytes() {
+            return Sockets.packetBytes(channel);
         }
 
         @Override

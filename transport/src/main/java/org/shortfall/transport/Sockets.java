@@ -30,6 +30,7 @@ import org.shortfall.cluster.Address;
 /** TCP sockets: epoll on Linux, whose timers are finer than a millisecond, and NIO elsewhere. */
 public final class Sockets {
     private static final boolean EPOLL = Epoll.isAvailable();
+    private static final int ETHERNET_PACKET_BYTES = 1500;
 
     private Sockets() {}
 
@@ -104,6 +105,13 @@ public final class Sockets {
         } else {
             first.close();
         }
+    }
+
+    /** The path's largest packet, where the socket tells. */
+    static int packetBytes(Channel channel) {
+        return channel instanceof EpollSocketChannel socket && socket.isActive()
+                ? (int) socket.tcpInfo().pmtu()
+                : ETHERNET_PACKET_BYTES;
     }
 
     /** The innermost message, which names the cause. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -43,7 +44,7 @@ class WanProxyTest {
 
         void send(int number, int bytes) throws InterruptedException {
             byte[] message = ByteBuffer.allocate(bytes).putInt(number).array();
-            while (!CompletableFuture.supplyAsync(() -> mesh.sendBulk(peer, message), loop)
+            while (!CompletableFuture.supplyAsync(() -> mesh.sendBulk(peer, List.of(message)), loop)
                     .join()) {
                 events.take();
             }

@@ -15,6 +15,9 @@ public final class Bundle {
     public static final long NEVER = Long.MAX_VALUE;
 
     private static final long PROBE_INTERVAL_NS = 500_000_000;
+    /** Lanes are probed together, for one wake-up and one receipt. A quiet lane waits for two of these. */
+    private static final long PROBE_ROUND_NS = 375_000_000;
+
     private static final long MIN_RECEIPT_WAIT_NS = 2_000_000;
     private static final long MAX_RECEIPT_WAIT_NS = 4_000_000;
 
@@ -27,6 +30,7 @@ public final class Bundle {
     private final Receiver receiver;
     private final Receipts receipts;
     private long nextFrame = 1;
+    private long probedNs;
 
     public Bundle(Shape shape, Consumer<byte[]> sink) {
         this.shape = shape;
@@ -89,14 +93,22 @@ public final class Bundle {
         }
     }
 
-    /** Sends an empty frame on each lane that has been quiet, so that the other end can tell quiet from dead. */
-    public void probe(long nowNs) {
+    /**
+     * Sends an empty frame on each lane that has been quiet, so that the other end can tell quiet from dead. Returns
+     * false, and needs no poll, if it is not yet time.
+     */
+    public boolean probe(long nowNs) {
+        if (nowNs - probedNs < PROBE_ROUND_NS) {
+            return false;
+        }
+        probedNs = nowNs;
         for (int index = 0; index < lanes.count(); index++) {
             Lane lane = lanes.get(index);
             if (lane != null && nowNs - lane.wroteNs >= PROBE_INTERVAL_NS && lane.isEmpty()) {
                 write(lane, null, null, nowNs);
             }
         }
+        return true;
     }
 
     /** Sends and flushes all that is due, and returns when more will be. */
@@ -113,6 +125,11 @@ public final class Bundle {
     /** The usual time from sending a frame to its receipt. */
     public long roundTripNs() {
         return lanes.roundTripNs();
+    }
+
+    /** The most that one packet holds, or 0 until a lane has opened. */
+    public int packetBytes() {
+        return lanes.packetBytes();
     }
 
     private long receiptWaitNs() {

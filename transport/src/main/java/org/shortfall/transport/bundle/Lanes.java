@@ -7,14 +7,20 @@ import org.jspecify.annotations.Nullable;
 /** A bundle's lanes: whose turn it is, which are late, and the round trip by which that is judged. */
 final class Lanes {
     private static final int MIN_FLIGHT_BYTES = 1 << 20;
-    private static final int MAX_FLIGHT_BYTES = 4 << 20;
-    private static final int FLIGHT_BYTES_PER_US = 100;
+    private static final int MAX_FLIGHT_BYTES = 6 << 20;
+    private static final int FLIGHT_BYTES_PER_US = 150;
+    /** Fits TCP's first congestion window on an ordinary network, so a burst spreads over lanes instead of waiting. */
+    private static final int SMALL_SEGMENT_BYTES = 14_000;
+    /** Leaves room in a large packet for a receipt, and for the framing of TLS. */
+    private static final int PACKET_SPARE_BYTES = 1_000;
+
     private static final long LATENESS_MARGIN_NS = 4_000_000;
     private static final long FIRST_ROUND_TRIP_NS = 50_000_000;
 
     private final @Nullable Lane[] lanes;
     private int openCount;
     private int turn;
+    private int packetBytes;
     private long roundTripNs = FIRST_ROUND_TRIP_NS;
 
     Lanes(int count) {
@@ -33,6 +39,18 @@ final class Lanes {
     void set(int index, @Nullable Lane lane) {
         openCount += (lane == null ? 0 : 1) - (lanes[index] == null ? 0 : 1);
         lanes[index] = lane;
+        if (lane != null) {
+            packetBytes = lane.wire.packetBytes();
+        }
+    }
+
+    int packetBytes() {
+        return packetBytes;
+    }
+
+    /** Nothing is gained by cutting a stream finer than this. */
+    int smallSegmentBytes() {
+        return Math.clamp(packetBytes - PACKET_SPARE_BYTES, SMALL_SEGMENT_BYTES, Shape.MAX_SEGMENT_BYTES);
     }
 
     int openCount() {

@@ -5,52 +5,67 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which parities to send. A short link, or a thin stream, gets a copy of each segment at once. On a long link
+ * Decides which parities to send. A short link gets a copy of each segment, unless the stream is heavy. On a long link
  * bytes cost more and a few milliseconds matter less, so segments are grouped. A budget keeps parities from taking
  * capacity that a heavy stream needs.
+ *
+ * <p>A packet costs more than its bytes, so a small parity waits a little for the next segment, and goes with it.
  */
 final class Redundancy {
     private static final long SHORT_ROUND_TRIP_NS = 10_000_000;
     private static final int GROUP_SEGMENTS = 4;
-    private static final long GROUP_WAIT_NS = 3_000_000;
-    private static final double BUDGET_BYTES_PER_NS = 16e6 / 1e9;
+    private static final long GROUP_WAIT_NS = 4_000_000;
+    private static final double BUDGET_BYTES_PER_NS = 20e6 / 1e9;
     private static final double BURST_BYTES = BUDGET_BYTES_PER_NS * 50_000_000;
 
-    private final boolean alwaysCopies;
+    private final Shape shape;
+    private final Lanes lanes;
     private final List<Payload> group = new ArrayList<>();
-    private long dueNs = Bundle.NEVER;
+    private int longestBytes;
+    private long completeNs = Bundle.NEVER;
     private double budgetBytes;
     private long refilledNs;
 
-    Redundancy(boolean alwaysCopies) {
-        this.alwaysCopies = alwaysCopies;
+    Redundancy(Shape shape, Lanes lanes) {
+        this.shape = shape;
+        this.lanes = lanes;
     }
 
-    /** Notes a segment's first sending. Call {@link #takeDue} before the next. */
-    void add(Payload segment, long roundTripNs, long nowNs) {
-        group.add(segment);
-        if (alwaysCopies || roundTripNs < SHORT_ROUND_TRIP_NS || group.size() == GROUP_SEGMENTS) {
-            dueNs = nowNs;
-        } else if (group.size() == 1) {
-            dueNs = nowNs + GROUP_WAIT_NS;
-        }
-    }
-
-    long dueNs() {
-        return dueNs;
-    }
-
-    @Nullable
-    Payload takeDue(long nowNs) {
-        if (nowNs < dueNs) {
-            return null;
-        }
+    /** Notes a segment's first sending. Call {@link #takeComplete} first. */
+    void add(Payload segment, long nowNs) {
         budgetBytes = Math.min(BURST_BYTES, budgetBytes + (nowNs - refilledNs) * BUDGET_BYTES_PER_NS);
         refilledNs = nowNs;
+        group.add(segment);
+        longestBytes = Math.max(longestBytes, segment.bytes().length);
+        boolean isShort = lanes.roundTripNs() < SHORT_ROUND_TRIP_NS;
+        if (!shape.ordered() || (isShort && budgetBytes > BURST_BYTES / 2) || group.size() == GROUP_SEGMENTS) {
+            completeNs = nowNs;
+        } else if (group.size() == 1) {
+            completeNs = nowNs + (isShort ? shape.copyWaitNs() : GROUP_WAIT_NS);
+        }
+    }
+
+    /** Whether the group's parity is small enough to share a lane with a segment. */
+    boolean canRide() {
+        return longestBytes <= lanes.smallSegmentBytes() / 2;
+    }
+
+    /** When the group's parity must go alone. */
+    long dueNs() {
+        return group.isEmpty() ? Bundle.NEVER : completeNs + (canRide() ? shape.copyWaitNs() : 0);
+    }
+
+    /** Ends the group if it is complete, and returns its parity if the budget allows one. */
+    @Nullable
+    Payload takeComplete(long nowNs) {
+        if (nowNs < completeNs) {
+            return null;
+        }
         Payload parity = budgetBytes > 0 ? Payload.parity(group) : null;
-        budgetBytes -= parity == null ? 0 : parity.bytes().length;
+        budgetBytes -= parity == null ? 0 : longestBytes;
         group.clear();
-        dueNs = Bundle.NEVER;
+        longestBytes = 0;
+        completeNs = Bundle.NEVER;
         return parity;
     }
 }

@@ -7,8 +7,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides what goes on which lane, and keeps each segment until it has arrived. */
 final class Sender {
-    /** Fits TCP's first congestion window on an ordinary network, so a burst spreads over lanes instead of waiting. */
-    private static final int SMALL_SEGMENT_BYTES = 14_000;
 
     /** A backlog goes out over several turns of the loop, which has heartbeats to answer too. */
     private static final int MAX_BYTES_PER_POLL = 128 << 10;
@@ -30,7 +28,7 @@ final class Sender {
         this.lanes = lanes;
         this.framer = framer;
         segmenter = new Segmenter(shape.ordered());
-        redundancy = new Redundancy(!shape.ordered());
+        redundancy = new Redundancy(shape, lanes);
     }
 
     long backlogBytes() {
@@ -59,9 +57,8 @@ final class Sender {
     long poll(long nowNs) {
         lanes.expire(nowNs, stuck);
         resendStuck(nowNs);
-        sendParity(nowNs);
         int segmentBytes = Math.clamp(
-                segmenter.queuedBytes() / Math.max(1, lanes.openCount()), SMALL_SEGMENT_BYTES, Shape.MAX_SEGMENT_BYTES);
+                segmenter.queuedBytes() / Math.max(1, lanes.openCount()), lanes.smallSegmentBytes(), Shape.MAX_SEGMENT_BYTES);
         long leaveBytes = segmenter.queuedBytes() - MAX_BYTES_PER_POLL;
         while (segmenter.queuedBytes() > 0) {
             if (segmenter.queuedBytes() <= leaveBytes) {
@@ -73,6 +70,7 @@ final class Sender {
             }
             sendNew(lane, segmenter.cut(segmentBytes), nowNs);
         }
+        sendParityIfDue(nowNs);
         return Math.min(redundancy.dueNs(), lanes.nextExpiryNs());
     }
 
@@ -96,14 +94,21 @@ final class Sender {
         keptBytes += segment.payload.weightBytes();
         framer.write(lane, segment.payload, segment, nowNs);
         if (lanes.openCount() > 1) {
-            redundancy.add(segment.payload, lanes.roundTripNs(), nowNs);
-            sendParity(nowNs);
+            sendParity(redundancy.canRide() ? lane : null, nowNs);
+            redundancy.add(segment.payload, nowNs);
+            sendParityIfDue(nowNs);
         }
     }
 
-    private void sendParity(long nowNs) {
-        Payload parity = redundancy.takeDue(nowNs);
-        Lane lane = parity == null ? null : lanes.nextOnTime();
+    private void sendParityIfDue(long nowNs) {
+        if (redundancy.dueNs() <= nowNs) {
+            sendParity(null, nowNs);
+        }
+    }
+
+    private void sendParity(@Nullable Lane shared, long nowNs) {
+        Payload parity = redundancy.takeComplete(nowNs);
+        Lane lane = parity == null || shared != null ? shared : lanes.nextOnTime();
         if (parity != null && lane != null) {
             framer.write(lane, parity, null, nowNs);
         }

@@ -5,8 +5,9 @@ package org.shortfall.transport.bundle;
  *
  * @param ordered if false, messages arrive as soon as they can, and each must fit in a segment
  * @param windowBytes no more is taken while this much has yet to reach the other end
+ * @param copyWaitNs how long a copy or parity may wait to share the next segment's packet. The ends may differ in this
  */
-public record Shape(int lanes, boolean ordered, int windowBytes, int maxMessageBytes) {
+public record Shape(int lanes, boolean ordered, int windowBytes, int maxMessageBytes, long copyWaitNs) {
     static final int MAX_SEGMENT_BYTES = 64_000;
 
     /** What a segment or message counts against the window beyond its bytes, so that tiny ones are bounded too. */

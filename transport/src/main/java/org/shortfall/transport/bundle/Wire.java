@@ -9,4 +9,7 @@ public interface Wire {
     void write(int length, Consumer<ByteBuf> content);
 
     void flush();
+
+    /** The most that one packet holds. */
+    int packetBytes();
 }

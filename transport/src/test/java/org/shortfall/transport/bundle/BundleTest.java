@@ -17,8 +17,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class BundleTest {
-    private static final Shape BULK = new Shape(16, true, 2 << 20, 1 << 20);
-    private static final Shape URGENT = new Shape(4, false, 1 << 20, 60_000);
+    private static final Shape BULK = new Shape(16, true, 2 << 20, 1 << 20, 0);
+    private static final Shape THRIFTY = new Shape(16, true, 2 << 20, 1 << 20, MS);
+    private static final Shape URGENT = new Shape(4, false, 1 << 20, 60_000, 0);
 
     static IntStream seeds() {
         return IntStream.range(0, 120);
@@ -29,7 +30,7 @@ class BundleTest {
     void everyMessageArrivesOnceWhateverTheLanesDo(int seed) {
         Random random = new Random(seed);
         boolean ordered = seed % 3 != 0;
-        Shape shape = new Shape(1 + random.nextInt(16), ordered, 300_000, ordered ? 200_000 : 60_000);
+        Shape shape = new Shape(1 + random.nextInt(16), ordered, 300_000, ordered ? 200_000 : 60_000, seed % 5 * MS / 2);
         SimulatedLink link = new SimulatedLink(shape, seed % 2 == 0 ? 2 * MS : 35 * MS);
         List<ByteBuf> taken = new ArrayList<>();
         for (int step = 0; step < 1000; step++) {
@@ -63,6 +64,38 @@ class BundleTest {
     }
 
     @Test
+    void aCopyThatWaitsSharesTheNextSegmentsPacket() {
+        SimulatedLink eager = warm(BULK, 2 * MS);
+        SimulatedLink link = warm(THRIFTY, 2 * MS);
+        assertThat(eager.flushes - link.flushes).isGreaterThan(900);
+        link.stall(3, 200 * MS);
+        assertThat(longestWaitNs(link)).isEqualTo(MS + MS / 2);
+    }
+
+    @Test
+    void aCopyWaitsNoLongerThanItsLimit() {
+        SimulatedLink link = warm(THRIFTY, 2 * MS);
+        link.stall(3, 400 * MS);
+        for (int i = 0; i < THRIFTY.lanes(); i++) {
+            link.arrivals.clear();
+            link.sending.offer(Outgoing.of(List.of(new byte[100])));
+            link.run(2 * MS + MS / 4);
+            assertThat(link.arrivals).hasSize(1);
+            link.run(10 * MS);
+        }
+    }
+
+    @Test
+    void aStreamTooHeavyToCopyStillHasEverySegmentCovered() {
+        SimulatedLink link = warm(THRIFTY, 2 * MS);
+        longestWaitNs(link, 22_000);
+        link.stall(3, 200 * MS);
+        link.sentBytes = 0;
+        assertThat(longestWaitNs(link, 22_000)).isLessThanOrEqualTo(2 * MS);
+        assertThat(link.sentBytes).isLessThan(1000 * 22_000 * 3 / 2);
+    }
+
+    @Test
     void aStalledLaneDelaysNoUrgentMessageOnALongLink() {
         SimulatedLink link = warm(URGENT, 36 * MS);
         link.stall(1, 200 * MS);
@@ -71,7 +104,7 @@ class BundleTest {
 
     @Test
     void onALongLinkParityCoversAStalledLaneForAThirdMoreBytes() {
-        SimulatedLink link = warm(BULK, 36 * MS);
+        SimulatedLink link = warm(THRIFTY, 36 * MS);
         link.stall(3, 200 * MS);
         link.sentBytes = 0;
         assertThat(longestWaitNs(link)).isLessThanOrEqualTo(21 * MS);
@@ -131,12 +164,16 @@ class BundleTest {
         return link;
     }
 
-    /** Sends 1,000 messages of 2,500 bytes, two a millisecond. */
     private static long longestWaitNs(SimulatedLink link) {
+        return longestWaitNs(link, 2500);
+    }
+
+    /** Sends 1,000 messages, two a millisecond. */
+    private static long longestWaitNs(SimulatedLink link, int messageBytes) {
         link.arrivals.clear();
         for (int i = 0; i < 1000; i++) {
             assertThat(link.sending.offer(Outgoing.of(List.of(
-                            ByteBuffer.allocate(2500).putLong(link.nowNs).array()))))
+                            ByteBuffer.allocate(messageBytes).putLong(link.nowNs).array()))))
                     .isTrue();
             link.run(MS / 2);
         }

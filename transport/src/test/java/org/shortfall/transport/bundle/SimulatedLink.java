@@ -21,6 +21,7 @@ final class SimulatedLink {
     final Bundle receiving;
     long nowNs = 1;
     long sentBytes;
+    long flushes;
 
     private final Pipe[] forward;
     private final Pipe[] backward;
@@ -83,8 +84,14 @@ final class SimulatedLink {
 
         @Override
         public void flush() {
+            flushes++;
             unflushed.forEach(frame -> frames.add(new Frame(frame, nowNs + oneWayNs)));
             unflushed.clear();
+        }
+
+        @Override
+        public int packetBytes() {
+            return 1500;
         }
 
         int deliver(Bundle end, int lane) {
