@@ -43,6 +43,10 @@ final class Following {
         return leader.peer();
     }
 
+    long leaderCommitIndex() {
+        return leaderCommitIndex;
+    }
+
     void onMessage(FromLeader message) {
         if (message instanceof Heartbeat heartbeat) {
             leaderStamp = Math.max(leaderStamp, heartbeat.stamp());

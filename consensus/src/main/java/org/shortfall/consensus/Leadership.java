@@ -181,7 +181,8 @@ final class Leadership {
             stamps.add(new Stamped(stamp, readIndex()));
         }
         follower.link()
-                .sendRoutine(new Heartbeat(notice(), follower.barrierIndex(), stamp, follower.trustedStamp(), readIndex()));
+                .sendRoutine(
+                        new Heartbeat(notice(), follower.barrierIndex(), stamp, follower.trustedStamp(), readIndex()));
     }
 
     private void offerSnapshotIfNeeded(Progress follower) {

@@ -47,6 +47,10 @@ final class Roles {
         return leadership;
     }
 
+    long leaderCommitIndex() {
+        return following == null ? 0 : following.leaderCommitIndex();
+    }
+
     List<Progress> followers() {
         return leadership == null ? List.of() : leadership.followers();
     }

@@ -55,7 +55,8 @@ public final class Sequencer {
         advance();
         voter.disk().markCommitIfDue();
         snapshots.trimLog(roles.followers());
-        return clock.sleepUntil(Math.min(roles.deadline(), clock.now() + voter.disk().heartbeatNs()));
+        return clock.sleepUntil(
+                Math.min(roles.deadline(), clock.now() + voter.disk().heartbeatNs()));
     }
 
     /** Copies what it keeps. Throws {@link IllegalArgumentException}, changing nothing, if the message is malformed. */
@@ -149,6 +150,11 @@ public final class Sequencer {
 
     public long commitIndex() {
         return voter.log().commitIndex();
+    }
+
+    /** How far the log is known to be committed anywhere. Word of that can overtake the entries. */
+    public long knownCommitIndex() {
+        return Math.max(commitIndex(), roles.leaderCommitIndex());
     }
 
     public long lastIndex() {

@@ -10,8 +10,8 @@ import java.util.Deque;
  * journal, so inputs that the ledgers have no time for wait outside, where epochs pass them.
  *
  * <p>The leader keeps its own ledger a few tens of milliseconds of work. A follower that falls behind asks for ease,
- * again and again. That trims a surge, but never the shard's usual flow, so a follower that is dead, frozen or
- * hopelessly slow costs the others nothing.
+ * again and again, and names the rate that it can take. That trims a surge or a flow beyond the rated peak, but nothing
+ * less, so a follower that is dead, frozen or hopelessly slow costs the others little.
  */
 final class Admission {
     static final long QUEUE_NS = MILLISECONDS.toNanos(40);
@@ -22,8 +22,9 @@ final class Admission {
 
     /** A ledger that epochs keep busy applies few inputs, and its rate alone would close the window on them. */
     private static final double LEAST_BYTES_PER_NS_PER_PARTITION = 1e6 / 1e9;
-    // Repeats are applied so quickly that a run of them would open the window far too wide.
-    private static final long MOST_WINDOW_BYTES = 3 << 20;
+    /** Repeats are applied far faster than fills, and would open the window too wide. Few partitions count as four. */
+    private static final double MOST_BYTES_PER_NS_PER_PARTITION = 16e6 / 1e9;
+
     private static final long LONGEST_COMMIT_NS = MILLISECONDS.toNanos(200);
     private static final long EASED_BURST_NS = MILLISECONDS.toNanos(20);
 
@@ -32,17 +33,23 @@ final class Admission {
     private final Deque<Proposal> uncommitted = new ArrayDeque<>();
     private final Deque<Proposal> unapplied = new ArrayDeque<>();
     private final double leastBytesPerNs;
+    private final double mostBytesPerNs;
     private long outstandingBytes;
     private long windowBytes;
 
     private long easedUntilNs;
     private long easedAtNs;
-    private double easedBytesPerNs;
+    private double leastEasedBytesPerNs;
+    private int slowestMember;
+    private double askedBytesPerNs;
+    private long askedUntilNs;
     private double easedRoomBytes;
 
     Admission(int partitions, long nowNs) {
         leastBytesPerNs = partitions * LEAST_BYTES_PER_NS_PER_PARTITION;
+        mostBytesPerNs = Math.max(partitions, 4) * MOST_BYTES_PER_NS_PER_PARTITION;
         easedUntilNs = nowNs;
+        askedUntilNs = nowNs;
         easedAtNs = nowNs;
     }
 
@@ -56,8 +63,8 @@ final class Admission {
         }
         long commitNs = uncommitted.isEmpty() ? 0 : Math.min(nowNs - uncommitted.element().atNs, LONGEST_COMMIT_NS);
         double bytesPerNs = Math.max(rates.peakBytesPerNs(), leastBytesPerNs);
-        windowBytes = Math.min((long) (bytesPerNs * (QUEUE_NS + commitNs)), MOST_WINDOW_BYTES);
-        easedBytesPerNs = Math.min(Math.max(1.5 * rates.usualBytesPerNs(), bytesPerNs / 2), RATED_BYTES_PER_NS);
+        windowBytes = (long) (Math.min(bytesPerNs, mostBytesPerNs) * (QUEUE_NS + commitNs));
+        leastEasedBytesPerNs = Math.min(Math.max(1.5 * rates.usualBytesPerNs(), bytesPerNs / 2), RATED_BYTES_PER_NS);
     }
 
     void onProposed(long index, long inputBytes, long nowNs) {
@@ -68,9 +75,14 @@ final class Admission {
         }
     }
 
-    void onAskedForEase(long nowNs) {
+    void onAskedForEase(int member, double bytesPerNs, long nowNs) {
+        if (member == slowestMember || bytesPerNs < askedBytesPerNs || nowNs - askedUntilNs >= 0) {
+            slowestMember = member;
+            askedBytesPerNs = bytesPerNs;
+            askedUntilNs = nowNs + EASE_LASTS_NS;
+        }
         if (!isEased(nowNs)) {
-            easedRoomBytes = easedBytesPerNs * EASED_BURST_NS;
+            easedRoomBytes = easedBytesPerNs() * EASED_BURST_NS;
             easedAtNs = nowNs;
         }
         easedUntilNs = nowNs + EASE_LASTS_NS;
@@ -88,10 +100,14 @@ final class Admission {
         if (!isEased(nowNs)) {
             return roomBytes;
         }
-        easedRoomBytes =
-                Math.min(easedBytesPerNs * EASED_BURST_NS, easedRoomBytes + easedBytesPerNs * (nowNs - easedAtNs));
+        double bytesPerNs = easedBytesPerNs();
+        easedRoomBytes = Math.min(bytesPerNs * EASED_BURST_NS, easedRoomBytes + bytesPerNs * (nowNs - easedAtNs));
         easedAtNs = nowNs;
         return Math.min(roomBytes, (long) easedRoomBytes);
+    }
+
+    private double easedBytesPerNs() {
+        return Math.max(askedBytesPerNs, leastEasedBytesPerNs);
     }
 
     private boolean isEased(long nowNs) {

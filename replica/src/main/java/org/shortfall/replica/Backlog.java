@@ -28,7 +28,7 @@ final class Backlog {
      */
     record Rates(double peakBytesPerNs, double usualBytesPerNs) {}
 
-    private record Point(long index, long bytes, long inputBytes, long atNs) {}
+    private record Point(long index, long bytes, long inputBytes) {}
 
     private final Ledger ledger;
 
@@ -52,7 +52,7 @@ final class Backlog {
         this.clock = clock;
         sampledNs = clock.monotonicNs();
         peakSinceNs = sampledNs;
-        given = new Point(index, 0, 0, sampledNs);
+        given = new Point(index, 0, 0);
         applied = given;
     }
 
@@ -68,11 +68,6 @@ final class Backlog {
         return given.bytes - applied.bytes >= MOST_BYTES;
     }
 
-    /** How long the ledger has had the oldest entry that it is not known to have applied. */
-    long ageNs(long nowNs) {
-        return checks.isEmpty() ? 0 : nowNs - checks.element().atNs;
-    }
-
     Rates rates() {
         return rates;
     }
@@ -81,8 +76,7 @@ final class Backlog {
         given = new Point(
                 entry.index(),
                 given.bytes + ENTRY_OVERHEAD_BYTES + entry.payload().length,
-                given.inputBytes + inputBytes,
-                clock.monotonicNs());
+                given.inputBytes + inputBytes);
         long uncheckedBytes = given.inputBytes - (checks.isEmpty() ? applied : checks.getLast()).inputBytes;
         if (uncheckedBytes >= Math.max(LEAST_CHECK_BYTES, CHECK_EVERY_NS * rates.peakBytesPerNs)) {
             check();

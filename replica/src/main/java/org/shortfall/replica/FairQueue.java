@@ -1,11 +1,10 @@
 package org.shortfall.replica;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.List;
+import java.util.TreeMap;
 import org.shortfall.protocol.Parcel;
 
 /** Parcels in order for each origin. Origins get equal shares of bytes, so one site's flood delays only that site. */
@@ -18,7 +17,7 @@ final class FairQueue {
 
     private static final class Line {
         final long origin;
-        final Deque<Parcel> parcels = new ArrayDeque<>();
+        final TreeMap<Long, Parcel> byRequest = new TreeMap<>();
         long servedBytes;
 
         Line(long origin, long servedBytes) {
@@ -35,18 +34,20 @@ final class FairQueue {
         return sizeBytes;
     }
 
+    /** A parcel that is sent again takes its own place, once. */
     void add(Parcel parcel) {
-        lineOf(parcel.origin()).parcels.add(parcel);
-        sizeBytes += parcel.sizeBytes();
+        if (lineOf(parcel.origin()).byRequest.putIfAbsent(parcel.request(), parcel) == null) {
+            sizeBytes += parcel.sizeBytes();
+        }
     }
 
     Parcel remove() {
         Line line = Collections.min(lines, LEAST_SERVED);
-        Parcel parcel = line.parcels.remove();
+        Parcel parcel = line.byRequest.pollFirstEntry().getValue();
         leastServedBytes = line.servedBytes;
         line.servedBytes += parcel.sizeBytes();
         sizeBytes -= parcel.sizeBytes();
-        if (line.parcels.isEmpty()) {
+        if (line.byRequest.isEmpty()) {
             lines.remove(line);
         }
         return parcel;

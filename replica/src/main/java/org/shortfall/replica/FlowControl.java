@@ -2,27 +2,39 @@ package org.shortfall.replica;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.consensus.Sequencer;
+import org.shortfall.protocol.ByteReader;
+import org.shortfall.protocol.ByteWriter;
 
-/** Tells the leader's {@link Admission} how this replica's ledger is keeping up. */
+/** Tells the leader's {@link Admission} how this replica's ledger, and its link to the leader, are keeping up. */
 final class FlowControl {
     // A little longer than the queue that the leader keeps.
     private static final long ASK_BEYOND_NS = Admission.QUEUE_NS + MILLISECONDS.toNanos(10);
     // By now clients have left this replica, and it can only get back by catching up.
-    private static final long GIVE_UP_BEYOND_NS = MILLISECONDS.toNanos(500);
+    private static final long GIVE_UP_BEYOND_MS = 500;
+    /** The further behind, the less of its rate a follower asks for, so that it catches up while it is still fresh. */
+    private static final double ASKS_FOR_NOTHING_AT_NS = MILLISECONDS.toNanos(250);
+
     private static final long ASK_EVERY_NS = Admission.EASE_LASTS_NS / 3;
     private static final Backlog.Rates RATED =
             new Backlog.Rates(Admission.RATED_BYTES_PER_NS, Admission.RATED_BYTES_PER_NS);
 
+    private record Commit(long index, long knownAtNs) {}
+
     private final Sequencer sequencer;
     private final Admission admission;
+    private final Progress progress;
     private final Surroundings surroundings;
+    private final Deque<Commit> unapplied = new ArrayDeque<>();
     private long askedNs;
 
-    FlowControl(Sequencer sequencer, Admission admission, Surroundings surroundings, long nowNs) {
+    FlowControl(Sequencer sequencer, Admission admission, Progress progress, Surroundings surroundings, long nowNs) {
         this.sequencer = sequencer;
         this.admission = admission;
+        this.progress = progress;
         this.surroundings = surroundings;
         askedNs = nowNs;
     }
@@ -34,13 +46,41 @@ final class FlowControl {
             admission.onProgress(commitIndex, commitIndex, RATED, nowNs);
         } else if (sequencer.isLeader()) {
             admission.onProgress(commitIndex, backlog.appliedIndex(), backlog.rates(), nowNs);
-        } else if (sequencer.leader() != Sequencer.NOBODY && needsEase(backlog.ageNs(nowNs), nowNs)) {
+        } else if (sequencer.leader() != Sequencer.NOBODY && progress.outOfTouchMs(nowNs) < GIVE_UP_BEYOND_MS) {
+            askIfBehind(backlog, nowNs);
+            return;
+        }
+        unapplied.clear();
+    }
+
+    /** A request of release 0.1.0 names no rate. */
+    void onAsked(int member, byte[] request, long nowNs) {
+        long bytesPerMs = request.length == 0 ? 0 : new ByteReader(request).varint();
+        admission.onAskedForEase(member, bytesPerMs / 1e6, nowNs);
+    }
+
+    private void askIfBehind(Backlog backlog, long nowNs) {
+        long behindNs = behindNs(backlog.appliedIndex(), nowNs);
+        if (behindNs > ASK_BEYOND_NS && nowNs - askedNs >= ASK_EVERY_NS) {
             askedNs = nowNs;
-            surroundings.send(sequencer.leader(), Topic.EASE.wrap(new byte[0]), true);
+            double share = Math.max(0, 1 - behindNs / ASKS_FOR_NOTHING_AT_NS);
+            long bytesPerMs = (long) (share * backlog.rates().peakBytesPerNs() * 1e6);
+            surroundings.send(
+                    sequencer.leader(),
+                    Topic.EASE.wrap(new ByteWriter().varint(bytesPerMs).toArray()),
+                    true);
         }
     }
 
-    private boolean needsEase(long behindNs, long nowNs) {
-        return behindNs > ASK_BEYOND_NS && behindNs < GIVE_UP_BEYOND_NS && nowNs - askedNs >= ASK_EVERY_NS;
+    /** How long this replica has known of a commit that it has not applied, or perhaps not even received. */
+    private long behindNs(long appliedIndex, long nowNs) {
+        long knownIndex = sequencer.knownCommitIndex();
+        if (unapplied.isEmpty() || knownIndex > unapplied.getLast().index) {
+            unapplied.add(new Commit(knownIndex, nowNs));
+        }
+        while (!unapplied.isEmpty() && unapplied.element().index <= appliedIndex) {
+            unapplied.remove();
+        }
+        return unapplied.isEmpty() ? 0 : nowNs - unapplied.element().knownAtNs;
     }
 }

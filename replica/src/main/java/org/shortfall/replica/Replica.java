@@ -96,7 +96,7 @@ public final class Replica {
 
         long boot = random.nextLong() | 1;
         admission = new Admission(stages.partitions().size(), clock.monotonicNs());
-        flow = new FlowControl(sequencer, admission, surroundings, clock.monotonicNs());
+        flow = new FlowControl(sequencer, admission, progress, surroundings, clock.monotonicNs());
         intake = new Intake(sequencer, admission, clock, surroundings::after);
         submissions = new Submissions(boot, self, intake, surroundings);
         desk = new PriceDesk(
@@ -145,7 +145,7 @@ public final class Replica {
         gates.expire(nowNs);
         warmUp.review(nowNs);
         sequencer.setReadyToLead(progress.isServing(nowNs));
-        if (sequencer.commitIndex() != lastCommitIndex) {
+        if (sequencer.commitIndex() != lastCommitIndex || applier.appliedIndex() < lastCommitIndex) {
             lastCommitIndex = sequencer.commitIndex();
             busyUntilNs = nowNs + BUSY_FOR_NS;
         }
@@ -174,7 +174,7 @@ public final class Replica {
             case PRICES -> desk.fromPeer(member, Topic.content(message));
             case EASE -> {
                 report.count("requests_for_ease");
-                admission.onAskedForEase(clock.monotonicNs());
+                flow.onAsked(member, Topic.content(message), clock.monotonicNs());
             }
             case STATE_HASHES -> {
                 hashes.onReport(member, Topic.content(message));
@@ -294,6 +294,9 @@ public final class Replica {
         void onSnapshotReceived(Snapshot snapshot) {
             report.count("snapshots_received");
             applier.restore(snapshot);
+            // Some may be in the part of the journal that the snapshot has replaced, where this replica never meets
+            // them.
+            submissions.sendAllAgain();
         }
 
         @Override

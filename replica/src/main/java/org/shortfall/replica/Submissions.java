@@ -87,7 +87,7 @@ final class Submissions {
         }
     }
 
-    private void sendAllAgain() {
+    void sendAllAgain() {
         unsent.clear();
         unsent.addAll(pending.values());
     }

@@ -11,7 +11,7 @@ enum Topic {
     PARCELS,
     PRICES,
     STATE_HASHES,
-    /** From a follower whose ledger is falling behind. It has no content. */
+    /** From a follower that is falling behind: the bytes of inputs that it can take in a millisecond. */
     EASE;
 
     private static final List<Topic> ALL = List.of(values());

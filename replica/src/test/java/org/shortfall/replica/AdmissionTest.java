@@ -34,6 +34,28 @@ class AdmissionTest {
         assertThat(admission.roomBytes(0)).isEqualTo(40_000);
     }
 
+    @Test
+    void aRunOfRepeatsOpensTheWindowOnlyAsFarAsThePartitionsCouldTakeFills() {
+        Admission five = new Admission(5, 0);
+        five.onProgress(0, 0, new Backlog.Rates(1_000_000.0 / MS, 0), 0);
+        assertThat(five.roomBytes(0)).isEqualTo(3_200_000);
+    }
+
+    @Test
+    void aboveTheRatedPeakTheSlowerFollowerSetsTheRate() {
+        Admission five = new Admission(5, 0);
+        long admitted = 0;
+        for (long ms = 1; ms <= 1000; ms++) {
+            five.onProgress(ms - 1, ms - 1, new Backlog.Rates(60_000.0 / MS, 45_000.0 / MS), ms * MS);
+            five.onAskedForEase(1, 30_000.0 / MS, ms * MS);
+            five.onAskedForEase(2, 50_000.0 / MS, ms * MS);
+            long room = five.roomBytes(ms * MS);
+            five.onProposed(ms, room, ms * MS);
+            admitted += room;
+        }
+        assertThat(admitted).isBetween(1000 * 30_000L, 1020 * 30_000L);
+    }
+
     @ParameterizedTest
     @CsvSource({"4000, 0, 2000", "4000, 2000, 3000", "2000, 2000, 3000", "40000, 40000, 7000"})
     void aFollowerTrimsOnlyASurgeAndOnlyWhileItAsks(double peakPerMs, double usualPerMs, long easedPerMs) {
@@ -41,7 +63,7 @@ class AdmissionTest {
         long admitted = 0;
         for (long ms = 1; ms <= 1000; ms++) {
             admission.onProgress(ms - 1, ms - 1, rates, ms * MS);
-            admission.onAskedForEase(ms * MS);
+            admission.onAskedForEase(1, 0, ms * MS);
             long room = admission.roomBytes(ms * MS);
             admission.onProposed(ms, room, ms * MS);
             admitted += room;

@@ -24,6 +24,7 @@ final class PeerLink implements SocketBundle.Owner {
     private static final int JUMBO_PACKET_BYTES = 8_000;
     /** What a lost packet may add to the wait for a bulk message. At 0 it adds nothing, for twice the packets. */
     private static final long COPY_WAIT_NS = 1_000_000;
+
     private static final int URGENT_WINDOW_BYTES = 1 << 20;
     private static final int BULK_WINDOW_BYTES = 16 << 20;
 
@@ -45,7 +46,8 @@ final class PeerLink implements SocketBundle.Owner {
         this.loop = loop;
         this.listener = listener;
         urgentShape = new Shape(lossless ? 1 : URGENT_LANES, false, URGENT_WINDOW_BYTES, PeerMesh.MAX_URGENT_BYTES, 0);
-        bulkShape = new Shape(lossless ? 1 : MAX_BULK_LANES, true, BULK_WINDOW_BYTES, PeerMesh.MAX_BULK_BYTES, COPY_WAIT_NS);
+        bulkShape = new Shape(
+                lossless ? 1 : MAX_BULK_LANES, true, BULK_WINDOW_BYTES, PeerMesh.MAX_BULK_BYTES, COPY_WAIT_NS);
         startSession();
     }
 
@@ -71,7 +73,8 @@ final class PeerLink implements SocketBundle.Owner {
      * so are their losses. A busier lane's data then carries TCP's acknowledgements.
      */
     int wantedLaneCount() {
-        long perLaneNs = urgent.packetBytes() < JUMBO_PACKET_BYTES ? ROUND_TRIP_PER_LANE_NS : ROUND_TRIP_PER_JUMBO_LANE_NS;
+        long perLaneNs =
+                urgent.packetBytes() < JUMBO_PACKET_BYTES ? ROUND_TRIP_PER_LANE_NS : ROUND_TRIP_PER_JUMBO_LANE_NS;
         long wanted = Math.max(MIN_BULK_LANES, urgent.roundTripNs() / perLaneNs);
         return urgentLaneCount() + (int) Math.min(bulkShape.lanes(), wanted);
     }

@@ -168,13 +168,15 @@ final class SocketBundle {
             timer.cancel(false);
         }
         timerNs = dueNs;
-        timer = dueNs == Bundle.NEVER ? null : loop.schedule(
-                () -> {
-                    timer = null;
-                    timerNs = Bundle.NEVER;
-                    poll();
-                },
-                dueNs - nowNs());
+        timer = dueNs == Bundle.NEVER
+                ? null
+                : loop.schedule(
+                        () -> {
+                            timer = null;
+                            timerNs = Bundle.NEVER;
+                            poll();
+                        },
+                        dueNs - nowNs());
     }
 
     private final class Socket extends SimpleChannelInboundHandler<ByteBuf> implements Wire {

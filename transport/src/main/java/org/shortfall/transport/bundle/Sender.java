@@ -58,7 +58,9 @@ final class Sender {
         lanes.expire(nowNs, stuck);
         resendStuck(nowNs);
         int segmentBytes = Math.clamp(
-                segmenter.queuedBytes() / Math.max(1, lanes.openCount()), lanes.smallSegmentBytes(), Shape.MAX_SEGMENT_BYTES);
+                segmenter.queuedBytes() / Math.max(1, lanes.openCount()),
+                lanes.smallSegmentBytes(),
+                Shape.MAX_SEGMENT_BYTES);
         long leaveBytes = segmenter.queuedBytes() - MAX_BYTES_PER_POLL;
         while (segmenter.queuedBytes() > 0) {
             if (segmenter.queuedBytes() <= leaveBytes) {

@@ -30,7 +30,8 @@ class BundleTest {
     void everyMessageArrivesOnceWhateverTheLanesDo(int seed) {
         Random random = new Random(seed);
         boolean ordered = seed % 3 != 0;
-        Shape shape = new Shape(1 + random.nextInt(16), ordered, 300_000, ordered ? 200_000 : 60_000, seed % 5 * MS / 2);
+        Shape shape =
+                new Shape(1 + random.nextInt(16), ordered, 300_000, ordered ? 200_000 : 60_000, seed % 5 * MS / 2);
         SimulatedLink link = new SimulatedLink(shape, seed % 2 == 0 ? 2 * MS : 35 * MS);
         List<ByteBuf> taken = new ArrayList<>();
         for (int step = 0; step < 1000; step++) {
@@ -172,8 +173,9 @@ class BundleTest {
     private static long longestWaitNs(SimulatedLink link, int messageBytes) {
         link.arrivals.clear();
         for (int i = 0; i < 1000; i++) {
-            assertThat(link.sending.offer(Outgoing.of(List.of(
-                            ByteBuffer.allocate(messageBytes).putLong(link.nowNs).array()))))
+            assertThat(link.sending.offer(Outgoing.of(List.of(ByteBuffer.allocate(messageBytes)
+                            .putLong(link.nowNs)
+                            .array()))))
                     .isTrue();
             link.run(MS / 2);
         }
