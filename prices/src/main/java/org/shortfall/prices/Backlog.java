@@ -17,8 +17,7 @@ final class Backlog {
     static final int MAX_MARKS_IN_COVER = 8_192;
     private static final long LONGEST_PATIENCE_NS = Durations.SECOND;
 
-    /** @param moves the rosters' count when the marks were sorted by feed */
-    private record Waiting(long sealedAtNs, List<Round> byFeed, long moves, List<Watermark> watermarks) {}
+    private record Waiting(long sealedAtNs, List<Arrival> arrivals, List<Watermark> watermarks) {}
 
     private record Sent(long sentAtNs, long firstNumber, Round round) {}
 
@@ -27,6 +26,7 @@ final class Backlog {
     private final Rosters rosters;
     private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
     private final ArrayDeque<Sent> sent = new ArrayDeque<>();
+    private List<Arrival> unsealed = new ArrayList<>();
     private List<Watermark> sealedWatermarks = List.of();
     private List<Watermark> dueWatermarks = List.of();
     private List<Watermark> sentWatermarks = List.of();
@@ -41,12 +41,23 @@ final class Backlog {
         this.table = table;
     }
 
-    /** The watermarks must cover nothing that is not in the table yet. */
+    void add(Arrival arrival) {
+        unsealed.add(arrival);
+    }
+
+    /** The watermarks must cover nothing that has not been added yet. */
     void seal(List<Watermark> watermarks, long nowNs) {
-        if (!table.ticked.isEmpty() || !watermarks.equals(sealedWatermarks)) {
-            waiting.add(new Waiting(nowNs, List.of(Round.seal(table, rosters)), rosters.moves(), watermarks));
+        if (!unsealed.isEmpty() || !watermarks.equals(sealedWatermarks)) {
+            waiting.add(new Waiting(nowNs, unsealed, watermarks));
+            unsealed = new ArrayList<>();
             sealedWatermarks = watermarks;
         }
+    }
+
+    /** Puts all of it in the table, where the epoch cutter finds it. */
+    void offerAll() {
+        sent.forEach(each -> each.round.offerTo(table));
+        forEachGroup(arrivals -> arrivals.forEach(arrival -> table.offer(arrival.ticks())));
     }
 
     /** A new leader has none of what was sent. */
@@ -62,21 +73,23 @@ final class Backlog {
 
     /** Only for when this site has retracted all its watermarks. */
     void clear() {
+        unsealed.clear();
         waiting.clear();
         sent.clear();
         sealedWatermarks = List.of();
         dueWatermarks = List.of();
     }
 
-    /** Sends what is overdue, with those of its watermarks that are {@code wanted}. */
-    void cover(long graceNs, Predicate<Watermark> wanted, Consumer<Cover> leader, long nowNs) {
-        List<Round> overdue = takeBackSent(graceNs, nowNs);
-        while (!waiting.isEmpty() && nowNs - waiting.getFirst().sealedAtNs >= graceNs) {
+    /** Sends what was sealed by {@code dueNs} and has not shown, with those of its watermarks that are {@code wanted}. */
+    void cover(long dueNs, Predicate<Watermark> wanted, Consumer<Cover> leader, long nowNs) {
+        List<Round> again = takeBackSent(nowNs - dueNs, nowNs);
+        List<Arrival> overdue = new ArrayList<>();
+        while (!waiting.isEmpty() && dueNs - waiting.getFirst().sealedAtNs >= 0) {
             Waiting oldest = waiting.removeFirst();
-            oldest.byFeed.forEach(round -> overdue.add(round.dropShown(table)));
+            oldest.arrivals.forEach(arrival -> overdue.add(arrival.dropShown(table)));
             dueWatermarks = oldest.watermarks;
         }
-        Round due = Round.merge(overdue);
+        Round due = Round.of(again, overdue);
         List<Watermark> watermarks = dueWatermarks.stream().filter(wanted).toList();
         if (due.size() > 0) {
             sent.add(new Sent(nowNs, nextNumber, due));
@@ -95,26 +108,29 @@ final class Backlog {
     }
 
     /**
-     * Lowers each feed's entry to the time of its earliest unshown mark. Rounds wholly after their feed's limit are
-     * skipped, so that an epoch costs only what its own feeds have waiting.
+     * Lowers each feed's entry to the time of its earliest unshown mark. What is wholly after its feed's limit is skipped,
+     * so an epoch costs only its own feeds' ticks, whose cells it has just brought into the cache.
      */
     void lowerToEarliestUnshown(long[] timeByFeedNs, long[] limitByFeedNs) {
         long latestLimitNs = Arrays.stream(limitByFeedNs).max().orElseThrow();
-        sent.forEach(each -> lower(timeByFeedNs, each.round, latestLimitNs));
-        for (Waiting each : waiting) {
-            for (int feed = 0; feed < each.byFeed.size(); feed++) {
-                lower(
-                        timeByFeedNs,
-                        each.byFeed.get(feed),
-                        each.moves == rosters.moves() ? limitByFeedNs[feed] : latestLimitNs);
+        for (Sent each : sent) {
+            if (each.round.earliestNs() <= latestLimitNs) {
+                each.round.dropShown(table).lowerToEarliest(timeByFeedNs, rosters);
             }
         }
+        forEachGroup(arrivals -> {
+            for (Arrival arrival : arrivals) {
+                if (arrival.isDueBy(limitByFeedNs, rosters)) {
+                    arrival.dropShown(table).lowerToEarliest(timeByFeedNs, rosters);
+                }
+            }
+            arrivals.removeIf(Arrival::isEmpty);
+        });
     }
 
-    private void lower(long[] timeByFeedNs, Round round, long limitNs) {
-        if (round.earliestNs() <= limitNs) {
-            round.dropShown(table).lowerToEarliest(timeByFeedNs, rosters);
-        }
+    private void forEachGroup(Consumer<List<Arrival>> action) {
+        waiting.forEach(each -> action.accept(each.arrivals));
+        action.accept(unsealed);
     }
 
     /** Forgets what has shown. If the rest is to go again, returns it, to be merged into one round of bounded size. */

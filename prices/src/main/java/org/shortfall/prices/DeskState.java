@@ -19,14 +19,10 @@ import org.shortfall.prices.PeerMessage.Resend;
 import org.shortfall.protocol.Epoch;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedOutcome;
-import org.shortfall.protocol.Marks;
 import org.shortfall.protocol.Watermark;
 
 /** The parts of a {@link PriceDesk}, and what each event does to them. Confined to the desk's executor. */
 final class DeskState {
-    /** How much later than here a tick may reach the leader's site without being sent there. */
-    private static final long FEED_SKEW_NS = 25 * Durations.MS;
-
     final PriceDesk.Options options;
     final PriceDesk.Output output;
     final Catalogue catalogue = new Catalogue();
@@ -40,6 +36,7 @@ final class DeskState {
     private final AtomicBoolean inputsAwaitEpoch;
     private final FeedIntake intake;
     private final Backlog backlog;
+    private final LeaderPace leadersPace;
     private final CoverInbox[] inboxes;
     private final Watermarks fromPeers;
     private @Nullable EpochCutter cutter;
@@ -65,11 +62,12 @@ final class DeskState {
         journaled = new Watermarks(catalogue.rosters, time);
         fromPeers = new Watermarks(catalogue.rosters, time);
         freshness = new Freshness(clock, time, readersRosters);
-        intake = new FeedIntake(catalogue, table, time);
+        intake = new FeedIntake(catalogue, this::arrived, time);
         backlog = new Backlog(options.bootId(), table, catalogue.rosters);
         inboxes = new CoverInbox[options.members()];
         Arrays.setAll(inboxes, peer -> new CoverInbox());
         sealedAtNs = clock.monotonicNs();
+        leadersPace = new LeaderPace(sealedAtNs);
     }
 
     FeedOutcome publish(FeedMessage message) {
@@ -85,7 +83,7 @@ final class DeskState {
         if (nowNs - sealedAtNs >= betweenSealsNs()) {
             sealedAtNs = nowNs;
             backlog.seal(hasFutureMark(nowNs) ? List.of() : intake.watermarks(), nowNs);
-            backlog.cover(graceNs(), watermark -> journaled.isImprovedBy(watermark, nowNs), this::sendToLeader, nowNs);
+            coverForLeader(nowNs);
         }
     }
 
@@ -106,13 +104,20 @@ final class DeskState {
         term = newTerm;
         leader = newLeader;
         backlog.leaderChanged();
-        cutter = leader == options.self() ? new EpochCutter(term, this, clock.monotonicNs()) : null;
+        leadersPace.leaderChanged(clock.monotonicNs());
+        cutter = null;
+        if (leader == options.self()) {
+            table.uncutAllUnshown();
+            backlog.offerAll();
+            cutter = new EpochCutter(term, this, clock.monotonicNs());
+        }
         // The last leader's final inputs may have no epoch after them.
         inputsAwaitEpoch.set(true);
         cutIfDue();
     }
 
     void listed(int id, Instrument terms, int feed, long mark, long markTimeNs) {
+        table.makeRoomFor(id);
         if (markTimeNs >= 0) {
             table.show(id, mark, markTimeNs);
         }
@@ -126,14 +131,8 @@ final class DeskState {
         if (epoch.undateAfterNs() != Epoch.KEEP_DATES) {
             undateAfter(epoch.undateAfterNs());
         }
-        Marks marks = epoch.marks();
-        table.fetch(marks::instrument, marks.size());
-        for (int row = 0; row < marks.size(); row++) {
-            table.show(marks.instrument(row), marks.price(row), marks.timeNs(row));
-        }
-        if (epoch.leaderBoot() == options.bootId()) {
-            pacer.committed(epoch.cutAtNs());
-        }
+        table.show(epoch.marks());
+        followPace(epoch, nowNs);
         time.localise(epoch.leaderBoot(), epoch.watermarks(), nowNs).forEach(each -> journaled.offer(each, nowNs));
         freshness.record(number, table.latestTimeNs(), limitedByOwnTicks(journaled.all(), nowNs));
     }
@@ -151,6 +150,14 @@ final class DeskState {
                 intake.heldTicks(),
                 relayedMarks,
                 time.clockErrorNs() / Durations.MS);
+    }
+
+    private void arrived(Arrival arrival) {
+        table.noteTick(arrival.ticks().latestNs());
+        backlog.add(arrival);
+        if (cutter != null) {
+            table.offer(arrival.ticks());
+        }
     }
 
     /** Such a mark hides its instrument's real ticks, so no feed can be called complete. */
@@ -184,11 +191,7 @@ final class DeskState {
 
     /** A follower keeps them too: the sender may have heard of this replica's election first. */
     private void takeCover(int peer, Cover cover, long nowNs) {
-        Marks marks = cover.marks();
-        table.fetch(marks::instrument, marks.size());
-        for (int row = 0; row < marks.size(); row++) {
-            table.offer(marks.instrument(row), marks.price(row), marks.timeNs(row));
-        }
+        table.offer(cover.marks());
         if (inboxes[peer].completes(cover)) {
             time.localise(cover.boot(), cover.watermarks(), nowNs).forEach(each -> fromPeers.offer(each, nowNs));
         } else {
@@ -204,17 +207,27 @@ final class DeskState {
         }
     }
 
-    /** Long epochs mean many marks, which longer rounds conflate. A leader needs its rounds only once it is deposed. */
+    /** Long epochs mean many marks, which longer rounds conflate. */
     private long betweenSealsNs() {
-        return Math.max(EpochPacer.SHORTEST_NS, leadersIntervalNs() / (cutter == null ? 4 : 1));
+        return Math.max(EpochPacer.SHORTEST_NS, leadersIntervalNs() / 4);
     }
 
-    /** Time for the leader to get a tick, cut it, commit it (through this site, at worst) and say so. */
-    private long graceNs() {
+    private void coverForLeader(long nowNs) {
+        if (!leadersPace.awaitsFirstEpoch(nowNs)) {
+            PeerClock peer = leadersClock();
+            long dueNs = leadersPace.dueNs(leadersIntervalNs(), peer == null ? 0 : peer.roundTripNs(), nowNs);
+            backlog.cover(dueNs, watermark -> journaled.isImprovedBy(watermark, nowNs), this::sendToLeader, nowNs);
+        }
+    }
+
+    private void followPace(Epoch epoch, long nowNs) {
         PeerClock peer = leadersClock();
-        return FEED_SKEW_NS
-                + leadersIntervalNs()
-                + (peer == null ? 0 : Math.min(peer.roundTripNs(), Durations.FRESH) * 3 / 2);
+        if (epoch.leaderBoot() == options.bootId()) {
+            pacer.committed(epoch.cutAtNs());
+            leadersPace.committed(epoch, epoch.cutAtNs(), leadersIntervalNs(), nowNs);
+        } else if (peer != null && peer.latest().boot() == epoch.leaderBoot()) {
+            leadersPace.committed(epoch, epoch.cutAtNs() + peer.earliestOffsetNs(nowNs), leadersIntervalNs(), nowNs);
+        }
     }
 
     private long leadersIntervalNs() {
@@ -246,6 +259,7 @@ final class DeskState {
     }
 
     private void undateAfter(long limitNs) {
+        backlog.offerAll();
         table.undateAfter(limitNs);
         intake.undatedAfter(limitNs);
         backlog.clear();

@@ -26,6 +26,12 @@ final class EpochCutter {
     private final Watermarks proposed;
     private final Watermarks journaled;
     private final Marks.Builder marks = new Marks.Builder(1_024);
+
+    // Room to work in, kept because each set is as long as the list of instruments.
+    private final BitSet passedOver = new BitSet();
+    private final BitSet chosen = new BitSet();
+    private final int[] ids = new int[MarkTable.AT_ONCE];
+
     private long datesLastPlausibleAtNs;
     private boolean undating;
 
@@ -40,7 +46,6 @@ final class EpochCutter {
         rosters = desk.catalogue.rosters;
         proposed = new Watermarks(rosters, time);
         datesLastPlausibleAtNs = nowNs;
-        table.uncutAllUnshown();
         pacer.beginTerm(nowNs);
     }
 
@@ -86,21 +91,33 @@ final class EpochCutter {
     }
 
     private void cutMarks(long feeds, List<Watermark> watermarks, boolean wanted, long nowNs) {
-        BitSet chosen = rosters.on(feeds, table.uncut);
-        table.uncut.andNot(chosen);
-        int[] ids = chosen.stream().toArray();
-        table.fetch(row -> ids[row], ids.length);
-        for (int id : ids) {
-            if (table.isShown(id)) {
-                continue;
+        rosters.findOutside(feeds, passedOver);
+        chosen.clear();
+        chosen.or(table.uncut);
+        chosen.andNot(passedOver);
+        table.uncut.and(passedOver);
+        for (int next = chosen.nextSetBit(0); next >= 0; ) {
+            int count = 0;
+            for (; next >= 0 && count < ids.length; next = chosen.nextSetBit(next + 1)) {
+                ids[count++] = next;
             }
-            if (marks.size() == Marks.MAX_SIZE) {
-                propose(Epoch.KEEP_DATES, List.of(), nowNs);
-            }
-            marks.add(id, table.price(id), table.timeNs(id));
+            addUnshown(count, nowNs);
         }
         if (wanted || marks.size() > 0 || !watermarks.isEmpty()) {
             propose(Epoch.KEEP_DATES, watermarks, nowNs);
+        }
+    }
+
+    private void addUnshown(int count, long nowNs) {
+        table.fetch(ids, count);
+        for (int row = 0; row < count; row++) {
+            int id = ids[row];
+            if (!table.isShown(id)) {
+                if (marks.size() == Marks.MAX_SIZE) {
+                    propose(Epoch.KEEP_DATES, List.of(), nowNs);
+                }
+                marks.add(id, table.price(id), table.timeNs(id));
+            }
         }
     }
 

@@ -1,10 +1,12 @@
 package org.shortfall.prices;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Limits;
@@ -14,7 +16,7 @@ import org.shortfall.protocol.FeedMessage.Ticks;
 import org.shortfall.protocol.FeedOutcome;
 import org.shortfall.protocol.Watermark;
 
-/** Checks this site's feed messages and conflates their ticks into the mark table. */
+/** Checks this site's feed messages and passes on the ticks of defined instruments. */
 final class FeedIntake {
     static final int MAX_HELD_TICKS = 250_000;
 
@@ -28,16 +30,16 @@ final class FeedIntake {
     }
 
     private final Catalogue catalogue;
-    private final MarkTable table;
+    private final Consumer<Arrival> arrivals;
     private final Timekeeper time;
     private final Map<String, LocalFeed> feeds = new TreeMap<>();
 
     /** By name, or by id where the shard has a name for the instrument but no terms yet. */
     private final Map<Object, HeldTick> held = new HashMap<>();
 
-    FeedIntake(Catalogue catalogue, MarkTable table, Timekeeper time) {
+    FeedIntake(Catalogue catalogue, Consumer<Arrival> arrivals, Timekeeper time) {
         this.catalogue = catalogue;
-        this.table = table;
+        this.arrivals = arrivals;
         this.time = time;
     }
 
@@ -60,10 +62,10 @@ final class FeedIntake {
             feed.advance(message, nowNs);
             time.feedReached(message.watermarkNs(), nowNs);
         }
-        return conflate(message.ticks(), feed);
+        return pass(message.ticks(), feed);
     }
 
-    /** Moves a newly defined instrument's held tick into the table, ahead of any watermark for its new roster. */
+    /** Passes on a newly defined instrument's held tick, ahead of any watermark for its new roster. */
     void defined(int id, String name) {
         release(id, held.remove(name));
         release(id, held.remove(id));
@@ -80,7 +82,7 @@ final class FeedIntake {
         feeds.values().forEach(LocalFeed::retract);
     }
 
-    /** Each covers only ticks that are in the table by now. */
+    /** Each covers only ticks that have been passed on. */
     List<Watermark> watermarks() {
         List<Watermark> watermarks = new ArrayList<>();
         catalogue.feeds().forEach((name, bit) -> {
@@ -111,7 +113,8 @@ final class FeedIntake {
             return "the message " + bounds.describeFuture(message.watermarkNs(), nowNs);
         }
         Ticks ticks = message.ticks();
-        for (int row = 0; row < ticks.size(); row++) {
+        boolean suspect = ticks.latestNs() > limitNs || ticks.hasNegativePrice();
+        for (int row = 0; suspect && row < ticks.size(); row++) {
             if (ticks.timeNs(row) > limitNs) {
                 return describe(ticks, row) + " " + bounds.describeFuture(ticks.timeNs(row), nowNs);
             }
@@ -148,9 +151,14 @@ final class FeedIntake {
         return ref >= 0 ? ref : catalogue.id(ticks.literal(ref));
     }
 
-    private FeedOutcome conflate(Ticks ticks, LocalFeed feed) {
+    private FeedOutcome pass(Ticks ticks, LocalFeed feed) {
+        if (!ticks.hasNegativePrice() && passDefined(ticks)) {
+            feed.ticks += ticks.size();
+            return FeedOutcome.ACCEPTED;
+        }
         int refusedRow = -1;
-        table.fetch(ticks::ref, ticks.size());
+        int[] ids = new int[ticks.size()];
+        BitSet defined = new BitSet();
         for (int row = 0; row < ticks.size(); row++) {
             if (isWronglyNegative(ticks, row)) {
                 feed.refused++;
@@ -160,17 +168,39 @@ final class FeedIntake {
             feed.ticks++;
             int id = idOf(ticks, row);
             if (catalogue.isDefined(id)) {
-                table.tick(id, ticks.price(row), ticks.timeNs(row));
-                continue;
-            }
-            Object key = id == Catalogue.UNDEFINED ? ticks.literal(ticks.ref(row)) : Integer.valueOf(id);
-            if (held.size() < MAX_HELD_TICKS || held.containsKey(key)) {
-                held.merge(key, new HeldTick(ticks.price(row), ticks.timeNs(row)), HeldTick::later);
+                ids[row] = id;
+                defined.set(row);
             } else {
-                feed.droppedATick = true;
+                Object key = id == Catalogue.UNDEFINED ? ticks.literal(ticks.ref(row)) : Integer.valueOf(id);
+                hold(key, new HeldTick(ticks.price(row), ticks.timeNs(row)), feed);
             }
         }
+        passDefined(ticks.withInstruments(ids, List.of()).only(defined));
         return refusedRow < 0 ? FeedOutcome.ACCEPTED : FeedOutcome.acceptedExcept(describeNegative(ticks, refusedRow));
+    }
+
+    /** Passes all if each names a defined instrument by its id, and says whether they did. */
+    private boolean passDefined(Ticks ticks) {
+        long feedMask = 0;
+        for (int row = 0; row < ticks.size(); row++) {
+            int feed = ticks.ref(row) < 0 ? Rosters.NO_FEED : catalogue.rosters.feedOf(ticks.ref(row));
+            if (feed == Rosters.NO_FEED) {
+                return false;
+            }
+            feedMask |= 1L << feed;
+        }
+        if (feedMask != 0) {
+            arrivals.accept(new Arrival(ticks, feedMask, catalogue.rosters));
+        }
+        return true;
+    }
+
+    private void hold(Object key, HeldTick tick, LocalFeed feed) {
+        if (held.size() < MAX_HELD_TICKS || held.containsKey(key)) {
+            held.merge(key, tick, HeldTick::later);
+        } else {
+            feed.droppedATick = true;
+        }
     }
 
     private void release(int id, @Nullable HeldTick tick) {
@@ -178,7 +208,7 @@ final class FeedIntake {
             return;
         }
         if (catalogue.admits(id, tick.price)) {
-            table.tick(id, tick.price, tick.timeNs);
+            passDefined(new Ticks(new int[] {id}, List.of(), new long[] {tick.price}, new long[] {tick.timeNs}));
         } else {
             // It would have been refused, and it has displaced the valid ticks before it.
             feeds.values().forEach(LocalFeed::retract);

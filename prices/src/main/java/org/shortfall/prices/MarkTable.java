@@ -2,131 +2,193 @@ package org.shortfall.prices;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.function.IntUnaryOperator;
 import org.shortfall.model.Tick;
+import org.shortfall.protocol.FeedMessage.Ticks;
+import org.shortfall.protocol.Marks;
 
-/** For each instrument, the latest mark that this replica knows from anywhere, and the one its journal has shown. */
+/**
+ * For each instrument, the mark that this replica's journal has shown, and the latest that has been offered for an epoch.
+ * A follower's own ticks stay in its {@link Backlog}, and are offered only if it takes the lead.
+ */
 final class MarkTable {
     private static final long NO_TIME = -1;
 
-    // One instrument's four values sit side by side, so that a tick costs one cache miss.
+    // One instrument's four values sit side by side, so that a mark costs one cache miss.
     private static final int PRICE = 0;
     private static final int TIME = 1;
     private static final int SHOWN_PRICE = 2;
     private static final int SHOWN_TIME = 3;
     private static final int WIDTH = 4;
 
-    /** Ticked at this site since the backlog last looked, with something that the journal had not shown. */
-    final BitSet ticked = new BitSet();
+    /** A large array starts on a cache line with a header of 16 bytes. After this many more longs, no cell spans two. */
+    private static final int PADDING = 2;
 
-    /** Changed since the epoch cutter last looked. */
+    /** So few that what is fetched for them is still in the nearest cache when it is used. */
+    static final int AT_ONCE = 256;
+
+    /** Offered since the epoch cutter last looked. */
     final BitSet uncut = new BitSet();
 
-    private long[] cells = new long[0];
+    private long[] cells = new long[PADDING];
     private long latestTimeNs;
 
     @SuppressWarnings("unused") // Written so that the compiler keeps the reads that fetch memory ahead.
     private long touched;
 
-    /** Reads these instruments' cells ahead, in a loop so short that the processor overlaps its waits for memory. */
-    void fetch(IntUnaryOperator idAt, int count) {
-        long sum = 0;
-        for (int row = 0; row < count; row++) {
-            int id = idAt.applyAsInt(row);
-            if (id >= 0 && id < cells.length / WIDTH) {
-                sum += cells[id * WIDTH + PRICE] + cells[id * WIDTH + SHOWN_TIME];
-            }
-        }
-        touched = sum;
-    }
-
     long price(int id) {
-        return cells[id * WIDTH + PRICE];
+        return cells[at(id) + PRICE];
     }
 
     long timeNs(int id) {
-        return cells[id * WIDTH + TIME];
+        return cells[at(id) + TIME];
     }
 
     long shownTimeNs(int id) {
-        return cells[id * WIDTH + SHOWN_TIME];
+        return cells[at(id) + SHOWN_TIME];
     }
 
-    /** The latest date on any mark. */
+    /** The latest date on any mark, or on a tick of this site's. */
     long latestTimeNs() {
         return latestTimeNs;
     }
 
+    void noteTick(long timeNs) {
+        latestTimeNs = Math.max(latestTimeNs, timeNs);
+    }
+
     /** Whether the journal has this mark or one that supersedes it. */
     boolean isShown(int id, long price, long timeNs) {
-        return !Tick.supersedes(timeNs, price, cells[id * WIDTH + SHOWN_TIME], cells[id * WIDTH + SHOWN_PRICE]);
+        return !Tick.supersedes(timeNs, price, cells[at(id) + SHOWN_TIME], cells[at(id) + SHOWN_PRICE]);
     }
 
     boolean isShown(int id) {
         return isShown(id, price(id), timeNs(id));
     }
 
-    /** Takes a tick from one of this site's feeds. */
-    void tick(int id, long price, long timeNs) {
-        offer(id, price, timeNs);
-        // Even if a peer sent it first: this site's watermarks will vouch for it.
-        if (!isShown(id, price, timeNs)) {
-            ticked.set(id);
+    /** Every instrument must be defined. */
+    Ticks unshown(Ticks ticks) {
+        BitSet rows = new BitSet();
+        for (int row = 0; row < ticks.size(); row++) {
+            if (!isShown(ticks.ref(row), ticks.price(row), ticks.timeNs(row))) {
+                rows.set(row);
+            }
         }
+        return ticks.only(rows);
     }
 
     /** Takes a mark that the journal may lack. */
     void offer(int id, long price, long timeNs) {
-        if (raise(id, PRICE, price, timeNs)) {
+        if (raise(at(id) + PRICE, price, timeNs)) {
             uncut.set(id);
+        }
+    }
+
+    /** Every instrument must be defined. */
+    void offer(Ticks ticks) {
+        for (int row = 0; row < ticks.size(); row++) {
+            if (row % AT_ONCE == 0) {
+                fetch(ticks, row);
+            }
+            offer(ticks.ref(row), ticks.price(row), ticks.timeNs(row));
+        }
+    }
+
+    void offer(Marks marks) {
+        for (int row = 0; row < marks.size(); row++) {
+            if (row % AT_ONCE == 0) {
+                fetch(marks, row);
+            }
+            offer(marks.instrument(row), marks.price(row), marks.timeNs(row));
+        }
+    }
+
+    void show(Marks marks) {
+        for (int row = 0; row < marks.size(); row++) {
+            if (row % AT_ONCE == 0) {
+                fetch(marks, row);
+            }
+            show(marks.instrument(row), marks.price(row), marks.timeNs(row));
         }
     }
 
     /** Takes a mark from the committed journal. */
     void show(int id, long price, long timeNs) {
-        raise(id, PRICE, price, timeNs);
-        raise(id, SHOWN_PRICE, price, timeNs);
+        raise(at(id) + SHOWN_PRICE, price, timeNs);
     }
 
     /** Forgets what earlier terms cut, since their epochs may never commit. */
     void uncutAllUnshown() {
-        for (int id = 0; id < cells.length / WIDTH; id++) {
-            uncut.set(id, !isShown(id));
+        for (int id = 0; at(id) < cells.length; id++) {
+            if (!isShown(id)) {
+                uncut.set(id);
+            }
         }
     }
 
     /** Mirrors what the ledger does for {@code Epoch.undateAfterNs}. Unshown marks of such a date are dropped. */
     void undateAfter(long limitNs) {
         latestTimeNs = 0;
-        for (int at = 0; at < cells.length; at += WIDTH) {
+        for (int at = PADDING; at < cells.length; at += WIDTH) {
+            boolean future = Math.max(cells[at + TIME], cells[at + SHOWN_TIME]) > limitNs;
             if (cells[at + SHOWN_TIME] > limitNs) {
                 cells[at + SHOWN_TIME] = 0;
             }
-            if (cells[at + TIME] > limitNs) {
+            if (future) {
                 cells[at + PRICE] = cells[at + SHOWN_PRICE];
                 cells[at + TIME] = cells[at + SHOWN_TIME];
             }
-            latestTimeNs = Math.max(latestTimeNs, cells[at + TIME]);
+            latestTimeNs = Math.max(latestTimeNs, Math.max(cells[at + TIME], cells[at + SHOWN_TIME]));
         }
     }
 
-    private boolean raise(int id, int column, long price, long timeNs) {
-        int at = id * WIDTH + column;
-        if (at >= cells.length) {
-            growFor(id);
+    /** Must come before any other use of an id. */
+    void makeRoomFor(int id) {
+        if (id >= cells.length / WIDTH) {
+            int oldLength = cells.length;
+            cells = Arrays.copyOf(cells, PADDING + Math.multiplyExact(id + id / 8 + 16, WIDTH));
+            Arrays.fill(cells, oldLength, cells.length, NO_TIME);
         }
+    }
+
+    /** Reads these instruments' cells ahead, in a loop so short that the processor overlaps its waits for memory. */
+    void fetch(int[] ids, int count) {
+        long sum = 0;
+        for (int row = 0; row < count; row++) {
+            sum += timeNs(ids[row]);
+        }
+        touched = sum;
+    }
+
+    private void fetch(Ticks ticks, int fromRow) {
+        long sum = 0;
+        for (int row = fromRow, end = Math.min(ticks.size(), fromRow + AT_ONCE); row < end; row++) {
+            sum += timeNs(ticks.ref(row));
+        }
+        touched = sum;
+    }
+
+    /** Also makes room: a peer may know of instruments that this replica has yet to define. */
+    private void fetch(Marks marks, int fromRow) {
+        int end = Math.min(marks.size(), fromRow + AT_ONCE);
+        makeRoomFor(marks.instrument(end - 1));
+        long sum = 0;
+        for (int row = fromRow; row < end; row++) {
+            sum += timeNs(marks.instrument(row));
+        }
+        touched = sum;
+    }
+
+    private boolean raise(int at, long price, long timeNs) {
         if (!Tick.supersedes(timeNs, price, cells[at + TIME], cells[at + PRICE])) {
             return false;
         }
         cells[at + PRICE] = price;
         cells[at + TIME] = timeNs;
-        latestTimeNs = Math.max(latestTimeNs, timeNs);
+        noteTick(timeNs);
         return true;
     }
 
-    private void growFor(int id) {
-        int oldLength = cells.length;
-        cells = Arrays.copyOf(cells, Math.multiplyExact(id + id / 2 + 16, WIDTH));
-        Arrays.fill(cells, oldLength, cells.length, NO_TIME);
+    private static int at(int id) {
+        return PADDING + id * WIDTH;
     }
 }

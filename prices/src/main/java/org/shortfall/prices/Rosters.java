@@ -17,6 +17,7 @@ final class Rosters {
     private final AtomicIntegerArray digests = new AtomicIntegerArray(Limits.MAX_FEEDS);
     private final BitSet[] members =
             Stream.generate(BitSet::new).limit(Limits.MAX_FEEDS).toArray(BitSet[]::new);
+    private final BitSet assigned = new BitSet();
     private byte[] feedPlusOne = new byte[0];
     private long moves;
 
@@ -42,15 +43,15 @@ final class Rosters {
         return feeds;
     }
 
-    /** Those of the instruments that are on a feed of the mask. One that is not known yet may be on any. */
-    BitSet on(long feeds, BitSet ids) {
-        BitSet chosen = (BitSet) ids.clone();
-        for (int feed = 0; feed < members.length; feed++) {
-            if ((feeds >>> feed & 1) == 0) {
-                chosen.andNot(members[feed]);
+    /** Makes {@code ids} the instruments that are on a feed outside the mask. One that is not known yet may be on any. */
+    void findOutside(long feeds, BitSet ids) {
+        ids.clear();
+        if (feeds != FeedTurns.ALL_FEEDS) {
+            ids.or(assigned);
+            for (long rest = feeds; rest != 0; rest &= rest - 1) {
+                ids.andNot(members[Long.numberOfTrailingZeros(rest)]);
             }
         }
-        return chosen;
     }
 
     void assign(int id, int feed) {
@@ -63,6 +64,7 @@ final class Rosters {
         }
         feedPlusOne[id] = (byte) (feed + 1);
         members[feed].set(id);
+        assigned.set(id);
         digests.addAndGet(feed, scramble(id));
         if (oldFeed != NO_FEED) {
             moves++;

@@ -1,49 +1,62 @@
 package org.shortfall.prices;
 
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
-import org.shortfall.model.Limits;
 import org.shortfall.model.Tick;
+import org.shortfall.protocol.FeedMessage.Ticks;
 import org.shortfall.protocol.Marks;
 
-/** Marks from this site's feeds that the journal has yet to show, by ascending id. It shrinks as they are shown. */
+/** Overdue marks from this site's feeds, by ascending id. It shrinks as the journal shows them. */
 final class Round {
     private final int[] ids;
     private final long[] prices;
     private final long[] timesNs;
 
-    /** Where rounds were merged, the time of the earliest mark that a row stands for. */
+    /** The time of the earliest mark that a row stands for. */
     private final long[] firstTimesNs;
 
     private int size;
     private long earliestNs = Long.MAX_VALUE;
 
-    Round(int capacity) {
+    private Round(int capacity) {
         ids = new int[capacity];
         prices = new long[capacity];
         timesNs = new long[capacity];
         firstTimesNs = new long[capacity];
     }
 
-    /** Takes what has ticked since the last time, as a round for each feed, by its bit. */
-    static Round[] seal(MarkTable table, Rosters rosters) {
-        BitSet ticked = table.ticked;
-        int[] sizes = new int[Limits.MAX_FEEDS];
-        int feeds = 0;
-        for (int id = ticked.nextSetBit(0); id >= 0; id = ticked.nextSetBit(id + 1)) {
-            sizes[rosters.feedOf(id)]++;
-            feeds = Math.max(feeds, rosters.feedOf(id) + 1);
-        }
-        Round[] rounds = new Round[feeds];
-        Arrays.setAll(rounds, feed -> new Round(sizes[feed]));
-        for (int id = ticked.nextSetBit(0); id >= 0; id = ticked.nextSetBit(id + 1)) {
-            if (!table.isShown(id)) {
-                rounds[rosters.feedOf(id)].add(id, table.price(id), table.timeNs(id), table.timeNs(id));
+    /** The latest mark of each instrument in all of these. */
+    static Round of(List<Round> rounds, List<Arrival> arrivals) {
+        Round all = new Round(rounds.stream().mapToInt(Round::size).sum()
+                + arrivals.stream().mapToInt(arrival -> arrival.ticks().size()).sum());
+        for (Round round : rounds) {
+            for (int row = 0; row < round.size; row++) {
+                all.add(round.ids[row], round.prices[row], round.timesNs[row], round.firstTimesNs[row]);
             }
         }
-        ticked.clear();
-        return rounds;
+        for (Arrival arrival : arrivals) {
+            Ticks ticks = arrival.ticks();
+            for (int row = 0; row < ticks.size(); row++) {
+                all.add(ticks.ref(row), ticks.price(row), ticks.timeNs(row), ticks.timeNs(row));
+            }
+        }
+        return all.conflated();
+    }
+
+    /** The rows come in ascending runs, which the sort merges. */
+    private Round conflated() {
+        long[] order = new long[size];
+        Arrays.setAll(order, row -> (long) ids[row] << Integer.SIZE | row);
+        Arrays.sort(order);
+        int distinct = 0;
+        for (int at = 0; at < size; at++) {
+            distinct += at == 0 || order[at] >>> Integer.SIZE != order[at - 1] >>> Integer.SIZE ? 1 : 0;
+        }
+        Round conflated = new Round(distinct);
+        for (long key : order) {
+            conflated.absorb(this, (int) key);
+        }
+        return conflated;
     }
 
     int size() {
@@ -57,7 +70,6 @@ final class Round {
 
     Round dropShown(MarkTable table) {
         int oldSize = size;
-        table.fetch(row -> ids[row], oldSize);
         size = 0;
         earliestNs = Long.MAX_VALUE;
         for (int row = 0; row < oldSize; row++) {
@@ -69,31 +81,10 @@ final class Round {
         return this;
     }
 
-    /** The latest mark of each instrument. Merging by halves keeps a desk that is behind from falling further. */
-    static Round merge(List<Round> rounds) {
-        if (rounds.size() <= 1) {
-            return rounds.isEmpty() ? new Round(0) : rounds.getFirst();
+    void offerTo(MarkTable table) {
+        for (int row = 0; row < size; row++) {
+            table.offer(ids[row], prices[row], timesNs[row]);
         }
-        int half = rounds.size() / 2;
-        return merge(rounds.subList(0, half)).merge(merge(rounds.subList(half, rounds.size())));
-    }
-
-    /** May return either round itself. */
-    private Round merge(Round other) {
-        if (size == 0 || other.size == 0) {
-            return size == 0 ? other : this;
-        }
-        Round merged = new Round(size + other.size);
-        int row = 0;
-        int otherRow = 0;
-        while (row < size || otherRow < other.size) {
-            if (otherRow == other.size || (row < size && ids[row] <= other.ids[otherRow])) {
-                merged.absorb(this, row++);
-            } else {
-                merged.absorb(other, otherRow++);
-            }
-        }
-        return merged;
     }
 
     /** Lowers each feed's entry to the time of its earliest mark here. */

@@ -110,7 +110,7 @@ final class FakeShard {
     private void announceCommit(FakeSite from) {
         int length = journal.size();
         for (FakeSite site : sites) {
-            time.after(oneWayNs(from, site), () -> site.applyUpTo(site.dark ? 0 : length));
+            time.after(oneWayNs(from, site) + site.applyLagNs, () -> site.applyUpTo(site.dark ? 0 : length));
         }
     }
 

@@ -27,6 +27,7 @@ final class FakeSite implements Clock, PriceDesk.Output {
     private long monotonicOriginNs;
     PriceDesk desk;
     long wallErrorNs;
+    long applyLagNs;
     boolean dark;
     int unsweptEpochs;
     int applied;

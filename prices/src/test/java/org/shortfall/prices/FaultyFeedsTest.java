@@ -37,6 +37,25 @@ class FaultyFeedsTest {
     }
 
     @Test
+    void aSiteWhoseLedgerFallsBehindRelaysNothing() {
+        long relayedBefore = relayed();
+        shard.time.every(MS, () -> shard.site(B).applyLagNs = Math.min(150 * MS, shard.site(B).applyLagNs + MS / 2));
+        assertWorstAges("behind", 1_000, 35, 185, 55);
+        assertThat(relayed()).isEqualTo(relayedBefore);
+    }
+
+    @Test
+    void aDeadFeedIsCoveredAsSoonWhileTheLeadersOtherFeedLives() {
+        FakeFeed other = new FakeFeed(shard, 1);
+        shard.time.runMs(300);
+        feed.at(A).dead = true;
+        assertWorstAges("one of two", 1_000, 80, 80, 100);
+        other.at(A).lagNs = 5_000 * MS;
+        feed.at(B).dead = true;
+        assertWorstAges("one of two, far", 1_000, 150, 150, 170);
+    }
+
+    @Test
     void losingTheLeadersSiteTurnsNothingStale() {
         shard.site(A).dark = true;
         shard.elect(B, 115);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.shortfall.model.Limits;
+import org.shortfall.protocol.FeedMessage;
 
 class WideBookTest {
     private static final long TWELVE_FEEDS = 0xfff;
@@ -50,7 +51,9 @@ class WideBookTest {
         Rosters rosters = new Rosters();
         Backlog backlog = new Backlog(1, table, rosters);
         rosters.assign(7, 0);
-        table.tick(7, 1, 100);
+        table.makeRoomFor(7);
+        backlog.add(new Arrival(
+                new FeedMessage.Ticks(new int[] {7}, List.of(), new long[] {1}, new long[] {100}), 1, rosters));
         backlog.seal(List.of(), 0);
         rosters.assign(7, 1);
         long[] earliestNs = new long[Limits.MAX_FEEDS];

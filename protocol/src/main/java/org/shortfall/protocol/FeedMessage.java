@@ -1,6 +1,7 @@
 package org.shortfall.protocol;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.InvalidInputException;
@@ -45,14 +46,7 @@ public record FeedMessage(
     /** The same message with its instruments named by another table. The prices and times are shared. */
     public FeedMessage withInstruments(int[] refs, List<String> literals) {
         return new FeedMessage(
-                feed,
-                sequence,
-                image,
-                part,
-                last,
-                watermarkNs,
-                new Ticks(refs, literals, ticks.prices, ticks.timesNs),
-                conflated);
+                feed, sequence, image, part, last, watermarkNs, ticks.withInstruments(refs, literals), conflated);
     }
 
     public void writeTo(ByteWriter out) {
@@ -83,27 +77,89 @@ public record FeedMessage(
         private final long[] prices;
         private final long[] timesNs;
 
+        private final Extremes extremes;
+
         /** Kept, because the same ticks go to every shard. */
         private volatile byte @Nullable [] encoded;
 
+        private record Extremes(long lowestPrice, long earliestNs, long latestNs) {
+            /** Refuses a price or a time that is out of range. */
+            static Extremes of(long[] prices, long[] timesNs) {
+                long lowestPrice = 0;
+                long highestPrice = 0;
+                long earliestNs = Long.MAX_VALUE;
+                long latestNs = 0;
+                for (int row = 0; row < prices.length; row++) {
+                    lowestPrice = Math.min(lowestPrice, prices[row]);
+                    highestPrice = Math.max(highestPrice, prices[row]);
+                    earliestNs = Math.min(earliestNs, timesNs[row]);
+                    latestNs = Math.max(latestNs, timesNs[row]);
+                }
+                Limits.price("price", lowestPrice);
+                Limits.price("price", highestPrice);
+                Limits.whole("a tick's time", earliestNs, 0, Long.MAX_VALUE);
+                return new Extremes(lowestPrice, earliestNs, latestNs);
+            }
+        }
+
         /** Takes over the arrays, which must be equally long and must not change afterwards. */
         public Ticks(int[] refs, List<String> literals, long[] prices, long[] timesNs) {
+            this(refs, literals, prices, timesNs, null);
+        }
+
+        private Ticks(int[] refs, List<String> literals, long[] prices, long[] timesNs, @Nullable Extremes known) {
             Limits.whole("the number of ticks in a part", refs.length, 0, MAX_SIZE);
             if (prices.length != refs.length || timesNs.length != refs.length) {
                 throw new IllegalArgumentException("the columns of ticks differ in length");
             }
             literals.forEach(name -> Limits.name("instrument", name));
+            int literalCount = literals.size();
             for (int row = 0; row < refs.length; row++) {
-                Limits.price("price", prices[row]);
-                Limits.whole("a tick's time", timesNs[row], 0, Long.MAX_VALUE);
-                if (~refs[row] >= literals.size()) {
+                if (~refs[row] >= literalCount) {
                     throw new InvalidInputException("tick " + row + " names an instrument that the message lacks");
                 }
             }
+            extremes = known == null ? Extremes.of(prices, timesNs) : known;
             this.refs = refs;
             this.literals = List.copyOf(literals);
             this.prices = prices;
             this.timesNs = timesNs;
+        }
+
+        /** The same ticks with their instruments named by another table. The prices and times are shared. */
+        public Ticks withInstruments(int[] newRefs, List<String> newLiterals) {
+            return new Ticks(newRefs, newLiterals, prices, timesNs, extremes);
+        }
+
+        /** These rows alone. */
+        public Ticks only(BitSet rows) {
+            int count = rows.cardinality();
+            if (count == 0 || count == size()) {
+                return count == 0 ? NONE : this;
+            }
+            int[] keptRefs = new int[count];
+            long[] keptPrices = new long[count];
+            long[] keptTimesNs = new long[count];
+            for (int kept = 0, row = rows.nextSetBit(0); row >= 0; kept++, row = rows.nextSetBit(row + 1)) {
+                keptRefs[kept] = refs[row];
+                keptPrices[kept] = prices[row];
+                keptTimesNs[kept] = timesNs[row];
+            }
+            return new Ticks(keptRefs, literals, keptPrices, keptTimesNs);
+        }
+
+        public boolean hasNegativePrice() {
+            return extremes.lowestPrice < 0;
+        }
+
+        /** The largest long if there is no tick. */
+        public long earliestNs() {
+            return extremes.earliestNs;
+        }
+
+        /** 0 if there is no tick. */
+        public long latestNs() {
+            return extremes.latestNs;
         }
 
         public int size() {

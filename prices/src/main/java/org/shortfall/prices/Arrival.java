@@ -1,0 +1,48 @@
+package org.shortfall.prices;
+
+import org.shortfall.protocol.FeedMessage.Ticks;
+
+/** Ticks of defined instruments that reached this site together, as they came. It shrinks as the journal shows them. */
+final class Arrival {
+    private final long feeds;
+    private final long moves;
+    private Ticks ticks;
+
+    /** @param feeds a mask of the feeds that the instruments are on, by these rosters */
+    Arrival(Ticks ticks, long feeds, Rosters rosters) {
+        this.ticks = ticks;
+        this.feeds = feeds;
+        moves = rosters.moves();
+    }
+
+    Ticks ticks() {
+        return ticks;
+    }
+
+    boolean isEmpty() {
+        return ticks.size() == 0;
+    }
+
+    /** Whether some tick may be dated no later than its feed's limit. */
+    boolean isDueBy(long[] limitByFeedNs, Rosters rosters) {
+        for (long rest = moves == rosters.moves() ? feeds : FeedTurns.ALL_FEEDS; rest != 0; rest &= rest - 1) {
+            if (ticks.earliestNs() <= limitByFeedNs[Long.numberOfTrailingZeros(rest)]) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    Arrival dropShown(MarkTable table) {
+        ticks = table.unshown(ticks);
+        return this;
+    }
+
+    /** Lowers each feed's entry to the time of its earliest tick here. */
+    void lowerToEarliest(long[] timeByFeedNs, Rosters rosters) {
+        for (int row = 0; row < ticks.size(); row++) {
+            int feed = rosters.feedOf(ticks.ref(row));
+            timeByFeedNs[feed] = Math.min(timeByFeedNs[feed], ticks.timeNs(row));
+        }
+    }
+}

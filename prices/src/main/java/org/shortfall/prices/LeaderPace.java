@@ -1,0 +1,84 @@
+package org.shortfall.prices;
+
+import java.util.Arrays;
+import org.shortfall.model.Limits;
+import org.shortfall.protocol.Epoch;
+import org.shortfall.protocol.Marks;
+import org.shortfall.protocol.Watermark;
+
+/**
+ * Tells a follower how long to wait for the journal to show its ticks. A leader that is slow, or a ledger here that is
+ * behind, is no reason to send them: that would only slow both further. So while epochs keep coming from the leader's own
+ * feeds, the wait is measured by when those were cut, and not by the clock.
+ */
+final class LeaderPace {
+    /** How much later than here a tick may reach the leader's site without being sent there. */
+    static final long FEED_SKEW_NS = 25 * Durations.MS;
+
+    /** Bounds what waits. Answers here are stale by then in any case. */
+    private static final long LONGEST_HOLD_NS = Durations.FRESH;
+
+    /** A new leader's first epoch has all that it knows, and usually comes within a few milliseconds of the news. */
+    private static final long FIRST_EPOCH_NS = 50 * Durations.MS;
+
+    private final long[] lastTurnsNs = new long[Limits.MAX_FEEDS];
+
+    /** The journal has shown what the leader had at this local time. */
+    private long shownUpToNs;
+
+    private long ownFeedsAwaitedUntilNs;
+    private long firstEpochAwaitedUntilNs;
+    private long notAwaitedAtNs;
+
+    LeaderPace(long nowNs) {
+        Arrays.fill(lastTurnsNs, nowNs);
+        shownUpToNs = nowNs;
+        ownFeedsAwaitedUntilNs = nowNs;
+        firstEpochAwaitedUntilNs = nowNs;
+        notAwaitedAtNs = nowNs;
+    }
+
+    void leaderChanged(long nowNs) {
+        firstEpochAwaitedUntilNs = nowNs + FIRST_EPOCH_NS;
+    }
+
+    /**
+     * Takes an epoch of the present leader's.
+     *
+     * @param cutAtNs in local time
+     * @param intervalNs how long the leader says that its rounds take
+     */
+    void committed(Epoch epoch, long cutAtNs, long intervalNs, long nowNs) {
+        if (epoch.marks().size() < Marks.MAX_SIZE) {
+            firstEpochAwaitedUntilNs = nowNs;
+        }
+        for (Watermark watermark : epoch.watermarks()) {
+            // Between two turns of one feed, every other has had one. A feed that is seldom heard proves little.
+            long provenNs = Math.max(lastTurnsNs[watermark.feed()], cutAtNs - 2 * intervalNs);
+            shownUpToNs = Math.max(shownUpToNs, provenNs);
+            lastTurnsNs[watermark.feed()] = cutAtNs;
+            // A peer's watermark has waited longer than this before it was sent.
+            if (epoch.cutAtNs() - watermark.heardAtNs() < FEED_SKEW_NS) {
+                ownFeedsAwaitedUntilNs = nowNs + FEED_SKEW_NS + intervalNs;
+            }
+        }
+    }
+
+    /** Leaders that come and go can't keep this up for ever. */
+    boolean awaitsFirstEpoch(long nowNs) {
+        if (nowNs - firstEpochAwaitedUntilNs < 0 && nowNs - notAwaitedAtNs < LONGEST_HOLD_NS) {
+            return true;
+        }
+        notAwaitedAtNs = nowNs;
+        return false;
+    }
+
+    /** A tick that came by the time returned is overdue, if it has not shown. */
+    long dueNs(long intervalNs, long roundTripNs, long nowNs) {
+        // Time for the leader to get a tick, cut it, commit it (through this site, at worst) and say so.
+        long byClockNs = nowNs - (FEED_SKEW_NS + intervalNs + Math.min(roundTripNs, Durations.FRESH) * 3 / 2);
+        return nowNs - ownFeedsAwaitedUntilNs < 0
+                ? Math.clamp(shownUpToNs - FEED_SKEW_NS, byClockNs - LONGEST_HOLD_NS, byClockNs)
+                : byClockNs;
+    }
+}
