@@ -13,7 +13,7 @@ final class Feed implements FeedPublisher, Dispatcher.Standing {
     private final Context context;
     private final Dispatcher dispatcher;
     private final Inbox inbox;
-    private final long flushIntervalNs;
+    private final FlushPace pace;
     private final Clock sourceClock;
     private final TickTable table = new TickTable();
     private final TickParts parts;
@@ -23,15 +23,12 @@ final class Feed implements FeedPublisher, Dispatcher.Standing {
     private boolean flushDue;
     private boolean closed;
 
-    private long flushedNs;
-
     Feed(Context context, Dispatcher dispatcher, Inbox inbox, String name, long flushIntervalNs, Clock sourceClock) {
         this.sourceClock = sourceClock;
         this.context = context;
         this.dispatcher = dispatcher;
         this.inbox = inbox;
-        this.flushIntervalNs = flushIntervalNs;
-        flushedNs = System.nanoTime() - 2 * flushIntervalNs;
+        pace = new FlushPace(flushIntervalNs, System.nanoTime());
         parts = new TickParts(table, context.dictionary());
         targets = dispatcher.lanes().stream()
                 .map(lane -> new FeedTarget(name, parts, lane))
@@ -49,14 +46,24 @@ final class Feed implements FeedPublisher, Dispatcher.Standing {
 
     @Override
     public void ticks(String[] instruments, long[] prices, long[] timesNs, int count) {
-        Limits.whole(
-                "the number of ticks", count, 0, Math.min(instruments.length, Math.min(prices.length, timesNs.length)));
         synchronized (table) {
-            for (int row = 0; row < count; row++) {
-                Limits.price("price", prices[row]);
-                admit("a tick's time", timesNs[row]);
-            }
+            admit(instruments.length, prices, timesNs, count);
             table.putAll(instruments, prices, timesNs, count);
+        }
+    }
+
+    @Override
+    public int handle(String instrument) {
+        synchronized (table) {
+            return table.slotOf(instrument, 0);
+        }
+    }
+
+    @Override
+    public void ticks(int[] handles, long[] prices, long[] timesNs, int count) {
+        synchronized (table) {
+            admit(handles.length, prices, timesNs, count);
+            table.putAll(handles, prices, timesNs, count);
         }
     }
 
@@ -100,6 +107,14 @@ final class Feed implements FeedPublisher, Dispatcher.Standing {
         dispatcher.remove(this);
     }
 
+    private void admit(int instruments, long[] prices, long[] timesNs, int count) {
+        Limits.whole("the number of ticks", count, 0, Math.min(instruments, Math.min(prices.length, timesNs.length)));
+        for (int row = 0; row < count; row++) {
+            Limits.price("price", prices[row]);
+            admit("a tick's time", timesNs[row]);
+        }
+    }
+
     private void admit(String what, long timeNs) {
         if (closed) {
             throw ShortfallException.unavailable("the feed's publisher is closed");
@@ -113,23 +128,20 @@ final class Feed implements FeedPublisher, Dispatcher.Standing {
         }
         if (!flushDue) {
             flushDue = true;
-            context.loop().after(untilFlushNs(System.nanoTime()), this::flush);
+            context.loop().after(pace.untilFlushNs(System.nanoTime()), this::flush);
         }
-    }
-
-    /** Busy feeds all flush at the same moments, so that their messages share a packet. */
-    private long untilFlushNs(long nowNs) {
-        boolean wasQuiet = nowNs - flushedNs >= 2 * flushIntervalNs;
-        return wasQuiet ? 0 : flushIntervalNs - Math.floorMod(nowNs, flushIntervalNs);
     }
 
     private void flush() {
+        int[] changed;
+        long watermarkNs;
         synchronized (table) {
             flushDue = false;
-            flushedNs = System.nanoTime();
-            targets.forEach(target -> target.owe(table.changed(), table.watermarkNs()));
-            table.changed().clear();
+            changed = table.takeChanged();
+            watermarkNs = table.watermarkNs();
+            pace.flushed((long) changed.length * targets.size(), System.nanoTime());
         }
+        targets.forEach(target -> target.owe(changed, watermarkNs));
         parts.forget();
         targets.forEach(FeedTarget::send);
     }

@@ -25,6 +25,12 @@ public interface FeedPublisher extends AutoCloseable {
      */
     void ticks(String[] instruments, long[] prices, long[] timesNs, int count);
 
+    /** A number that stands for the instrument with this publisher only, and is the same each time. It sends nothing. */
+    int handle(String instrument);
+
+    /** As above, with each instrument given by its {@link #handle}. This spares a look-up by name, most of the cost. */
+    void ticks(int[] handles, long[] prices, long[] timesNs, int count);
+
     /**
      * Says that this publisher has been given every instrument's last tick up to a source time. This is the feed's
      * heartbeat: answers are only as fresh as the latest such time, so call it every few milliseconds, ticks or no ticks.

@@ -22,10 +22,16 @@ final class FeedTarget {
     private static final long BETWEEN_WARNINGS_NS = MILLISECONDS.toNanos(1000);
     private static final long IMAGE_AFTER_REFUSAL_NS = MILLISECONDS.toNanos(100);
 
+    private static final int[] NOTHING = {};
+
     private final String feed;
     private final TickParts parts;
     private final Lane lane;
     private final BitSet owed = new BitSet();
+
+    /** All that is owed, if the node keeps up. Every such node shares this array, and leaves the set empty. */
+    private int[] owedAlone = NOTHING;
+
     private long owedWatermarkNs = TickTable.NO_WATERMARK;
     private boolean owesMessage;
     private boolean owesImage = true;
@@ -59,11 +65,22 @@ final class FeedTarget {
         return Optional.ofNullable(lastRefusedTick);
     }
 
-    /** The slots must include every change that the watermark covers. */
-    void owe(BitSet slots, long watermarkNs) {
-        owesMessage |= !slots.isEmpty() || watermarkNs != owedWatermarkNs;
-        owed.or(slots);
+    /** The slots are in order, and must include every change that the watermark covers. */
+    void owe(int[] slots, long watermarkNs) {
+        owesMessage |= slots.length > 0 || watermarkNs != owedWatermarkNs;
         owedWatermarkNs = watermarkNs;
+        moveToSet();
+        owedAlone = slots;
+        if (!owed.isEmpty() || slots.length > PublishCall.MAX_TICKS) {
+            moveToSet();
+        }
+    }
+
+    private void moveToSet() {
+        for (int slot : owedAlone) {
+            owed.set(slot);
+        }
+        owedAlone = NOTHING;
     }
 
     void stop() {
@@ -92,7 +109,8 @@ final class FeedTarget {
                 FeedMessage.whole(feed, sent.sequence() + 1, owesImage, owedWatermarkNs, FeedMessage.Ticks.NONE);
         if (owesImage) {
             imageSequence = header.sequence();
-            owed.set(0, parts.slots());
+            moveToSet();
+            parts.findTicked(owed);
         }
         owesImage = false;
         owesMessage = false;
@@ -108,6 +126,11 @@ final class FeedTarget {
     }
 
     private int[] takeSlots() {
+        if (owed.isEmpty()) {
+            int[] slots = owedAlone;
+            owedAlone = NOTHING;
+            return slots;
+        }
         int[] slots = new int[Math.min(PublishCall.MAX_TICKS, owed.cardinality())];
         int count = 0;
         int from = nextSlot;

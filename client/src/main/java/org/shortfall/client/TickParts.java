@@ -1,6 +1,7 @@
 package org.shortfall.client;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import org.shortfall.protocol.FeedMessage.Ticks;
@@ -28,9 +29,10 @@ final class TickParts {
         this.dictionary = dictionary;
     }
 
-    int slots() {
+    /** Sets the slots of an image. */
+    void findTicked(BitSet slots) {
         synchronized (table) {
-            return table.size();
+            table.findTicked(slots);
         }
     }
 
@@ -39,6 +41,7 @@ final class TickParts {
         byFirstSlot.clear();
     }
 
+    /** The slots are in order. */
     Ticks of(int[] slots) {
         if (slots.length == 0) {
             return Ticks.NONE;
@@ -56,8 +59,9 @@ final class TickParts {
         long[] prices = new long[slots.length];
         long[] timesNs = new long[slots.length];
         synchronized (table) {
+            mapUpTo(slots[slots.length - 1]);
             for (int row = 0; row < slots.length; row++) {
-                rowRefs[row] = ref(slots[row]);
+                rowRefs[row] = refs[slots[row]];
                 prices[row] = table.price(slots[row]);
                 timesNs[row] = table.timeNs(slots[row]);
             }
@@ -65,13 +69,12 @@ final class TickParts {
         }
     }
 
-    private int ref(int slot) {
+    private void mapUpTo(int slot) {
         if (slot >= refs.length) {
             refs = Arrays.copyOf(refs, 2 * slot + 16);
         }
         for (; mappedSlots <= slot; mappedSlots++) {
             refs[mappedSlots] = dictionary.ref(NameSpace.INSTRUMENT, table.instrument(mappedSlots));
         }
-        return refs[slot];
     }
 }

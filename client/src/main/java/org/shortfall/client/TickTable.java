@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Tick;
 import org.shortfall.protocol.NameSpace;
@@ -22,6 +23,7 @@ final class TickTable {
     /** Only a node knows whether a negative price is good, so one must not displace the last price that surely is. */
     private final Map<String, Integer> negativeSlots = new HashMap<>();
 
+    private final BitSet forNegatives = new BitSet();
     private final List<String> instruments = new ArrayList<>();
     private final BitSet changed = new BitSet();
 
@@ -57,13 +59,31 @@ final class TickTable {
         for (int row = 0; row < count; row++) {
             found[row] = slotsFor(prices[row]).getOrDefault(names[row], NO_SLOT);
         }
-        for (int row = 0; row < count; row++) {
-            sum += price(Math.max(0, found[row]));
-        }
-        touched = sum;
+        touched = sum + fetch(found, count);
         for (int row = 0; row < count; row++) {
             put(found[row] < 0 ? slotOf(names[row], prices[row]) : found[row], prices[row], timesNs[row]);
         }
+    }
+
+    /** Each is an instrument's slot for prices from zero up. */
+    void putAll(int[] given, long[] prices, long[] timesNs, int count) {
+        for (int row = 0; row < count; row++) {
+            if (given[row] < 0 || given[row] >= size() || forNegatives.get(given[row])) {
+                throw new InvalidInputException("this publisher gave no instrument the handle " + given[row]);
+            }
+        }
+        touched = fetch(given, count);
+        for (int row = 0; row < count; row++) {
+            put(prices[row] < 0 ? slotOf(instrument(given[row]), prices[row]) : given[row], prices[row], timesNs[row]);
+        }
+    }
+
+    private long fetch(int[] coming, int count) {
+        long sum = 0;
+        for (int row = 0; row < count; row++) {
+            sum += timeNs(Math.max(0, coming[row]));
+        }
+        return sum;
     }
 
     private void put(int slot, long price, long timeNs) {
@@ -78,9 +98,9 @@ final class TickTable {
         return price < 0 ? negativeSlots : slots;
     }
 
-    private int slotOf(String instrument, long price) {
+    int slotOf(String instrument, long price) {
         int known = slotsFor(price).getOrDefault(instrument, NO_SLOT);
-        return known >= 0 ? known : add(instrument, slotsFor(price));
+        return known >= 0 ? known : add(instrument, price);
     }
 
     void completeTo(long timeNs) {
@@ -107,12 +127,27 @@ final class TickTable {
         return cells[2 * slot + 1];
     }
 
-    /** The slots that changed since the caller last cleared this set. */
-    BitSet changed() {
-        return changed;
+    /** The slots that have changed since the last call, in order. */
+    int[] takeChanged() {
+        int[] taken = new int[changed.cardinality()];
+        for (int row = 0, slot = -1; row < taken.length; row++) {
+            slot = changed.nextSetBit(slot + 1);
+            taken[row] = slot;
+        }
+        changed.clear();
+        return taken;
     }
 
-    private int add(String instrument, Map<String, Integer> bySign) {
+    /** Sets every slot that has a tick. One may have been made for a handle alone. */
+    void findTicked(BitSet ticked) {
+        for (int slot = 0; slot < size(); slot++) {
+            if (timeNs(slot) != NO_TIME) {
+                ticked.set(slot);
+            }
+        }
+    }
+
+    private int add(String instrument, long price) {
         Dictionary.requireUnicode(NameSpace.INSTRUMENT, NameSpace.INSTRUMENT.check(instrument));
         int slot = size();
         Limits.whole("the number of instruments in a feed", slot + 1, 0, MAX_INSTRUMENTS);
@@ -120,7 +155,8 @@ final class TickTable {
             cells = Arrays.copyOf(cells, 2 * cells.length);
         }
         cells[2 * slot + 1] = NO_TIME;
-        bySign.put(instrument, slot);
+        slotsFor(price).put(instrument, slot);
+        forNegatives.set(slot, price < 0);
         instruments.add(instrument);
         return slot;
     }

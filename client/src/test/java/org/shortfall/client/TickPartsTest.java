@@ -1,8 +1,13 @@
 package org.shortfall.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.BitSet;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.protocol.FeedMessage.Ticks;
 
 class TickPartsTest {
@@ -17,10 +22,33 @@ class TickPartsTest {
 
     @Test
     void aBatchLeavesEachInstrumentsLatestTick() {
-        assertThat(parts.slots()).isEqualTo(2);
+        assertThat(table.takeChanged()).containsExactly(0, 1);
         Ticks ticks = parts.of(new int[] {0, 1});
         assertThat(new long[] {ticks.price(0), ticks.timeNs(0), ticks.price(1), ticks.timeNs(1)})
                 .containsExactly(3, 9, 2, 0);
+    }
+
+    @Test
+    void aHandleStandsForItsNameAndIsInNoImageUntilItTicks() {
+        int quiet = table.slotOf("QUIET", 0);
+        int b = table.slotOf("B", 0);
+        table.putAll(new int[] {b, b, b}, new long[] {7, 8, -1}, new long[] {20, 10, 30}, 3);
+
+        BitSet image = new BitSet();
+        parts.findTicked(image);
+        assertThat(image.get(quiet)).isFalse();
+        Ticks ticks = parts.of(image.stream().toArray());
+        assertThat(IntStream.range(0, ticks.size()).mapToObj(row -> ticks.ref(row) + "=" + ticks.price(row)))
+                .containsExactly("0=3", "1=7", "1=-1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 2, 3})
+    void aNumberThatIsNoHandleRefusesTheWholeBatch(int number) {
+        table.put("A", -1, 0);
+        assertThatThrownBy(() -> table.putAll(new int[] {0, number}, new long[] {7, 7}, new long[] {20, 20}, 2))
+                .hasMessageContaining("handle " + number);
+        assertThat(table.price(0)).isEqualTo(3);
     }
 
     @Test

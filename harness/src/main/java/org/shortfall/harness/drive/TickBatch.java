@@ -1,5 +1,6 @@
 package org.shortfall.harness.drive;
 
+import java.util.Arrays;
 import org.shortfall.client.FeedPublisher;
 import org.shortfall.harness.workload.Instruments;
 import org.shortfall.harness.workload.PricePaths;
@@ -11,16 +12,22 @@ final class TickBatch {
     private final Stage stage;
     private final FeedPublisher publisher;
     private final PricePaths paths;
+    private final Instruments market;
+    private final int[] handlesInFeed;
     private final int[] instruments = new int[CAPACITY];
     private final long[] timesNs = new long[CAPACITY];
-    private final String[] names = new String[CAPACITY];
+    private final int[] handles = new int[CAPACITY];
     private final long[] prices = new long[CAPACITY];
     private int count;
 
-    TickBatch(Stage stage, FeedPublisher publisher) {
+    TickBatch(Stage stage, FeedPublisher publisher, int feed) {
         this.stage = stage;
         this.publisher = publisher;
         paths = stage.workload().prices(stage.schedule());
+        market = stage.workload().instruments();
+        handlesInFeed = Arrays.stream(market.instrumentsOn(feed))
+                .map(index -> publisher.handle(market.name(index)))
+                .toArray();
     }
 
     /** The time counts from the run's start. */
@@ -33,16 +40,15 @@ final class TickBatch {
     }
 
     void publish() {
-        Instruments market = stage.workload().instruments();
         for (int row = 0; row < count; row++) {
-            names[row] = market.name(instruments[row]);
+            handles[row] = handlesInFeed[market.placeInFeed(instruments[row])];
         }
         paths.fetch(instruments, count);
         for (int row = 0; row < count; row++) {
             prices[row] = paths.cents(instruments[row], timesNs[row]) * Instruments.CENT;
             timesNs[row] = stage.run().sourceTimeNs(timesNs[row]);
         }
-        publisher.ticks(names, prices, timesNs, count);
+        publisher.ticks(handles, prices, timesNs, count);
         count = 0;
     }
 }

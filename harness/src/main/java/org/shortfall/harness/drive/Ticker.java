@@ -77,7 +77,7 @@ final class Ticker implements Worker {
             this.index = index;
             publisher = client.feed(Instruments.feedName(index), FeedPublisher.DEFAULT_FLUSH_INTERVAL, stage.clock());
             ticks = stage.workload().ticks(stage.schedule(), index);
-            batch = new TickBatch(stage, publisher);
+            batch = new TickBatch(stage, publisher, index);
             delayNs = TickStream.delayNs(index, stage.siteIndex());
             more = ticks.next();
         }

@@ -115,6 +115,15 @@ public final class Instruments {
         return instrument % feeds;
     }
 
+    /** Its index in {@link #instrumentsOn} its feed. */
+    public int placeInFeed(int instrument) {
+        return instrument / feeds;
+    }
+
+    int instrumentAt(int feed, int place) {
+        return place * feeds + feed;
+    }
+
     public static String feedName(int feed) {
         return "feed-" + (feed + 1);
     }

@@ -39,6 +39,8 @@ final class Lottery {
     int draw(long randomBits) {
         int index = (int) (((randomBits >>> 32) * cells.length) >>> 32);
         long cell = cells[index];
-        return (randomBits & Integer.MAX_VALUE) < (cell >>> 32) ? index : (int) cell;
+        // A branch here would often be mispredicted, and then the next draw could not start until this cell had come.
+        int keep = (int) (((randomBits & Integer.MAX_VALUE) - (cell >>> 32)) >> 63);
+        return (index & keep) | ((int) cell & ~keep);
     }
 }

@@ -6,9 +6,6 @@ package org.shortfall.harness.workload;
  * looks like a random walk but can be read at any time without replaying the past.
  */
 public final class PricePaths {
-    /** Each wavelength is 2^shift ns: 0.13 s, 2 s, 34 s and 9 minutes. */
-    private static final int[] WAVELENGTH_SHIFTS = {27, 31, 35, 39};
-
     /** The shortest noise's amplitude, which makes 0.02% in a second: a busy day, of about 50% a year. */
     private static final double SHORTEST_AMPLITUDE = 0.0001;
 
@@ -68,17 +65,20 @@ public final class PricePaths {
         return timeNs < crashStartNs ? 0 : Math.min(1, (double) (timeNs - crashStartNs) / CRASH_NS);
     }
 
+    /** The wavelengths are 0.13 s, 2 s, 34 s and 9 minutes. */
     private double wander(int path, long timeNs) {
-        double sum = 0;
-        double amplitude = SHORTEST_AMPLITUDE;
-        for (int shift : WAVELENGTH_SHIFTS) {
-            long knot = timeNs >> shift;
-            long key = (long) path << 32 | (long) shift << 24 | knot;
-            double along = (double) (timeNs - (knot << shift)) / (1L << shift);
-            double before = knot == 0 ? 0 : noise.between(key, -1, 1);
-            sum += amplitude * (before + along * (noise.between(key + 1, -1, 1) - before));
-            amplitude *= 4;
-        }
-        return sum;
+        return SHORTEST_AMPLITUDE * wave(path, 27, timeNs)
+                + 4 * SHORTEST_AMPLITUDE * wave(path, 31, timeNs)
+                + 16 * SHORTEST_AMPLITUDE * wave(path, 35, timeNs)
+                + 64 * SHORTEST_AMPLITUDE * wave(path, 39, timeNs);
+    }
+
+    /** From -1 to 1, with a wavelength of 2^shift ns. */
+    private double wave(int path, int shift, long timeNs) {
+        long knot = timeNs >> shift;
+        long key = (long) path << 32 | (long) shift << 24 | knot;
+        double along = (double) (timeNs - (knot << shift)) / (1L << shift);
+        double before = knot == 0 ? 0 : noise.between(key, -1, 1);
+        return before + along * (noise.between(key + 1, -1, 1) - before);
     }
 }

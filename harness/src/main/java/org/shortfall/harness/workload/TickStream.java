@@ -6,11 +6,16 @@ import java.util.PriorityQueue;
 
 /** One feed's ticks in order of time, as a cursor. Every site receives the same ones. */
 public final class TickStream {
+    /** Draws in a loop of their own wait for memory together. */
+    private static final int DRAWN_AHEAD = 256;
+
     private record ProbeStep(int probe, long step, long timeNs) {}
 
     private final Probes probes;
     private final PricePaths prices;
-    private final int[] instruments;
+    private final Instruments market;
+    private final int feed;
+    private final int ordinaryInstruments;
     private final Lottery popularity;
     private final Arrivals arrivals;
     private final Dice dice;
@@ -18,20 +23,23 @@ public final class TickStream {
     private final PriorityQueue<ProbeStep> probeSteps =
             new PriorityQueue<>(Comparator.comparingLong(ProbeStep::timeNs).thenComparingInt(ProbeStep::probe));
 
+    private final int[] drawn = new int[DRAWN_AHEAD];
     private long ordinaryTicks;
     private long nextOrdinaryNs;
     private long timeNs;
     private int instrument;
 
     TickStream(Workload workload, Schedule schedule, int feed) {
-        Instruments market = workload.instruments();
+        market = workload.instruments();
+        this.feed = feed;
         probes = workload.probes();
         prices = workload.prices(schedule);
-        instruments = Arrays.stream(market.instrumentsOn(feed))
+        int[] instruments = Arrays.stream(market.instrumentsOn(feed))
                 .filter(i -> !market.probes.holds(i))
                 .toArray();
         double[] weights =
                 Arrays.stream(instruments).mapToDouble(market::tickWeight).toArray();
+        ordinaryInstruments = instruments.length;
         popularity = new Lottery(weights);
         double share = Arrays.stream(weights).sum() / workload.totalTickWeight();
         dice = schedule.dice("ticks").fork(feed);
@@ -60,15 +68,19 @@ public final class TickStream {
         }
         timeNs = nextOrdinaryNs;
         nextOrdinaryNs = arrivals.nextNs();
-        instrument = instruments[pick(ordinaryTicks++)];
+        instrument = market.instrumentAt(feed, pick(ordinaryTicks++));
         return true;
     }
 
     /** In a crash every other tick goes round all the instruments, so that even the quietest moves. */
     private int pick(long tick) {
-        return tick % 2 == 0 && prices.crashing(timeNs)
-                ? (int) (tick / 2 % instruments.length)
-                : popularity.draw(dice.bits(tick));
+        int row = (int) (tick % DRAWN_AHEAD);
+        if (row == 0) {
+            for (int ahead = 0; ahead < DRAWN_AHEAD; ahead++) {
+                drawn[ahead] = popularity.draw(dice.bits(tick + ahead));
+            }
+        }
+        return tick % 2 == 0 && prices.crashing(timeNs) ? (int) (tick / 2 % ordinaryInstruments) : drawn[row];
     }
 
     private void plan(int probe, long step) {

@@ -1,0 +1,35 @@
+package org.shortfall.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/** Says when a feed next sends. One that is very busy sends less often, since its epochs are far apart in any case. */
+final class FlushPace {
+    /** Counted once for each node that is sent the tick. */
+    static final long VERY_BUSY_TICKS_PER_S = 2_500_000;
+
+    static final long VERY_BUSY_INTERVAL_NS = MILLISECONDS.toNanos(8);
+
+    private final long usualIntervalNs;
+    private long intervalNs;
+    private long flushedNs;
+
+    FlushPace(long usualIntervalNs, long nowNs) {
+        this.usualIntervalNs = usualIntervalNs;
+        intervalNs = usualIntervalNs;
+        flushedNs = nowNs - 2 * usualIntervalNs;
+    }
+
+    /** Feeds that are not quiet all flush at the same moments, so that their messages share a packet. */
+    long untilFlushNs(long nowNs) {
+        boolean wasQuiet = nowNs - flushedNs >= 2 * intervalNs;
+        return wasQuiet ? 0 : intervalNs - Math.floorMod(nowNs, intervalNs);
+    }
+
+    void flushed(long ticksSent, long nowNs) {
+        boolean veryBusy =
+                ticksSent * (SECONDS.toNanos(1) / VERY_BUSY_TICKS_PER_S) > Math.max(usualIntervalNs, nowNs - flushedNs);
+        intervalNs = veryBusy ? Math.max(usualIntervalNs, VERY_BUSY_INTERVAL_NS) : usualIntervalNs;
+        flushedNs = nowNs;
+    }
+}
