@@ -2,7 +2,7 @@ package org.shortfall.prices;
 
 import org.shortfall.protocol.FeedMessage.Ticks;
 
-/** Ticks of defined instruments that reached this site together, as they came. It shrinks as the journal shows them. */
+/** Ticks of defined instruments that reached this site together, or were conflated together. It shrinks as the journal shows them. */
 final class Arrival {
     private final long feeds;
     private final long moves;

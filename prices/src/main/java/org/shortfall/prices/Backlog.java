@@ -2,7 +2,6 @@ package org.shortfall.prices;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -19,7 +18,7 @@ final class Backlog {
 
     private record Waiting(long sealedAtNs, List<Arrival> arrivals, List<Watermark> watermarks) {}
 
-    private record Sent(long sentAtNs, long firstNumber, Round round) {}
+    private record Sent(long sentAtNs, long firstNumber, List<Arrival> arrivals) {}
 
     private final long boot;
     private final MarkTable table;
@@ -56,7 +55,6 @@ final class Backlog {
 
     /** Puts all of it in the table, where the epoch cutter finds it. */
     void offerAll() {
-        sent.forEach(each -> each.round.offerTo(table));
         forEachGroup(arrivals -> arrivals.forEach(arrival -> table.offer(arrival.ticks())));
     }
 
@@ -82,17 +80,17 @@ final class Backlog {
 
     /** Sends what was sealed by {@code dueNs} and has not shown, with those of its watermarks that are {@code wanted}. */
     void cover(long dueNs, Predicate<Watermark> wanted, Consumer<Cover> leader, long nowNs) {
-        List<Round> again = takeBackSent(nowNs - dueNs, nowNs);
-        List<Arrival> overdue = new ArrayList<>();
+        List<Arrival> overdue = takeBackSent(nowNs - dueNs, nowNs);
         while (!waiting.isEmpty() && dueNs - waiting.getFirst().sealedAtNs >= 0) {
             Waiting oldest = waiting.removeFirst();
-            oldest.arrivals.forEach(arrival -> overdue.add(arrival.dropShown(table)));
+            overdue.addAll(oldest.arrivals);
             dueWatermarks = oldest.watermarks;
         }
-        Round due = Round.of(again, overdue);
+        overdue.forEach(arrival -> arrival.dropShown(table));
+        Conflation due = new Conflation(overdue);
         List<Watermark> watermarks = dueWatermarks.stream().filter(wanted).toList();
         if (due.size() > 0) {
-            sent.add(new Sent(nowNs, nextNumber, due));
+            sent.add(new Sent(nowNs, nextNumber, due.ends(rosters)));
         } else if (sentWatermarks.containsAll(watermarks)) {
             return;
         }
@@ -112,12 +110,6 @@ final class Backlog {
      * so an epoch costs only its own feeds' ticks, whose cells it has just brought into the cache.
      */
     void lowerToEarliestUnshown(long[] timeByFeedNs, long[] limitByFeedNs) {
-        long latestLimitNs = Arrays.stream(limitByFeedNs).max().orElseThrow();
-        for (Sent each : sent) {
-            if (each.round.earliestNs() <= latestLimitNs) {
-                each.round.dropShown(table).lowerToEarliest(timeByFeedNs, rosters);
-            }
-        }
         forEachGroup(arrivals -> {
             for (Arrival arrival : arrivals) {
                 if (arrival.isDueBy(limitByFeedNs, rosters)) {
@@ -129,13 +121,16 @@ final class Backlog {
     }
 
     private void forEachGroup(Consumer<List<Arrival>> action) {
+        sent.forEach(each -> action.accept(each.arrivals));
         waiting.forEach(each -> action.accept(each.arrivals));
         action.accept(unsealed);
     }
 
-    /** Forgets what has shown. If the rest is to go again, returns it, to be merged into one round of bounded size. */
-    private List<Round> takeBackSent(long graceNs, long nowNs) {
-        while (!sent.isEmpty() && sent.getFirst().round.dropShown(table).size() == 0) {
+    /** Forgets what has shown. If the rest is to go again, returns it, to be conflated to a bounded size. */
+    private List<Arrival> takeBackSent(long graceNs, long nowNs) {
+        while (!sent.isEmpty()
+                && sent.getFirst().arrivals.stream()
+                        .allMatch(arrival -> arrival.dropShown(table).isEmpty())) {
             sent.removeFirst();
             fruitlessResends = 0;
         }
@@ -144,9 +139,9 @@ final class Backlog {
             fruitlessResends++;
             resendWanted = true;
         }
-        List<Round> again = new ArrayList<>();
+        List<Arrival> again = new ArrayList<>();
         if (resendWanted) {
-            sent.forEach(each -> again.add(each.round.dropShown(table)));
+            sent.forEach(each -> again.addAll(each.arrivals));
             sent.clear();
             resendWanted = false;
             resentFromNumber = nextNumber;

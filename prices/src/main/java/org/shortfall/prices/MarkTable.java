@@ -43,10 +43,6 @@ final class MarkTable {
         return cells[at(id) + TIME];
     }
 
-    long shownTimeNs(int id) {
-        return cells[at(id) + SHOWN_TIME];
-    }
-
     /** The latest date on any mark, or on a tick of this site's. */
     long latestTimeNs() {
         return latestTimeNs;
@@ -69,6 +65,9 @@ final class MarkTable {
     Ticks unshown(Ticks ticks) {
         BitSet rows = new BitSet();
         for (int row = 0; row < ticks.size(); row++) {
+            if (row % AT_ONCE == 0) {
+                fetch(ticks, row);
+            }
             if (!isShown(ticks.ref(row), ticks.price(row), ticks.timeNs(row))) {
                 rows.set(row);
             }

@@ -1,0 +1,67 @@
+package org.shortfall.prices;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.shortfall.protocol.FeedMessage.Ticks;
+import org.shortfall.protocol.Marks;
+
+class ConflationTest {
+    private record Row(int id, long price, long timeNs) {}
+
+    private static final Comparator<Row> BY_AGE =
+            Comparator.comparingLong(Row::timeNs).thenComparingLong(Row::price);
+
+    @Test
+    void itSendsEachInstrumentsLatestTickAndAlsoKeepsItsFirst() {
+        Random random = new Random(1);
+        int instruments = 2 * Ticks.MAX_SIZE;
+        Rosters rosters = new Rosters();
+        IntStream.range(0, instruments).forEach(id -> rosters.assign(id, id % 5 == 0 ? 63 : 0));
+        List<Arrival> arrivals = Stream.generate(() -> new Ticks(
+                        random.ints(1_000, 0, instruments).toArray(),
+                        List.of(),
+                        random.longs(1_000, 0, 3).toArray(),
+                        random.longs(1_000, 0, 3).toArray()))
+                .limit(80)
+                .map(ticks -> new Arrival(ticks, FeedTurns.ALL_FEEDS, rosters))
+                .toList();
+        Map<Integer, Row> latest = new TreeMap<>();
+        Map<Integer, Row> first = new TreeMap<>();
+        rows(arrivals).forEach(row -> {
+            latest.merge(row.id, row, BinaryOperator.maxBy(BY_AGE));
+            first.merge(row.id, row, BinaryOperator.minBy(BY_AGE));
+        });
+
+        Conflation conflation = new Conflation(arrivals);
+
+        Marks marks = conflation.marks(0, conflation.size());
+        assertThat(IntStream.range(0, marks.size())
+                        .mapToObj(at -> new Row(marks.instrument(at), marks.price(at), marks.timeNs(at)))
+                        .toList())
+                .isEqualTo(List.copyOf(latest.values()));
+        List<Row> ends = Stream.concat(latest.values().stream(), first.values().stream())
+                .distinct()
+                .toList();
+        assertThat(rows(conflation.ends(rosters)).toList()).hasSameSizeAs(ends);
+        assertThat(rows(conflation.ends(rosters)).collect(Collectors.toSet()).equals(new HashSet<>(ends)))
+                .isTrue();
+    }
+
+    private static Stream<Row> rows(List<Arrival> arrivals) {
+        return arrivals.stream()
+                .map(Arrival::ticks)
+                .flatMap(ticks -> IntStream.range(0, ticks.size())
+                        .mapToObj(at -> new Row(ticks.ref(at), ticks.price(at), ticks.timeNs(at))));
+    }
+}
