@@ -24,10 +24,8 @@ public final class Traffic {
     /** Each client sends frames at its own pace, and packets are dear. */
     private static final int DESKS_PER_CLIENT = 2;
 
-    private static final long TICKS_PER_TICKER_S = 750_000;
-
-    /** With more, a ticker spends half of its time waiting for memory. */
-    private static final int CACHED_INSTRUMENTS = 100_000;
+    /** A ticker keeps up with a burst of three and a half times this. */
+    private static final long TICKS_PER_TICKER_S = 1_700_000;
 
     private final Stage stage;
     private final NodeWatcher nodeWatcher;
@@ -53,9 +51,7 @@ public final class Traffic {
                 .filter(part::takes)
                 .boxed()
                 .toList();
-        long perTickerS =
-                stage.run().book().instruments() > CACHED_INSTRUMENTS ? TICKS_PER_TICKER_S / 2 : TICKS_PER_TICKER_S;
-        long tickers = Math.ceilDiv(stage.highest(Load::ticksPerS) / part.parts(), perTickerS);
+        long tickers = Math.ceilDiv(stage.highest(Load::ticksPerS) / part.parts(), TICKS_PER_TICKER_S);
         deal(feeds, tickers).forEach(hand -> jobs.add(start(new Ticker(stage, hand, desks::isDone))));
 
         nodeWatcher = new NodeWatcher(stage);
