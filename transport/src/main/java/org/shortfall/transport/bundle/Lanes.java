@@ -10,10 +10,13 @@ final class Lanes {
     private static final int MAX_FLIGHT_BYTES = 6 << 20;
     private static final int FLIGHT_BYTES_PER_US = 150;
     /** Fits TCP's first congestion window on an ordinary network, so a burst spreads over lanes instead of waiting. */
-    private static final int SMALL_SEGMENT_BYTES = 14_000;
+    private static final int FIRST_WINDOW_BYTES = 14_000;
+    /** Three ordinary packets. */
+    private static final int UNPACED_BYTES = 4_200;
     /** Leaves room in a large packet for a receipt, and for the framing of TLS. */
     private static final int PACKET_SPARE_BYTES = 1_000;
 
+    private static final long SHORT_ROUND_TRIP_NS = 10_000_000;
     private static final long LATENESS_MARGIN_NS = 4_000_000;
     private static final long FIRST_ROUND_TRIP_NS = 50_000_000;
 
@@ -48,9 +51,25 @@ final class Lanes {
         return packetBytes;
     }
 
-    /** Nothing is gained by cutting a stream finer than this. */
-    int smallSegmentBytes() {
-        return Math.clamp(packetBytes - PACKET_SPARE_BYTES, SMALL_SEGMENT_BYTES, Shape.MAX_SEGMENT_BYTES);
+    boolean isShort() {
+        return roundTripNs < SHORT_ROUND_TRIP_NS;
+    }
+
+    /**
+     * The most that a lane sends without delay, however little it has carried. TCP may pace a lane at a few windows in each
+     * round trip, which on a long link spreads small packets over milliseconds.
+     */
+    int promptBytes() {
+        int leastBytes = isShort() ? FIRST_WINDOW_BYTES : UNPACED_BYTES;
+        return Math.clamp(packetBytes - PACKET_SPARE_BYTES, leastBytes, Shape.MAX_SEGMENT_BYTES);
+    }
+
+    /** How finely to cut this much: one parity's worth of segments or more, over all lanes if it is a backlog. */
+    int segmentBytes(long queuedBytes) {
+        long bytes = Math.max(
+                Math.min(queuedBytes / Redundancy.GROUP_SEGMENTS + 1, FIRST_WINDOW_BYTES),
+                queuedBytes / Math.max(1, openCount));
+        return Math.clamp(bytes, promptBytes(), Shape.MAX_SEGMENT_BYTES);
     }
 
     int openCount() {

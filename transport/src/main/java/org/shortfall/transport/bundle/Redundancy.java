@@ -12,8 +12,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A packet costs more than its bytes, so a small parity waits a little for the next segment, and goes with it.
  */
 final class Redundancy {
-    private static final long SHORT_ROUND_TRIP_NS = 10_000_000;
-    private static final int GROUP_SEGMENTS = 4;
+    static final int GROUP_SEGMENTS = 4;
     private static final long GROUP_WAIT_NS = 4_000_000;
     private static final double BUDGET_BYTES_PER_NS = 20e6 / 1e9;
     private static final double BURST_BYTES = BUDGET_BYTES_PER_NS * 50_000_000;
@@ -37,7 +36,7 @@ final class Redundancy {
         refilledNs = nowNs;
         group.add(segment);
         longestBytes = Math.max(longestBytes, segment.bytes().length);
-        boolean isShort = lanes.roundTripNs() < SHORT_ROUND_TRIP_NS;
+        boolean isShort = lanes.isShort();
         if (!shape.ordered() || (isShort && budgetBytes > BURST_BYTES / 2) || group.size() == GROUP_SEGMENTS) {
             completeNs = nowNs;
         } else if (group.size() == 1) {
@@ -47,7 +46,7 @@ final class Redundancy {
 
     /** Whether the group's parity is small enough to share a lane with a segment. */
     boolean canRide() {
-        return longestBytes <= lanes.smallSegmentBytes() / 2;
+        return longestBytes <= lanes.promptBytes() / 2;
     }
 
     /** When the group's parity must go alone. */

@@ -57,10 +57,7 @@ final class Sender {
     long poll(long nowNs) {
         lanes.expire(nowNs, stuck);
         resendStuck(nowNs);
-        int segmentBytes = Math.clamp(
-                segmenter.queuedBytes() / Math.max(1, lanes.openCount()),
-                lanes.smallSegmentBytes(),
-                Shape.MAX_SEGMENT_BYTES);
+        int segmentBytes = lanes.segmentBytes(segmenter.queuedBytes());
         long leaveBytes = segmenter.queuedBytes() - MAX_BYTES_PER_POLL;
         while (segmenter.queuedBytes() > 0) {
             if (segmenter.queuedBytes() <= leaveBytes) {
