@@ -149,7 +149,7 @@ public final class Bundle {
         lane.wire.write(Long.BYTES + 1 + receiptBytes + (payload == null ? 0 : payload.encodedBytes()), frame -> {
             frame.writeLong(number).writeBoolean(withReceipt);
             if (withReceipt) {
-                receipts.write(frame.writeLong(receiver.firstMissing()));
+                receipts.write(frame.writeLong(receiver.firstMissing()), nowNs);
             }
             if (payload != null) {
                 payload.write(frame);

@@ -14,6 +14,7 @@ final class Receipts {
     private long highest;
     private int usedLanes;
     private long unreportedBytes;
+    private long writtenNs;
     private long ripeNs = Bundle.NEVER;
     private long dueNs = Bundle.NEVER;
 
@@ -37,7 +38,7 @@ final class Receipts {
         highest = Math.max(highest, frame);
         usedLanes = Math.max(usedLanes, lane + 1);
         unreportedBytes += bytes;
-        ripeNs = Math.min(ripeNs, nowNs + waitNs / 2);
+        ripeNs = writtenNs + waitNs / 2;
         dueNs = Math.min(dueNs, unreportedBytes >= MAX_UNREPORTED_BYTES ? nowNs : nowNs + waitNs);
     }
 
@@ -55,7 +56,8 @@ final class Receipts {
         return Long.BYTES + Byte.BYTES + Short.BYTES * usedLanes;
     }
 
-    void write(ByteBuf frame) {
+    void write(ByteBuf frame, long nowNs) {
+        writtenNs = nowNs;
         frame.writeLong(highest).writeByte(usedLanes);
         for (int lane = 0; lane < usedLanes; lane++) {
             frame.writeShort((int) Math.min(TOO_FAR_BELOW, highest - lastArrived[lane]));

@@ -5,7 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which parities to send. A short link gets a copy of each segment, unless the stream is heavy. On a long link
+ * Decides which parities to send. A quiet link gets a copy of each segment, as does a short one if the budget allows. On a long link
  * bytes cost more and a few milliseconds matter less, so segments are grouped. A budget keeps parities from taking
  * capacity that a heavy stream needs.
  *
@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class Redundancy {
     static final int GROUP_SEGMENTS = 4;
     private static final long GROUP_WAIT_NS = 4_000_000;
+    private static final long QUIET_NS = 5_000_000;
     private static final double BUDGET_BYTES_PER_NS = 20e6 / 1e9;
     private static final double BURST_BYTES = BUDGET_BYTES_PER_NS * 50_000_000;
 
@@ -21,9 +22,10 @@ final class Redundancy {
     private final Lanes lanes;
     private final List<Payload> group = new ArrayList<>();
     private int longestBytes;
+    private long rideWaitNs;
     private long completeNs = Bundle.NEVER;
     private double budgetBytes;
-    private long refilledNs;
+    private long addedNs;
 
     Redundancy(Shape shape, Lanes lanes) {
         this.shape = shape;
@@ -32,12 +34,16 @@ final class Redundancy {
 
     /** Notes a segment's first sending. Call {@link #takeComplete} first. */
     void add(Payload segment, long nowNs) {
-        budgetBytes = Math.min(BURST_BYTES, budgetBytes + (nowNs - refilledNs) * BUDGET_BYTES_PER_NS);
-        refilledNs = nowNs;
+        budgetBytes = Math.min(BURST_BYTES, budgetBytes + (nowNs - addedNs) * BUDGET_BYTES_PER_NS);
+        // On a quiet link no segment is likely to follow, and waiting would only cost a wake-up at each end.
+        boolean quiet = nowNs - addedNs >= QUIET_NS;
+        rideWaitNs = quiet ? 0 : shape.copyWaitNs();
+        addedNs = nowNs;
         group.add(segment);
         longestBytes = Math.max(longestBytes, segment.bytes().length);
         boolean isShort = lanes.isShort();
-        if (!shape.ordered() || (isShort && budgetBytes > BURST_BYTES / 2) || group.size() == GROUP_SEGMENTS) {
+        boolean copies = !shape.ordered() || quiet || (isShort && budgetBytes > BURST_BYTES / 2);
+        if (copies || group.size() == GROUP_SEGMENTS) {
             completeNs = nowNs;
         } else if (group.size() == 1) {
             completeNs = nowNs + (isShort ? shape.copyWaitNs() : GROUP_WAIT_NS);
@@ -51,7 +57,7 @@ final class Redundancy {
 
     /** When the group's parity must go alone. */
     long dueNs() {
-        return group.isEmpty() ? Bundle.NEVER : completeNs + (canRide() ? shape.copyWaitNs() : 0);
+        return group.isEmpty() ? Bundle.NEVER : completeNs + (canRide() ? rideWaitNs : 0);
     }
 
     /** Ends the group if it is complete, and returns its parity if the budget allows one. */

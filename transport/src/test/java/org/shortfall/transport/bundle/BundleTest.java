@@ -76,13 +76,28 @@ class BundleTest {
     @Test
     void aCopyWaitsNoLongerThanItsLimit() {
         SimulatedLink link = warm(THRIFTY, 2 * MS);
+        // Segments and their copies take the lanes by turns, so one of these two holds up a segment.
         link.stall(3, 400 * MS);
+        link.stall(8, 400 * MS);
         for (int i = 0; i < THRIFTY.lanes(); i++) {
             link.arrivals.clear();
             link.sending.offer(Outgoing.of(List.of(new byte[100])));
             link.run(2 * MS + MS / 4);
             assertThat(link.arrivals).hasSize(1);
-            link.run(10 * MS);
+            link.run(MS);
+        }
+    }
+
+    @Test
+    void aCopyOnAQuietLinkDoesNotWait() {
+        SimulatedLink link = warm(THRIFTY, 36 * MS);
+        link.stall(3, 2000 * MS);
+        link.stall(8, 2000 * MS);
+        for (int i = 1; i <= THRIFTY.lanes(); i++) {
+            link.arrivals.clear();
+            link.sending.offer(Outgoing.of(List.of(new byte[100])));
+            link.run(18 * MS + MS / 4);
+            assertThat(link.arrivals).hasSize(1);
         }
     }
 
