@@ -15,6 +15,7 @@ import org.shortfall.cluster.ClusterFolder;
  * Times the peer links. Start {@code LinkBench CLUSTER_FOLDER NODE STEP...} on a shard's three hosts. Member 0 sends
  * to both others on a fixed schedule, and they acknowledge on the urgent channel. All send heartbeats every 5 ms.
  * A step is {@code MESSAGES_PER_S:MB_PER_S:SECONDS}; with 0 messages a second it sends that many MB at once.
+ * A fourth figure sends that many MB at once to member 2, beside the schedule.
  */
 final class LinkBench implements PeerMesh.Listener {
     private static final byte DATA = 0;
@@ -110,9 +111,8 @@ final class LinkBench implements PeerMesh.Listener {
         loop.await(() -> ownPauseNs = 0);
         long cpuNs = cpuNs();
         long startNs = System.nanoTime();
-        if (perSecond == 0) {
-            transfer((int) (bytes / TRANSFER_MESSAGE_BYTES), startNs);
-        }
+        double transferBytes = perSecond == 0 ? bytes : parts.length > 3 ? Double.parseDouble(parts[3]) * 1e6 : 0;
+        Thread.ofPlatform().start(() -> transfer((int) (transferBytes / TRANSFER_MESSAGE_BYTES), startNs));
         for (long i = 0; i < (long) perSecond * seconds; i++) {
             long dueNs = startNs + i * 1_000_000_000 / perSecond;
             LockSupport.parkNanos(dueNs - System.nanoTime());
