@@ -22,7 +22,8 @@ import org.shortfall.protocol.service.AccountRefs;
  * A shard's deterministic state machine: a front that runs {@link ShardState}, and partitions that hold the accounts.
  *
  * <p>Every method may be called from any thread and returns at once; calls from one thread take effect in order.
- * Callbacks run on one of the ledger's executors and must be quick. The ledger queues whatever it is given, so the
+ * Callbacks run on one of the ledger's executors, or a read's on its caller's thread, and must be quick.
+ * The ledger queues whatever it is given, so the
  * caller bounds what is outstanding, with {@link #whenApplied}.
  */
 public final class Ledger {

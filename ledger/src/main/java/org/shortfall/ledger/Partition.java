@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.Executor;
-import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +26,7 @@ final class Partition {
      */
     private record Step(Tag before, boolean movesMarket, BooleanSupplier advance) {}
 
-    private record Read(Tag sent, long atLeastPosition, BiConsumer<Book, Tag> reader) {}
+    private record Read(Tag sent, long atLeastPosition, Valuations.Share share, Runnable valued) {}
 
     private final Executor executor;
     private final int index;
@@ -97,25 +96,41 @@ final class Partition {
         }
     }
 
-    /** From any thread. The front had sent every step up to {@code sent} before this call. */
-    void read(Tag sent, long atLeastPosition, BiConsumer<Book, Tag> reader) {
-        executor.execute(() -> {
-            Read read = new Read(sent, atLeastPosition, reader);
-            if (!answer(read)) {
-                reads.add(read);
-            }
-        });
+    /**
+     * From any thread. The front had sent every step up to {@code sent} before this call. If the executor is idle and the
+     * work is slight, the caller does it.
+     */
+    void read(Tag sent, long atLeastPosition, Valuations.Share share, Runnable valued) {
+        Read read = new Read(sent, atLeastPosition, share, valued);
+        if (!(share.isSmall() && executor instanceof Lender lender && lender.runIfIdle(() -> takeIfQuick(read)))) {
+            executor.execute(() -> take(read));
+        }
+    }
+
+    private void takeIfQuick(Read read) {
+        if (read.share.isQuickToValue(book)) {
+            take(read);
+        } else {
+            executor.execute(() -> take(read));
+        }
+    }
+
+    private void take(Read read) {
+        if (!answer(read)) {
+            reads.add(read);
+        }
     }
 
     private boolean answer(Read read) {
         Step next = nextStep();
         if (next == null) {
-            read.reader.accept(book, read.sent.position() > received.position() ? read.sent : received);
+            read.share.value(book, read.sent.position() > received.position() ? read.sent : received);
         } else if (next.before.position() >= read.atLeastPosition) {
-            read.reader.accept(book, next.before);
+            read.share.value(book, next.before);
         } else {
             return false;
         }
+        read.valued.run();
         return true;
     }
 

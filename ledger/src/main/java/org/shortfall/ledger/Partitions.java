@@ -3,7 +3,6 @@ package org.shortfall.ledger;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -18,6 +17,10 @@ import org.shortfall.model.Tag;
 final class Partitions {
     /** With this many, the partitions had better start than wait for the rest. */
     private static final int MOST_INPUTS_HELD = 1024;
+
+    private interface Asker {
+        void ask(Partition partition, Valuations.Share share, Runnable valued);
+    }
 
     private final Executor front;
     private final List<Partition> all;
@@ -104,19 +107,18 @@ final class Partitions {
                 names,
                 accounts,
                 done,
-                (partition, reader) -> partition.submit(now, now, false, book -> reader.accept(book, now)));
+                (partition, share, valued) -> partition.submit(now, now, false, book -> {
+                    share.value(book, now);
+                    valued.run();
+                }));
     }
 
     /** From any thread, which has seen {@code known} as {@link #sent}. */
     void read(Names names, int[] accounts, Tag known, long atLeastPosition, Consumer<? super Valuations> done) {
-        ask(names, accounts, done, (partition, reader) -> partition.read(known, atLeastPosition, reader));
+        ask(names, accounts, done, (partition, share, valued) -> partition.read(known, atLeastPosition, share, valued));
     }
 
-    private void ask(
-            Names names,
-            int[] accounts,
-            Consumer<? super Valuations> done,
-            BiConsumer<Partition, BiConsumer<Book, Tag>> send) {
+    private void ask(Names names, int[] accounts, Consumer<? super Valuations> done, Asker asker) {
         Valuations values = new Valuations(names, accounts, this);
         int asked = 0;
         for (int index = 0; index < count; index++) {
@@ -130,10 +132,7 @@ final class Partitions {
         for (int index = 0; index < count; index++) {
             Valuations.Share share = values.share(index);
             if (share.size() > 0) {
-                send.accept(all.get(index), (book, tag) -> {
-                    share.value(book, tag);
-                    arrive.run();
-                });
+                asker.ask(all.get(index), share, arrive);
             }
         }
     }

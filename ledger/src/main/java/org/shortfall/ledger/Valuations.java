@@ -81,6 +81,9 @@ public final class Valuations extends AbstractList<@Nullable Valuation> implemen
         /** A busy account has many rows in a batch. This many accounts are remembered, so as to value it once. */
         private static final int RECENT = 32;
 
+        /** Valuing this many accounts costs about as much as waking their partition. */
+        private static final int FEW = 32;
+
         private final int[] rows;
         private final int[] locals;
         private int size;
@@ -94,6 +97,19 @@ public final class Valuations extends AbstractList<@Nullable Valuation> implemen
 
         int size() {
             return size;
+        }
+
+        boolean isSmall() {
+            return size <= FEW;
+        }
+
+        boolean isQuickToValue(Book book) {
+            for (int i = 0; i < size; i++) {
+                if (book.hasAccount(locals[i]) && !book.isQuickToValue(locals[i])) {
+                    return false;
+                }
+            }
+            return true;
         }
 
         /** On the partition's executor. Rows of accounts that the book lacks are dropped. */

@@ -24,6 +24,7 @@ public final class Rig implements LedgerListener {
     int breaks;
     private final List<Queue<Runnable>> queues = new ArrayList<>();
     private final Random random;
+    private boolean stepping;
 
     /** Keeps a snapshot, and takes its chunks at once unless it is stalled. */
     public static final class Saved implements SnapshotSink {
@@ -75,7 +76,21 @@ public final class Rig implements LedgerListener {
     private Executor executor() {
         Queue<Runnable> queue = new ArrayDeque<>();
         queues.add(queue);
-        return queue::add;
+        return new Lender() {
+            @Override
+            public void execute(Runnable task) {
+                queue.add(task);
+            }
+
+            @Override
+            public boolean runIfIdle(Runnable task) {
+                boolean idle = queue.isEmpty() && !stepping;
+                if (idle) {
+                    task.run();
+                }
+                return idle;
+            }
+        };
     }
 
     /** Runs one task, if there is any. */
@@ -85,7 +100,9 @@ public final class Rig implements LedgerListener {
         if (busy.isEmpty()) {
             return false;
         }
+        stepping = true;
         busy.get(random.nextInt(busy.size())).remove().run();
+        stepping = false;
         return true;
     }
 

@@ -7,6 +7,7 @@ import static org.shortfall.ledger.Inputs.stock;
 import static org.shortfall.model.Decimals.ONE;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -14,6 +15,7 @@ import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Tick;
 import org.shortfall.protocol.Epoch;
 import org.shortfall.protocol.Marks;
+import org.shortfall.protocol.Records;
 
 class StreamTest {
     private final Rig rig = new Rig(2, 1);
@@ -71,6 +73,29 @@ class StreamTest {
 
         assertThat(after(1)).isNull();
         assertThat(after(2)).hasSize(epochs - 2);
+    }
+
+    @Test
+    void theCallerOfAReadValuesOnlyAFewAccountsThatAreAtHand() {
+        define(200);
+        rig.apply(epoch(0, 10, 1));
+        assertThat(isAnsweredOnTheSpot(List.of("A0", "nobody", "A1"))).isTrue();
+        assertThat(isAnsweredOnTheSpot(Collections.nCopies(100, "A0"))).isFalse();
+
+        rig.ledger.apply(Rig.bytes(new Records(1, List.of(new Tick("ACME", 20 * ONE, 2)))));
+        rig.settle();
+        assertThat(isAnsweredOnTheSpot(List.of("A0")))
+                .as("with a mark still to apply")
+                .isFalse();
+    }
+
+    private boolean isAnsweredOnTheSpot(List<String> accounts) {
+        List<Valuation> answers = new ArrayList<>();
+        rig.ledger.read(accounts, 0, answers::addAll);
+        boolean onTheSpot = !answers.isEmpty();
+        rig.settle();
+        assertThat(answers).hasSameSizeAs(accounts);
+        return onTheSpot;
     }
 
     @Test

@@ -233,6 +233,11 @@ public final class Book {
         return engine.value(account, account(account), into, row);
     }
 
+    /** Whether this defined account's value is at hand, and takes no work that grows with its size or the book's. */
+    public boolean isQuickToValue(int account) {
+        return engine.isQuickToValue(account);
+    }
+
     /** Reads ahead what valuing the first {@code count} of these defined accounts will need. It only makes that faster. */
     public void prefetchValues(int[] valued, int count) {
         prefetcher.fetchValues(valued, count, engine);

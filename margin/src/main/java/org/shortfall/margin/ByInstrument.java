@@ -118,6 +118,10 @@ final class ByInstrument {
         moved.set(instrument);
     }
 
+    boolean hasMarksToApply() {
+        return !moved.isEmpty();
+    }
+
     /** Brings the totals to the latest marks. */
     void applyMarks() {
         if (moved.isEmpty()) {

@@ -179,6 +179,11 @@ final class Engine {
         return upToDate(account, state).value(visibleTotals(), latestMarks, into, row);
     }
 
+    boolean isQuickToValue(int account) {
+        Exposure exposure = exposures[account];
+        return exposure != null && !exposure.hasSetAside() && !index.hasMarksToApply();
+    }
+
     long touchValue(int account) {
         Exposure exposure = exposures[account];
         return exposure == null ? 0 : exposure.touchValue();

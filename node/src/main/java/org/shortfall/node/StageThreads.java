@@ -5,8 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -16,7 +14,7 @@ import org.shortfall.replica.Stages;
 final class StageThreads implements AutoCloseable {
     private final String node;
     private final Consumer<Throwable> onFailure;
-    private final List<ExecutorService> threads = new ArrayList<>();
+    private final List<StageThread> threads = new ArrayList<>();
     private final List<Timing> timings = new CopyOnWriteArrayList<>();
     private volatile boolean stopped;
 
@@ -62,26 +60,30 @@ final class StageThreads implements AutoCloseable {
     @Override
     public void close() {
         stopped = true;
-        threads.forEach(ExecutorService::close);
+        threads.forEach(StageThread::close);
     }
 
     private Executor thread(String stage) {
-        ExecutorService thread = Executors.newSingleThreadExecutor(
-                Thread.ofPlatform().daemon().name(node + "-" + stage).factory());
+        StageThread thread = new StageThread(node + "-" + stage, timedRunner(stage.replaceFirst("-.*", "")));
         threads.add(thread);
-        return guarded(stage.replaceFirst("-.*", ""), thread);
+        return thread;
     }
 
-    private Executor guarded(String kind, Executor executor) {
+    private Consumer<Runnable> timedRunner(String kind) {
         LongestTask longest = new LongestTask(System.nanoTime());
         timings.add(new Timing("longest_" + kind + "_task_us", longest));
         return task -> {
+            long startedNs = System.nanoTime();
+            run(task);
+            longest.note(startedNs, System.nanoTime());
+        };
+    }
+
+    private Executor guarded(String kind, Executor executor) {
+        Consumer<Runnable> runner = timedRunner(kind);
+        return task -> {
             try {
-                executor.execute(() -> {
-                    long startedNs = System.nanoTime();
-                    run(task);
-                    longest.note(startedNs, System.nanoTime());
-                });
+                executor.execute(() -> runner.accept(task));
             } catch (RejectedExecutionException e) {
                 if (!stopped) {
                     throw e;

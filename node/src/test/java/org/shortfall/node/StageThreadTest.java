@@ -1,0 +1,61 @@
+package org.shortfall.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class StageThreadTest {
+    private static final int CALLERS = 4;
+    private static final int TASKS_EACH = 10_000;
+
+    private final StageThread stage = new StageThread("stage", Runnable::run);
+
+    @Test
+    void queuedAndBorrowedTasksRunOneAtATimeAndInEachCallersOrder() throws InterruptedException {
+        List<Integer> unguarded = new ArrayList<>();
+        List<Thread> callers = IntStream.range(0, CALLERS)
+                .mapToObj(caller -> Thread.ofPlatform().start(() -> {
+                    for (int i = 0; i < TASKS_EACH; i++) {
+                        int number = i * CALLERS + caller;
+                        Runnable task = () -> unguarded.add(number);
+                        if (i % 100 == 0 || !stage.runIfIdle(task)) {
+                            stage.execute(task);
+                            LockSupport.parkNanos(1);
+                        }
+                    }
+                }))
+                .toList();
+        for (Thread caller : callers) {
+            caller.join();
+        }
+        stage.close();
+
+        assertThat(unguarded).hasSize(CALLERS * TASKS_EACH);
+        IntStream.range(0, CALLERS)
+                .forEach(caller -> assertThat(unguarded.stream()
+                                .filter(n -> n % CALLERS == caller)
+                                .toList())
+                        .isSorted());
+    }
+
+    @Test
+    void aTaskQueuedDuringABorrowedTurnRunsAfterItOnTheStagesThread() {
+        CompletableFuture<String> ranOn = new CompletableFuture<>();
+
+        assertThat(stage.runIfIdle(() -> {
+                    stage.execute(() -> ranOn.complete(Thread.currentThread().getName()));
+                    assertThat(stage.runIfIdle(() -> {})).isFalse();
+                    assertThat(ranOn).isNotDone();
+                }))
+                .isTrue();
+
+        assertThat(ranOn.join()).isEqualTo("stage");
+        stage.close();
+        assertThat(stage.runIfIdle(() -> {})).isFalse();
+    }
+}
