@@ -24,6 +24,7 @@ import org.shortfall.protocol.UnknownFormatException;
 public final class ShardState {
     final Sections sections;
     final Actions actions;
+    private final Postings fills = new Postings(Postings.Type.FILLS, 0);
     private final Effects effects;
     private final Ticks ticks;
     private final PostingsApplier postingsApplier;
@@ -76,7 +77,7 @@ public final class ShardState {
     Verdicts judge(ByteBuffer bytes) {
         Body body;
         try {
-            body = Body.decode(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
+            body = Body.decode(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining(), fills);
         } catch (UnknownFormatException e) {
             throw new IllegalStateException(
                     "the journal after position " + tag().position()

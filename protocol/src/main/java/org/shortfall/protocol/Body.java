@@ -27,22 +27,27 @@ public sealed interface Body permits Postings, Records, Epoch {
     }
 
     static Body decode(byte[] bytes) {
-        return decode(bytes, 0, bytes.length);
+        return decode(bytes, 0, bytes.length, new Postings(Postings.Type.FILLS, 0));
     }
 
-    static Body decode(byte[] bytes, int offset, int length) {
+    /** A body of fills is {@code spareFills} itself, overwritten, so that a steady reader makes no garbage. */
+    static Body decode(byte[] bytes, int offset, int length, Postings spareFills) {
         ByteReader in = new ByteReader(bytes, offset, length);
-        Body body = read(in);
+        Body body = read(in, spareFills);
         in.expectEnd();
         return body;
     }
 
     /** Reads one body and checks its values against the stated limits. */
     static Body read(ByteReader in) {
+        return read(in, new Postings(Postings.Type.FILLS, 0));
+    }
+
+    private static Body read(ByteReader in, Postings spareFills) {
         int code = in.u8();
         return switch (code) {
-            case FILLS -> PostingsCodec.read(Postings.Type.FILLS, in);
-            case OPENING_POSITIONS -> PostingsCodec.read(Postings.Type.OPENING_POSITIONS, in);
+            case FILLS -> PostingsCodec.read(spareFills, in);
+            case OPENING_POSITIONS -> PostingsCodec.read(new Postings(Postings.Type.OPENING_POSITIONS, 0), in);
             case RECORDS -> Records.read(in);
             case EPOCH -> Epoch.read(in);
             default -> throw new UnknownFormatException("a body has the unknown code " + code);

@@ -140,9 +140,21 @@ public final class Postings implements Body {
         return row;
     }
 
+    /** Makes room for a decoder, which sets every field of every row. */
+    void reset(int rows) {
+        clear();
+        if (rows > quantities.length) {
+            resize(rows);
+        }
+        size = rows;
+    }
+
     private void grow() {
         Limits.whole("the number of rows in a batch", size + 1L, 0, MAX_ROWS);
-        int capacity = Math.clamp(2L * size, 8, MAX_ROWS);
+        resize(Math.clamp(2L * size, 8, MAX_ROWS));
+    }
+
+    private void resize(int capacity) {
         Arrays.setAll(refs, space -> Arrays.copyOf(refs[space], capacity));
         sequences = Arrays.copyOf(sequences, capacity);
         quantities = Arrays.copyOf(quantities, capacity);

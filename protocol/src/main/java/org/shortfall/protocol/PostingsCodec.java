@@ -28,10 +28,10 @@ final class PostingsCodec {
         }
     }
 
-    static Postings read(Postings.Type type, ByteReader in) {
+    static Postings read(Postings postings, ByteReader in) {
+        Postings.Type type = postings.type();
         int rows = in.count("the number of rows in a batch", Postings.MAX_ROWS);
-        Postings postings = new Postings(type, rows);
-        postings.size = rows;
+        postings.reset(rows);
         for (int i = in.count("the number of names in a batch", MAX_LITERALS); i > 0; i--) {
             postings.addLiteral(Limits.optionalName("a name", in.string()));
         }

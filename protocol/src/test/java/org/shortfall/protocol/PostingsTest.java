@@ -35,7 +35,8 @@ class PostingsTest {
     @Test
     void valuesAtTheLimitsRoundTrip() {
         SplittableRandom random = new SplittableRandom(1);
-        for (int rows : List.of(0, 1, 2, 63, 500, Postings.MAX_ROWS)) {
+        Postings reused = new Postings(Postings.Type.FILLS, 0);
+        for (int rows : List.of(0, 1, 2, 63, 500, Postings.MAX_ROWS, 7, 0)) {
             Postings fills = new Postings(Postings.Type.FILLS, 0);
             for (int row = 0; row < rows; row++) {
                 fills.addFill(
@@ -49,6 +50,8 @@ class PostingsTest {
                         random.nextLong());
             }
             assertSameRows((Postings) Body.decode(fills.encode()), fills);
+            byte[] bytes = fills.encode();
+            assertSameRows((Postings) Body.decode(bytes, 0, bytes.length, reused), fills);
         }
     }
 
