@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntConsumer;
-import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Decimals;
@@ -184,10 +183,10 @@ public final class Book {
     /** Every lot of these instruments that is not zero, by account, instrument and book. It searches each account. */
     public List<Holder> holders(BitSet among) {
         List<Holder> holders = new ArrayList<>();
-        IntPredicate isChosen = among::get;
+        InstrumentFilter chosen = new InstrumentFilter(among);
         defined.stream()
                 .forEach(account ->
-                        account(account).lots.among(isChosen).forEach(lot -> holders.add(new Holder(account, lot))));
+                        account(account).lots.among(chosen).forEach(lot -> holders.add(new Holder(account, lot))));
         return holders;
     }
 

@@ -83,9 +83,9 @@ final class Classes extends Records {
         reads.add(gains, LAST_POINT);
     }
 
-    /** Reads what a tick will need. */
+    /** Reads what a tick will need beyond {@link #touch}. */
     long touchMoving() {
-        return gains[LAST_POINT] + oldGains[LAST_POINT] + moving.data.length;
+        return moving.isEmpty() ? 0 : gains[LAST_POINT] + oldGains[LAST_POINT] + moving.data[0] + underlying.feed();
     }
 
     /** Reads what {@link #moveMinimums} will need. */

@@ -42,12 +42,15 @@ final class Entries extends Table {
             if (otherIn(slots) != NO_SLOT) {
                 index.classes(head).expectClass(otherIn(slots), reads);
             }
-        } else if (inClass(instrument)
-                && !index.instruments().terms(head).kind().isOption()) {
-            index.classLongs(instrument).expectRecord(otherIn(slots), reads);
-            index.classes(head).expectClass(classSlot(head), reads);
         } else if (!inClass(instrument)) {
-            index.shortOptions(head).expectRecord(otherIn(slots), reads);
+            if (index.withShortOptions.get(head)) {
+                index.shortOptions(head).expectRecord(otherIn(slots), reads);
+            }
+        } else if (index.withClasses.get(head)) {
+            index.classes(head).expectClass(classSlot(head), reads);
+            if (index.isHeldLongInClasses(instrument)) {
+                index.classLongs(instrument).expectRecord(otherIn(slots), reads);
+            }
         }
     }
 
@@ -143,8 +146,9 @@ final class Entries extends Table {
         classes.setOption(slot, index.instruments().scenarios(option), mark, 0, units, index.totals());
     }
 
+    /** An option heads no class here, and its other slot means something else. */
     private int classSlot(int underlying) {
-        return otherIn(slotsOf(underlying));
+        return index.instruments().terms(underlying).kind().isOption() ? NO_SLOT : otherIn(slotsOf(underlying));
     }
 
     /** Returns the class's slot, which is free again if that was its last option. */

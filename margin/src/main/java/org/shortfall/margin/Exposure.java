@@ -3,6 +3,7 @@ package org.shortfall.margin;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -254,8 +255,9 @@ final class Exposure {
     }
 
     private List<Lot> lotsOf(List<Integer> families) {
-        return state.lots.among(
-                instrument -> families.contains(instruments.terms(instrument).head(instrument)));
+        BitSet chosen = new BitSet();
+        families.forEach(family -> members(family).forEachInt(chosen::set));
+        return state.lots.among(new InstrumentFilter(chosen));
     }
 
     /** An option belongs to its underlying's family, even if there are options on it. */

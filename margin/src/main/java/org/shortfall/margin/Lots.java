@@ -8,7 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.IntPredicate;
+import java.util.function.IntConsumer;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -132,6 +132,10 @@ final class Lots extends Table {
 
     /** By instrument and then book. */
     void forEachInOrder(Visitor visitor) {
+        inOrder(at -> visit(at, visitor));
+    }
+
+    private void inOrder(IntConsumer indexes) {
         long[] keys = new long[size() + 1];
         int count = 0;
         for (int at = 0; at < pairs.length; at += 2) {
@@ -140,38 +144,40 @@ final class Lots extends Table {
         }
         Arrays.sort(keys, 0, count);
         for (int i = 0; i < count; i++) {
-            visit(find(keys[i]), visitor);
+            indexes.accept(find(keys[i]));
         }
     }
 
     /** Those that are not zero, by instrument and then book. */
     List<Lot> all() {
         List<Lot> found = new ArrayList<>(size());
-        forEachInOrder((instrument, book, _, quantity) -> collect(instrument, book, quantity, found));
+        inOrder(at -> collect(at, found));
         return found;
     }
 
     /** Those of the chosen instruments that are not zero, by instrument and then book. */
-    List<Lot> among(IntPredicate instruments) {
+    List<Lot> among(InstrumentFilter instruments) {
+        own();
         List<Lot> found = new ArrayList<>(0);
-        forEach((instrument, book, _, quantity) -> {
-            if (instruments.test(instrument)) {
-                collect(instrument, book, quantity, found);
+        for (int at = 0; at < pairs.length; at += 2) {
+            // A vacancy's instrument is -1.
+            if (instruments.has(instrumentIn(pairs[at]))) {
+                collect(at, found);
             }
-        });
+        }
         found.sort(ORDER);
         return found;
     }
 
-    private void collect(int instrument, int book, long quantity, List<Lot> found) {
-        if (quantity != 0) {
-            found.add(new Lot(instrument, book, exact(instrument, book, quantity)));
+    private void collect(int at, List<Lot> found) {
+        if (pairs[at + 1] != 0) {
+            found.add(new Lot(instrumentIn(pairs[at]), bookIn(pairs[at]), exact(pairs[at], pairs[at + 1])));
         }
     }
 
     private void visit(int at, Visitor visitor) {
         long key = pairs[at];
-        visitor.lot((int) (key >>> 32) - 1, (int) key >>> 1, (key & OPENED) != 0, pairs[at + 1]);
+        visitor.lot(instrumentIn(key), bookIn(key), (key & OPENED) != 0, pairs[at + 1]);
     }
 
     /** Makes the table this account's alone, and brings it up to date. */
@@ -227,6 +233,14 @@ final class Lots extends Table {
         return quantity == WIDE
                 ? Objects.requireNonNull(Objects.requireNonNull(wideQuantities).get(key & ~OPENED))
                 : BigInteger.valueOf(quantity);
+    }
+
+    private static int instrumentIn(long key) {
+        return (int) (key >>> 32) - 1;
+    }
+
+    private static int bookIn(long key) {
+        return (int) key >>> 1;
     }
 
     private static long key(int instrument, int book) {

@@ -72,6 +72,9 @@ final class MarkBatch {
             read += index.positions(ids[i]).touch();
         }
         for (int i = 0; i < count; i++) {
+            read += index.positions(ids[i]).data.length;
+        }
+        for (int i = 0; i < count; i++) {
             read += index.positions(ids[i]).touchTerms();
         }
         for (int i = 0; i < count; i++) {
@@ -142,6 +145,9 @@ final class MarkBatch {
         int[] ids = classes.instruments;
         int count = classes.count;
         long read = 0;
+        for (int i = 0; i < count; i++) {
+            read += index.classes(ids[i]).touch();
+        }
         for (int i = 0; i < count; i++) {
             read += index.classes(ids[i]).touchMoving();
         }

@@ -14,7 +14,11 @@ final class Positions extends Quantities {
     static final int COLUMNS = 4;
 
     private final Terms terms;
-    private final boolean hasScenarios;
+    // Most lists of a wide book are an option's, and short. These spare them a wait for the terms.
+    private final int multiplier;
+    private final boolean isOption;
+    private final boolean joinsClass;
+    private boolean mayBeConcentrated;
     private long mark;
     private long largestQuantity;
 
@@ -26,7 +30,9 @@ final class Positions extends Quantities {
 
     Positions(Terms terms, boolean hasScenarios, long mark) {
         this.terms = terms;
-        this.hasScenarios = hasScenarios;
+        multiplier = Math.toIntExact(terms.multiplier());
+        isOption = terms.kind().isOption();
+        joinsClass = isOption && Rules.joinsClass(Method.PORTFOLIO, hasScenarios);
         setMark(mark);
     }
 
@@ -58,7 +64,7 @@ final class Positions extends Quantities {
 
     /** Reads what a tick needs beyond {@link #touch}. */
     long touchTerms() {
-        return data.length + terms.multiplier() + terms.feed();
+        return isOption ? 0 : terms.liquidQuantity() + terms.feed();
     }
 
     void set(int slot, int sleeve, Method method, long quantity, Totals totals) {
@@ -66,6 +72,7 @@ final class Positions extends Quantities {
         put(slot, 2 * sleeve + (method == Method.PORTFOLIO ? 1 : 0), quantity);
         count(data[slot], 1, totals);
         largestQuantity = Math.max(largestQuantity, Math.abs(quantity));
+        mayBeConcentrated |= unitsBeyondLiquid(quantity) > 0;
     }
 
     /** {@code scratch} has room for {@link #COLUMNS}. */
@@ -79,14 +86,14 @@ final class Positions extends Quantities {
         for (int column = 0; column < COLUMNS; column++) {
             long change = chargeEach(column) - scratch[column];
             largestChange = Math.max(largestChange, Math.abs(change));
-            scratch[column] = (isShort(column) ? -change : change) * terms.multiplier();
+            scratch[column] = (isShort(column) ? -change : change) * multiplier;
         }
-        if (!totals.reserve((double) largestChange * terms.multiplier() * largestQuantity)) {
+        if (!totals.reserve((double) largestChange * multiplier * largestQuantity)) {
             moveWithChecks(oldMark, newMark, totals);
             return;
         }
-        addToAll((mark - oldMark) * terms.multiplier(), scratch, totals.cells());
-        if (largestQuantity * terms.multiplier() > terms.liquidQuantity()) {
+        addToAll((mark - oldMark) * multiplier, scratch, totals.cells());
+        if (mayBeConcentrated) {
             moveConcentration(
                     Rules.concentrationCharge(terms, mark) - Rules.concentrationCharge(terms, oldMark), totals);
         }
@@ -137,7 +144,7 @@ final class Positions extends Quantities {
         }
         int sleeve = sleeveIn(record);
         int requirement = Totals.requirementCell(sleeve);
-        totals.add(Totals.equityCell(sleeve), sign * quantity * terms.multiplier(), mark);
+        totals.add(Totals.equityCell(sleeve), sign * quantity * multiplier, mark);
         totals.add(
                 requirement, sign * Math.abs(quantity) * Rules.chargesPerContract(terms), chargeEach(column(record)));
         long beyond = unitsBeyondLiquid(quantity);
@@ -147,7 +154,7 @@ final class Positions extends Quantities {
     }
 
     private long unitsBeyondLiquid(long quantity) {
-        return Math.abs(quantity) * terms.multiplier() - terms.liquidQuantity();
+        return Math.abs(quantity) * multiplier - terms.liquidQuantity();
     }
 
     /** The method's bit above the sign's. */
@@ -172,18 +179,15 @@ final class Positions extends Quantities {
     /** A short option's charge, and any option's in a class, is not counted here. */
     private void setMark(long newMark) {
         mark = newMark;
-        boolean isOption = terms.kind().isOption();
-        rulesLong = Rules.longCharge(terms, mark);
+        rulesLong = isOption ? Rules.longOptionCharge(mark) : Rules.longCharge(terms, mark);
         rulesShort = isOption ? 0 : Rules.shortCharge(terms, mark);
-        if (terms.kind() == Kind.STOCK) {
+        portfolioLong = joinsClass ? 0 : rulesLong;
+        portfolioShort = rulesShort;
+        if (!isOption && terms.kind() == Kind.STOCK) {
             long down = Rules.stockGain(terms.rates(), mark, 0);
             long up = Rules.stockGain(terms.rates(), mark, Scenarios.POINTS - 1);
             portfolioLong = -Math.min(down, up);
             portfolioShort = Math.max(down, up);
-        } else {
-            boolean inClass = isOption && Rules.joinsClass(Method.PORTFOLIO, hasScenarios);
-            portfolioLong = inClass ? 0 : rulesLong;
-            portfolioShort = rulesShort;
         }
     }
 }

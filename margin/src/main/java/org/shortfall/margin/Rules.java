@@ -50,8 +50,12 @@ final class Rules {
         return switch (terms.kind()) {
             case STOCK, BOND, FX -> share(terms.rates().longRate(), mark);
             case FUTURE -> terms.contractMargin();
-            case CALL, PUT -> Math.max(0, mark);
+            case CALL, PUT -> longOptionCharge(mark);
         };
+    }
+
+    static long longOptionCharge(long mark) {
+        return Math.max(0, mark);
     }
 
     /** For anything but an option: see {@link #shortOptionCharge}. */

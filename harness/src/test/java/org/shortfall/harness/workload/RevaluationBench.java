@@ -27,6 +27,7 @@ public final class RevaluationBench {
     private static final int PARTITIONS = Integer.getInteger("partitions", 4);
     private static final long EPOCH_NS = Integer.getInteger("epochMs", 10) * 1_000_000L;
     private static final int FILLS_PER_S = Integer.getInteger("fills", 400_000);
+    private static final int TICKS_PER_S = Integer.getInteger("ticks", 1_500_000);
     /** A node answers the fills that it received itself: one in three. */
     private static final int ANSWER_EVERY = Integer.getInteger("answerEvery", 3);
 
@@ -47,7 +48,7 @@ public final class RevaluationBench {
     }
 
     private final Workload workload = new Workload(new BookShape(1, 1, WIDE));
-    private final Schedule schedule = new Schedule(1, DAY, true, 2, 2, List.of(new Load(FILLS_PER_S, 1_500_000, 0)));
+    private final Schedule schedule = new Schedule(1, DAY, true, 2, 2, List.of(new Load(FILLS_PER_S, TICKS_PER_S, 0)));
     private final int epochs = (int) (schedule.endNs() / EPOCH_NS);
     // The first half warms up. A crash takes the first half of the last second.
     private final int firstMeasured = DAY == Day.CRASH ? epochs * 3 / 4 : epochs / 2;
