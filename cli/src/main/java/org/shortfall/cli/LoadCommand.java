@@ -72,7 +72,6 @@ final class LoadCommand extends Subcommand {
     private @Nullable ZoneId timeZone;
 
     private List<Instrument> defined = List.of();
-    private long waitingRows;
 
     @Override
     void run() throws IOException {
@@ -115,7 +114,7 @@ final class LoadCommand extends Subcommand {
                 throw new InvalidInputException("nothing was loaded from " + path + ": " + e.getMessage());
             }
             requireNone(check.badRows(), "nothing was loaded from " + path + ", which has");
-            report(file, send(cluster, file, check));
+            report(file, check, send(cluster, file, check));
         }
     }
 
@@ -159,7 +158,6 @@ final class LoadCommand extends Subcommand {
                         (input, line) -> {
                             if (round.test(input)) {
                                 upload.add(input, line);
-                                waitingRows += check.waits(input) ? 1 : 0;
                             }
                         },
                         changed);
@@ -183,7 +181,7 @@ final class LoadCommand extends Subcommand {
                 .forEach(row -> action.accept(row.getValue(), row.getKey()));
     }
 
-    private void report(InputFile file, Upload upload) {
+    private void report(InputFile file, FileCheck check, Upload upload) {
         out().printf(
                         Locale.ROOT,
                         "%s: %,d saved, %,d duplicate, %,d conflict, %,d refused%n",
@@ -201,8 +199,8 @@ final class LoadCommand extends Subcommand {
         if (!file.ignoredColumns().isEmpty()) {
             err().println(TextTable.printable("Columns not used: " + String.join(", ", file.ignoredColumns())));
         }
-        if (waitingRows > 0) {
-            err().println("Rows that wait in suspense for an undefined instrument: " + waitingRows);
+        if (check.waitingRows() > 0) {
+            err().println("Rows that wait in suspense for an undefined instrument: " + check.waitingRows());
         }
         requireNone(upload.unsaved(), path + " was loaded, except for");
     }

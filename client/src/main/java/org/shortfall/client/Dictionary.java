@@ -5,6 +5,7 @@ import java.util.List;
 import org.shortfall.model.Fill;
 import org.shortfall.model.Input;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.OpeningPosition;
 import org.shortfall.protocol.NameSpace;
 import org.shortfall.protocol.wire.Wire;
 
@@ -66,6 +67,9 @@ final class Dictionary {
             if (inputs.get(i) instanceof Fill fill) {
                 accountHashes[count] = fill.account().hashCode();
                 instrumentHashes[count++] = fill.instrument().hashCode();
+            } else if (inputs.get(i) instanceof OpeningPosition position) {
+                accountHashes[count] = position.account().hashCode();
+                instrumentHashes[count++] = position.instrument().hashCode();
             }
         }
         tables[NameSpace.ACCOUNT.index()].fetch(accountHashes, count);

@@ -23,7 +23,7 @@ final class CsvRecords implements AutoCloseable {
             CsvFactory.builder().enable(CsvParser.Feature.TRIM_SPACES).build();
 
     private final CsvParser parser;
-    private final List<String> cells = new ArrayList<>();
+    private List<String> cells = List.of();
     private int line = 1;
     private boolean broken;
 
@@ -45,7 +45,7 @@ final class CsvRecords implements AutoCloseable {
         }
     }
 
-    /** The next record, valid until the next call, or null at the end. A failure is the end. */
+    /** The next record, or null at the end. A failure is the end. */
     @Nullable
     List<String> next() {
         try {
@@ -77,7 +77,7 @@ final class CsvRecords implements AutoCloseable {
 
     private boolean readCells() throws IOException {
         line = parser.currentLocation().getLineNr();
-        cells.clear();
+        cells = new ArrayList<>(cells.size());
         boolean filled = false;
         while (parser.nextToken() == JsonToken.VALUE_STRING) {
             String cell = trim(parser.getText());

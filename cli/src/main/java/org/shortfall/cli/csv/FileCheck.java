@@ -2,11 +2,9 @@ package org.shortfall.cli.csv;
 
 import java.math.BigDecimal;
 import java.util.Collection;
-import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 import org.shortfall.model.Account;
-import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.rows.RowKind;
@@ -21,7 +19,7 @@ public final class FileCheck {
     private BigDecimal cashSoFar = BigDecimal.ZERO;
     private final BadRows badRows = new BadRows();
     private long rows;
-    private References references = new References(List.of());
+    private long waitingRows;
 
     private FileCheck() {}
 
@@ -54,13 +52,13 @@ public final class FileCheck {
         return rows;
     }
 
-    /** Whether the row names an instrument or a currency that is not defined yet. */
-    public boolean waits(Input input) {
-        return references.waits(input);
+    /** How many rows name an instrument or a currency that is not defined yet. */
+    public long waitingRows() {
+        return waitingRows;
     }
 
     private void run(InputFile file, Collection<Instrument> defined, LongConsumer progress, int keyPasses) {
-        references = new References(defined);
+        References references = new References(defined);
         if (file.kind() == RowKind.INSTRUMENTS) {
             file.forEach((input, _) -> references.define((Instrument) input), new BadRows());
         }
@@ -70,6 +68,7 @@ public final class FileCheck {
                     progress.accept(++rows);
                     firstShare.add(input);
                     references.check(input);
+                    waitingRows += references.waits(input) ? 1 : 0;
                     if (input instanceof Account account) {
                         requireAnAccount(account);
                     }

@@ -8,8 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import org.shortfall.model.Input;
@@ -18,6 +16,8 @@ import org.shortfall.model.rows.RowKind;
 
 /** A CSV file as inputs. It holds no rows: each pass reads the file again. */
 public final class InputFile {
+    private static final int BATCH_ROWS = 4096;
+
     private final Path path;
     private final RowKind kind;
     private final Header header;
@@ -41,16 +41,15 @@ public final class InputFile {
 
     /** Passes on each row with its line. A row that can't be read, or that the consumer refuses, is a bad row. */
     public void forEach(ObjIntConsumer<Input> consumer, BadRows badRows) {
-        try (CsvRecords records = new CsvRecords(path, header.separator())) {
-            for (Batch batch = readBatch(records); !batch.isEmpty(); ) {
-                // Parsing is half the work, so the next batch is read while this one is used.
-                CompletableFuture<Batch> ahead = CompletableFuture.supplyAsync(() -> readBatch(records));
-                try {
-                    batch.passOn(consumer, badRows);
-                } finally {
-                    batch = await(ahead);
-                }
-            }
+        // Splitting the text, reading the cells and using the rows take about as long each, so each has a thread.
+        try (CsvRecords records = new CsvRecords(path, header.separator());
+                Ahead<Cells> cells = new Ahead<>(() -> split(records));
+                Ahead<Batch> batches = new Ahead<>(() -> read(cells.get()))) {
+            Batch batch;
+            do {
+                batch = batches.get();
+                batch.passOn(consumer, badRows);
+            } while (!batch.isLast);
         }
     }
 
@@ -86,16 +85,13 @@ public final class InputFile {
         return numbers.needAnotherReading() || dates.needAnotherReading();
     }
 
-    private Batch readBatch(CsvRecords records) {
-        Batch batch = new Batch();
+    private Cells split(CsvRecords records) {
+        Cells batch = new Cells();
         try {
-            for (List<String> cells; !batch.isFull() && (cells = records.next()) != null; ) {
-                try {
-                    if (records.line() > header.line()) {
-                        batch.add(kind.read(new Row(cells, header, numbers, dates, nowNs)), records.line());
-                    }
-                } catch (InvalidInputException e) {
-                    batch.problems.put(records.line(), String.valueOf(e.getMessage()));
+            for (List<String> cells; batch.rows.size() < BATCH_ROWS && (cells = records.next()) != null; ) {
+                if (records.line() > header.line()) {
+                    batch.lines[batch.rows.size()] = records.line();
+                    batch.rows.add(cells);
                 }
             }
         } catch (CsvRecords.Malformed e) {
@@ -104,27 +100,33 @@ public final class InputFile {
         return batch;
     }
 
-    private static Batch await(CompletableFuture<Batch> batch) {
-        try {
-            return batch.join();
-        } catch (CompletionException e) {
-            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    private Batch read(Cells cells) {
+        Batch batch = new Batch(cells);
+        for (int i = 0; i < cells.rows.size(); i++) {
+            try {
+                batch.add(kind.read(new Row(cells.rows.get(i), header, numbers, dates, nowNs)), cells.lines[i]);
+            } catch (InvalidInputException e) {
+                batch.problems.put(cells.lines[i], String.valueOf(e.getMessage()));
+            }
         }
+        return batch;
+    }
+
+    private static final class Cells {
+        final Map<Integer, String> problems = new HashMap<>();
+        final List<List<String>> rows = new ArrayList<>(BATCH_ROWS);
+        final int[] lines = new int[BATCH_ROWS];
     }
 
     private static final class Batch {
-        private static final int ROWS = 4096;
+        final Map<Integer, String> problems;
+        final boolean isLast;
+        private final List<Input> inputs = new ArrayList<>(BATCH_ROWS);
+        private final int[] lines = new int[BATCH_ROWS];
 
-        final Map<Integer, String> problems = new HashMap<>();
-        private final List<Input> inputs = new ArrayList<>(ROWS);
-        private final int[] lines = new int[ROWS];
-
-        boolean isEmpty() {
-            return inputs.isEmpty() && problems.isEmpty();
-        }
-
-        boolean isFull() {
-            return inputs.size() + problems.size() == ROWS;
+        Batch(Cells cells) {
+            problems = cells.problems;
+            isLast = cells.rows.size() < BATCH_ROWS;
         }
 
         void add(Input input, int line) {

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import org.agrona.collections.LongHashSet;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Expiry;
@@ -23,6 +24,8 @@ import org.shortfall.model.Trade;
 /** Checks what rows say about instruments against the instruments that are defined. */
 final class References {
     private final Map<String, Instrument> instruments = new HashMap<>();
+    /** Looking a name up in the map misses the processor's cache four times, which a count of rows is not worth. */
+    private final LongHashSet nameHashes = new LongHashSet();
 
     References(Collection<Instrument> defined) {
         defined.forEach(this::define);
@@ -30,6 +33,7 @@ final class References {
 
     /** A change to or from fx is left out, for {@link #check} to refuse. */
     void define(Instrument instrument) {
+        nameHashes.add(RowKey.wideHash(instrument.instrument()));
         instruments.merge(instrument.instrument(), instrument, (old, given) -> changesFx(old, given) ? old : given);
     }
 
@@ -64,8 +68,8 @@ final class References {
     /** Whether the row will wait in suspense for an instrument or a currency. */
     boolean waits(Input input) {
         return switch (input) {
-            case Trade fill -> !instruments.containsKey(fill.instrument());
-            case OpeningPosition position -> !instruments.containsKey(position.instrument());
+            case Trade fill -> !nameHashes.contains(RowKey.wideHash(fill.instrument()));
+            case OpeningPosition position -> !nameHashes.contains(RowKey.wideHash(position.instrument()));
             case CashMovement cash -> !isCurrency(cash.currency());
             default -> false;
         };

@@ -63,6 +63,10 @@ record RowKey(String columns, String first, String second, String third, long nu
         return mix(mix(mix(mix(0, number), first), second), third);
     }
 
+    static long wideHash(String name) {
+        return mix(0, name);
+    }
+
     private static RowKey text(ExecutionId id) {
         long dateAndSide = id.side().signed(id.tradeDate().toEpochDay() + 1);
         return new RowKey(
