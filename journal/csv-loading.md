@@ -12,7 +12,7 @@ finished by loading again. A staged transaction in the ledger was turned down un
 replicated state for half-loaded files. The price is that conflicts with what the cluster already holds show only while
 sending, after other rows have loaded.
 
-**Repeated keys** cost 8 bytes a row: the keys' 64-bit hashes are sorted, and only if two match is the file read again to
+**Repeated keys** cost 8 bytes a row: only if two of the keys' 64-bit hashes match is the file read again to
 compare those rows.
 
 **Spelling belongs to the file, not the cell.** The first value that can be read in only one way settles the decimal mark
@@ -34,10 +34,34 @@ The guess that a small young generation would save memory was wrong: the likely 
 acknowledgements overflowed the survivor spaces and were promoted. What remains in the profile is mostly cache misses in
 looking up names, once to check them and once to send them.
 
-A class-data archive for short commands took `get` from 0.9 s to 0.7 s but added 1.2 s to its first run, so it was left out.
+## Parts, side by side
+
+With one thread parsing ahead, the positions took 7.5 to 8.0 s on 18 idle cores. Each pass took about 2 s of parsing, the
+second waited 2 s more on cache misses in counting the rows that would go to suspense, and sorting the keys took 2.5 s of CPU.
+
+| Option | Check alone | Whole load |
+|---|---|---|
+| One thread | 2.4 to 2.5 s | |
+| Three threads in a row: split, read, check (built, then removed) | | 7.8 s under a profiler; the parsing's CPU rose from 4.0 to 8.7 s |
+| Four parts of 55 MB | 2.3 to 7.8 s | 7.8, 8.4 s |
+| Parts of 1 MB, serial collector, 18 threads | 1.6 to 1.8 s | 5.4, 7.2 s |
+| Parts of 1 MB, parallel collector, eight threads (kept) | 0.9 s | 4.0, 4.8, 5.9 s |
+
+The second row was measured with a start-up cache whose profiles later proved harmful, so it was not a fair trial. It
+could at best have halved the parsing.
+
+Four large parts were slower than one, and slowest with the most collections. The likely cause is that a collection packs
+the four parsers' objects into shared cache lines. A parser of 1 MB is gone before the next collection.
+
+A cut may fall inside a quoted cell, and a part does not know its line numbers or what the rows above settled. So the parts
+only ever prove a file clean: at any fault it is read again from the top. The keys' hashes are dealt into 256 buckets and
+compared there, not sorted. What remains is the nodes' pace: in the slower runs followers asked the leader for ease most often.
 
 ## What respelled files found
 
 Five sample files were saved again in 56 to 75 ways each. Two variants were silently misread, both in `accounts`, whose only
 required column is the name. A spreadsheet's `Total` row became an account holding everyone's cash; it is now refused when
 its cash is the sum of the rows above. A Markdown fence became an empty account, and is refused too.
+
+After the change to parts, six kinds of file gave no new misreading. Names are compared as they are written, so the same
+accent typed in two ways makes two names, as it does through every other interface.

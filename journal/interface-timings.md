@@ -32,10 +32,25 @@ At scale 0.01 on a busy machine, one run each, fill to answer at p99 was 8.6 ms 
 88 ms beside repeated changes of every instrument's terms. So yielding is not shown to be enough. At scale 1 these runs did
 not end within the time allowed them, for both commits, and the cause is not known.
 
-## Tried and left out
+## The start-up cache
 
-JDK 25's ahead-of-time cache took `get` from 1.1-1.2 s to 0.8-0.9 s (three alternate runs, busy machine). It needs a
-training run in every build and a 37 MB file.
+JDK 25 can save loaded and linked classes, and method profiles, from a rehearsal. The hope was that profiles would warm a
+restarted node. A follower on four cores was killed under peak traffic and started 2 s later, three or four times each way:
+
+| Cache | Listening after | Ready after | Compilers' CPU, to 3 s after that |
+|---|---|---|---|
+| None | 1.5 to 2.0 s | 6.7 to 7.3 s | 5.3 to 6.1 s |
+| Classes | 1.3 to 2.4 s | 7.5 to 8.4 s | 5.4 to 5.5 s |
+| Classes, and profiles of 2 s of traffic at scale 0.01 | 1.1 to 1.8 s | 6.0 to 7.9 s | 5.7 to 7.8 s |
+
+So it does nothing for a rejoin: profiles only start the same compilations sooner. Of a rejoining node's first 22 s of CPU,
+a third was the compilers and a third the books, half of that in valuing each account for the first time.
+
+For commands it works: `get` went from 0.6 to 0.4 s, `export` from 1.1 to 0.7 and a cold restart from 2.2 to 1.9. Profiles from a
+rehearsal without the optimizing compiler took a load of positions from 7.8 to 10.4 s, so the cache holds none.
+
+The rehearsal takes 7.5 s on two cores, as long as a build. It was first run by the launcher after each build, which doubled
+the wait after every edit to save 0.2 s a command. It is now a command of its own.
 
 ## What the timing found
 

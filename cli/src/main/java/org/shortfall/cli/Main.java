@@ -41,6 +41,7 @@ public final class Main {
             RecomputeCommand.class,
             TokenCommand.class,
             RenewCommand.class,
+            PrepareCommand.class,
             FixSessionCommand.class,
             AttestCommand.class,
             BenchCommand.class,

@@ -8,8 +8,8 @@ import java.util.Comparator;
 import java.util.stream.Stream;
 
 /** A temporary folder that is deleted with all that is in it. */
-record Scratch(Path path) implements AutoCloseable {
-    static Scratch in(Path parent) {
+public record Scratch(Path path) implements AutoCloseable {
+    public static Scratch in(Path parent) {
         try {
             return new Scratch(Files.createTempDirectory(Files.createDirectories(parent), "shortfall-"));
         } catch (IOException e) {
