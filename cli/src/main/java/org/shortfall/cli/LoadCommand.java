@@ -15,10 +15,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cli.csv.BadRows;
 import org.shortfall.cli.csv.FileCheck;
 import org.shortfall.cli.csv.InputFile;
+import org.shortfall.cli.csv.Part;
 import org.shortfall.cli.csv.Spelling;
 import org.shortfall.client.Consistency;
 import org.shortfall.client.ShortfallClient;
@@ -44,6 +46,9 @@ import picocli.CommandLine.TypeConversionException;
 final class LoadCommand extends Subcommand {
     /** Reading a file this small once more is quicker than fetching every instrument. */
     private static final long SMALL_FILE_BYTES = 256 << 10;
+
+    /** A node keeps a table of names for each sender. */
+    private static final int MOST_SENDERS = 4;
 
     private static final List<Predicate<Input>> ONE_ROUND = List.of(_ -> true);
 
@@ -129,13 +134,41 @@ final class LoadCommand extends Subcommand {
     }
 
     private Upload send(ShortfallClient cluster, InputFile file, FileCheck check) {
-        if (kind != RowKind.POSITIONS) {
-            return send(List.of(cluster), paceFor(cluster), file, check);
+        BadRows changed = new BadRows();
+        try (Progress progress = new Progress("Loading", check.rows())) {
+            Upload upload = new Upload(paceFor(cluster), progress);
+            if (kind == RowKind.POSITIONS) {
+                sendSideBySide(cluster, upload, file, check.parts(), changed);
+            } else {
+                for (Predicate<Input> round : kind == RowKind.INSTRUMENTS ? INSTRUMENT_ROUNDS : ONE_ROUND) {
+                    if (changed.count() == 0) {
+                        upload.send(cluster, sink -> forEachInSendingOrder(file, only(round, sink), changed));
+                    }
+                }
+            }
+            requireNone(changed, path + " changed while it was loaded, and now has");
+            return upload;
         }
-        // One client's thread is slower than the parser, and opening positions may arrive in any order.
-        try (ShortfallClient second = client.connect()) {
-            return send(List.of(cluster, second), Pace.full(), file, check);
-        }
+    }
+
+    /** Opening positions may arrive in any order, and one client's thread is as slow as one parser. */
+    private void sendSideBySide(ShortfallClient first, Upload upload, InputFile file, List<Part> parts, BadRows bad) {
+        int senders =
+                Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, Math.min(MOST_SENDERS, parts.size()));
+        IntStream.range(0, senders).parallel().forEach(sender -> {
+            List<Part> share = parts.subList(sender * parts.size() / senders, (sender + 1) * parts.size() / senders);
+            try (ShortfallClient own = sender == 0 ? null : client.connect()) {
+                upload.send(own == null ? first : own, sink -> share.forEach(part -> file.forEach(part, sink, bad)));
+            }
+        });
+    }
+
+    private static ObjIntConsumer<Input> only(Predicate<Input> wanted, ObjIntConsumer<Input> sink) {
+        return (input, line) -> {
+            if (wanted.test(input)) {
+                sink.accept(input, line);
+            }
+        };
     }
 
     /** New terms revalue every holder, which must not hold up a cluster that is giving fresh answers. */
@@ -146,26 +179,6 @@ final class LoadCommand extends Subcommand {
         ShortfallPage list =
                 cluster.shortfalls(0, 0, Consistency.CONFIRMED).join().value();
         return list.stale() ? Pace.full() : Pace.yielding();
-    }
-
-    private Upload send(List<ShortfallClient> clients, Pace pace, InputFile file, FileCheck check) {
-        try (Progress progress = new Progress("Loading", check.rows())) {
-            Upload upload = new Upload(clients, pace, progress);
-            for (Predicate<Input> round : kind == RowKind.INSTRUMENTS ? INSTRUMENT_ROUNDS : ONE_ROUND) {
-                BadRows changed = new BadRows();
-                forEachInSendingOrder(
-                        file,
-                        (input, line) -> {
-                            if (round.test(input)) {
-                                upload.add(input, line);
-                            }
-                        },
-                        changed);
-                upload.awaitAll();
-                requireNone(changed, path + " changed while it was loaded, and now has");
-            }
-            return upload;
-        }
     }
 
     /** Splits go earliest first, as a shard refuses one once a later split of the same stock has taken effect. */

@@ -3,7 +3,7 @@ package org.shortfall.cli;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 
-/** How many batches a load may have in flight. The client's threads end batches, while the loader's starts them. */
+/** How many batches a load may have in flight. The client's threads end batches, while the loader's start them. */
 final class Pace {
     private static final int MOST_BATCHES = 32;
     private static final long TOLERATED_QUEUE_NS = Duration.ofMillis(8).toNanos();

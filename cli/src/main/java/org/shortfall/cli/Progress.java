@@ -8,7 +8,7 @@ import me.tongfei.progressbar.ProgressBarBuilder;
 import me.tongfei.progressbar.ProgressBarStyle;
 import org.jspecify.annotations.Nullable;
 
-/** A bar that counts rows. It shows only on a terminal, and only once the work has proved long. */
+/** A bar that adds up rows, from any thread. It shows only on a terminal, and only once the work has proved long. */
 final class Progress implements LongConsumer, AutoCloseable {
     static final long UNKNOWN_TOTAL = -1;
     private static final long QUIET_ROWS = 50_000;
@@ -18,6 +18,7 @@ final class Progress implements LongConsumer, AutoCloseable {
     private final @Nullable Console console = System.console();
     private final String task;
     private final long totalRows;
+    private long rows;
     private @Nullable ProgressBar bar;
 
     Progress(String task, long totalRows) {
@@ -27,7 +28,8 @@ final class Progress implements LongConsumer, AutoCloseable {
 
     @Override
     @SuppressWarnings("SystemConsoleNull") // Since JDK 25 it is null again without a terminal.
-    public void accept(long rows) {
+    public synchronized void accept(long moreRows) {
+        rows += moreRows;
         if (bar != null) {
             bar.stepTo(rows);
         } else if (rows > QUIET_ROWS && console != null && console.isTerminal()) {
@@ -42,7 +44,7 @@ final class Progress implements LongConsumer, AutoCloseable {
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
         if (bar != null) {
             bar.close();
             System.err.print("\r" + " ".repeat(WIDTH) + "\r");

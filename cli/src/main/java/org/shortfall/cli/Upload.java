@@ -2,7 +2,9 @@ package org.shortfall.cli;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cli.csv.BadRows;
 import org.shortfall.client.Ack;
@@ -16,39 +18,31 @@ import org.shortfall.model.Outcome;
 @SuppressWarnings("EnumOrdinal") // A map would box a count for each row.
 final class Upload {
 
-    private final List<ShortfallClient> clients;
     private final LongConsumer progress;
     private final Pace pace;
-    private Batch batch;
-    private int sentBatches;
-    private long sentRows;
 
-    // Written on the clients' threads under this lock, and read after awaitAll.
+    // Written on the clients' threads under this lock, and read once all is sent.
     private final long[] outcomes = new long[Outcome.values().length];
     private final BadRows unsaved = new BadRows();
     private long resentDuplicates;
     private volatile @Nullable ShortfallException failure;
 
-    /** The clients take batches in turn, so with more than one the rows may arrive in any order. */
-    Upload(List<ShortfallClient> clients, Pace pace, LongConsumer progress) {
-        this.clients = clients;
+    Upload(Pace pace, LongConsumer progress) {
         this.pace = pace;
-        batch = new Batch();
         this.progress = progress;
     }
 
-    void add(Input input, int line) {
-        batch.lines[batch.inputs.size()] = line;
-        batch.inputs.add(input);
-        if (batch.inputs.size() == pace.batchRows()) {
-            send();
-        }
-    }
-
-    /** Returns once every row so far is acknowledged. */
-    void awaitAll() {
-        if (!batch.inputs.isEmpty()) {
-            send();
+    /** Returns once all that {@code rows} gives, each with its line, is acknowledged. Threads may call it at once. */
+    void send(ShortfallClient client, Consumer<ObjIntConsumer<Input>> rows) {
+        Batch[] open = {new Batch()};
+        rows.accept((input, line) -> {
+            if (open[0].add(input, line) == pace.batchRows()) {
+                start(client, open[0]);
+                open[0] = new Batch();
+            }
+        });
+        if (!open[0].inputs.isEmpty()) {
+            start(client, open[0]);
         }
         pace.awaitAll();
         requireNoFailure();
@@ -68,14 +62,12 @@ final class Upload {
         return unsaved;
     }
 
-    private void send() {
-        pace.awaitRoom();
+    private void start(ShortfallClient client, Batch batch) {
         requireNoFailure();
+        pace.awaitRoom();
         batch.sentNs = System.nanoTime();
-        clients.get(sentBatches++ % clients.size()).submitAll(batch.inputs, false, batch);
-        sentRows += batch.inputs.size();
-        progress.accept(sentRows);
-        batch = new Batch();
+        client.submitAll(batch.inputs, false, batch);
+        progress.accept(batch.inputs.size());
     }
 
     private synchronized void tally(Batch ended) {
@@ -115,6 +107,13 @@ final class Upload {
         final @Nullable Ack[] acks = new Ack[lines.length];
         long sentNs;
         private int answered;
+
+        /** Returns the new count of rows. */
+        int add(Input input, int line) {
+            lines[inputs.size()] = line;
+            inputs.add(input);
+            return inputs.size();
+        }
 
         @Override
         public void onResult(int index, Ack ack) {

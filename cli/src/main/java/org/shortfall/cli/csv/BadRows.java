@@ -5,14 +5,14 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** Counts the rows that have something wrong, and remembers the first few. */
+/** Counts the rows that have something wrong, and remembers the first few. Any thread may add to it. */
 public final class BadRows {
     private static final int MAX_SHOWN = 50;
 
     private final NavigableMap<Integer, String> first = new TreeMap<>();
     private long count;
 
-    public void add(int line, String problem) {
+    public synchronized void add(int line, String problem) {
         if (first.putIfAbsent(line, problem) == null) {
             count++;
         }

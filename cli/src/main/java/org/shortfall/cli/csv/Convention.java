@@ -5,11 +5,12 @@ import org.shortfall.model.InvalidInputException;
 
 /**
  * A choice that holds for a whole file, such as the decimal mark. The first value that can be read in only one way
- * settles it. If values before that one were read in another way, or refused, the file must be read again.
+ * settles it. If values before that one were read in another way, or refused, the file must be read again. Any
+ * thread may use it.
  */
 final class Convention<T> {
     private final String name;
-    private @Nullable T settled;
+    private volatile @Nullable T settled;
     private String evidence = "the option given";
     private @Nullable T assumed;
     private boolean refusedAny;
@@ -21,6 +22,10 @@ final class Convention<T> {
 
     /** Takes note of a value that allows only one choice, and refuses it if the file has shown the other. */
     T require(T choice, String column, String text) {
+        return choice.equals(settled) ? choice : settle(choice, column, text);
+    }
+
+    private synchronized T settle(T choice, String column, String text) {
         if (settled == null) {
             settled = choice;
             evidence = "'" + text + "' elsewhere in the file";
@@ -33,9 +38,11 @@ final class Convention<T> {
     /** The choice for a value that allows either, or null if there are no grounds for one. */
     @Nullable
     T chooseOr(@Nullable T usual) {
-        if (settled != null) {
-            return settled;
-        }
+        T known = settled;
+        return known != null ? known : assume(usual);
+    }
+
+    private synchronized @Nullable T assume(@Nullable T usual) {
         if (usual == null) {
             refusedAny = true;
         } else {
@@ -44,7 +51,7 @@ final class Convention<T> {
         return usual;
     }
 
-    boolean wasSettledTooLate() {
+    synchronized boolean wasSettledTooLate() {
         return settled != null && (refusedAny || (assumed != null && !assumed.equals(settled)));
     }
 }

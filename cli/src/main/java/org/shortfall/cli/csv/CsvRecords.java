@@ -1,5 +1,7 @@
 package org.shortfall.cli.csv;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.dataformat.csv.CsvFactory;
@@ -7,9 +9,9 @@ import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import com.fasterxml.jackson.dataformat.csv.CsvSchema;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +25,8 @@ final class CsvRecords implements AutoCloseable {
             CsvFactory.builder().enable(CsvParser.Feature.TRIM_SPACES).build();
 
     private final CsvParser parser;
-    private List<String> cells = List.of();
+    private final List<String> cells = new ArrayList<>();
+    private final int linesBefore;
     private int line = 1;
     private boolean broken;
 
@@ -37,15 +40,21 @@ final class CsvRecords implements AutoCloseable {
     }
 
     CsvRecords(Path file, char separator) {
+        this(file, Part.WHOLE, separator);
+    }
+
+    CsvRecords(Path file, Part part, char separator) {
+        linesBefore = part.linesBefore();
         try {
-            parser = FACTORY.createParser(withoutByteOrderMark(Files.newBufferedReader(file)));
+            BufferedReader text = new BufferedReader(new InputStreamReader(part.open(file), UTF_8.newDecoder()));
+            parser = FACTORY.createParser(part.start() == 0 ? withoutByteOrderMark(text) : text);
             parser.setSchema(CsvSchema.emptySchema().withColumnSeparator(separator));
         } catch (IOException e) {
             throw explain(e);
         }
     }
 
-    /** The next record, or null at the end. A failure is the end. */
+    /** The next record, valid until the next call, or null at the end. A failure is the end. */
     @Nullable
     List<String> next() {
         try {
@@ -66,6 +75,10 @@ final class CsvRecords implements AutoCloseable {
         return line;
     }
 
+    int linesRead() {
+        return parser.currentLocation().getLineNr() - 1;
+    }
+
     @Override
     public void close() {
         try {
@@ -76,8 +89,8 @@ final class CsvRecords implements AutoCloseable {
     }
 
     private boolean readCells() throws IOException {
-        line = parser.currentLocation().getLineNr();
-        cells = new ArrayList<>(cells.size());
+        line = linesBefore + 1 + linesRead();
+        cells.clear();
         boolean filled = false;
         while (parser.nextToken() == JsonToken.VALUE_STRING) {
             String cell = trim(parser.getText());

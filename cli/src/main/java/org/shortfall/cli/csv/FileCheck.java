@@ -1,10 +1,15 @@
 package org.shortfall.cli.csv;
 
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Account;
+import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.rows.RowKind;
@@ -14,84 +19,158 @@ public final class FileCheck {
     /** Keys are compared in one pass for each so many bytes of file, so that their hashes fit the heap. */
     private static final long BYTES_PER_KEY_PASS = Runtime.getRuntime().maxMemory() / 4;
 
+    /** A collection packs the parsers that survive it into shared cache lines, so each must be done before that. */
+    private static final long PART_BYTES = 1 << 20;
+
+    private static final int ROWS_PER_REPORT = 4096;
     private static final Pattern TOTAL = Pattern.compile("(?i)(grand )?(totals?|sum):?");
 
-    private BigDecimal cashSoFar = BigDecimal.ZERO;
-    private final BadRows badRows = new BadRows();
-    private long rows;
-    private long waitingRows;
+    private final InputFile file;
+    private final References references;
+    private final LongConsumer progress;
+    private final int keyPasses;
+    private List<Reading> readings = List.of();
 
-    private FileCheck() {}
+    private FileCheck(InputFile file, Collection<Instrument> defined, LongConsumer progress, int keyPasses) {
+        this.file = file;
+        this.references = new References(defined);
+        this.progress = progress;
+        this.keyPasses = keyPasses;
+    }
 
     /**
      * Reads the whole file.
      *
      * @param defined the cluster's instruments
-     * @param progress hears how many rows have been checked
+     * @param progress hears, on any thread, how many more rows have been checked
      */
     public static FileCheck of(InputFile file, Collection<Instrument> defined, LongConsumer progress) {
-        int keyPasses = (int) (1 + file.path().toFile().length() / BYTES_PER_KEY_PASS);
-        return of(file, defined, progress, keyPasses);
+        long bytes = file.path().toFile().length();
+        // The checks of these kinds depend on the rows above.
+        boolean inOrder = file.kind() == RowKind.ACCOUNTS || file.kind() == RowKind.INSTRUMENTS;
+        int parts = inOrder ? 1 : (int) (1 + bytes / PART_BYTES);
+        return of(file, defined, progress, (int) (1 + bytes / BYTES_PER_KEY_PASS), parts);
     }
 
-    static FileCheck of(InputFile file, Collection<Instrument> defined, LongConsumer progress, int keyPasses) {
-        FileCheck check = new FileCheck();
-        check.run(file, defined, progress, keyPasses);
-        if (file.needsAnotherReading()) {
-            check = new FileCheck();
-            check.run(file, defined, progress, keyPasses);
+    static FileCheck of(
+            InputFile file, Collection<Instrument> defined, LongConsumer progress, int keyPasses, int parts) {
+        FileCheck check = new FileCheck(file, defined, progress, keyPasses);
+        if (parts == 1 || !check.readsCleanIn(Part.of(file.path(), parts))) {
+            file.forgetSpelling();
+            check.readWhole();
+            if (file.needsAnotherReading()) {
+                check = new FileCheck(file, defined, progress, keyPasses);
+                check.readWhole();
+            }
         }
+        check.compareKeys();
         return check;
     }
 
     public BadRows badRows() {
-        return badRows;
+        return readings.getFirst().badRows;
     }
 
     public long rows() {
-        return rows;
+        return readings.stream().mapToLong(reading -> reading.rows).sum();
     }
 
     /** How many rows name an instrument or a currency that is not defined yet. */
     public long waitingRows() {
-        return waitingRows;
+        return readings.stream().mapToLong(reading -> reading.waitingRows).sum();
     }
 
-    private void run(InputFile file, Collection<Instrument> defined, LongConsumer progress, int keyPasses) {
-        References references = new References(defined);
+    /** Parts that hold whole rows and know their lines, in the file's order. */
+    public List<Part> parts() {
+        List<Part> parts = new ArrayList<>();
+        int lines = 0;
+        for (Reading reading : readings) {
+            parts.add(reading.part.after(lines));
+            lines += reading.lines;
+        }
+        return parts;
+    }
+
+    /**
+     * A cut inside a quoted cell leaves the part before it with a broken quote. So if every part is clean, every cut is
+     * between rows. Otherwise only a reading from the top can say which lines are at fault.
+     */
+    private boolean readsCleanIn(List<Part> parts) {
+        readings = parts.parallelStream()
+                .map(this::readIfClean)
+                .filter(Objects::nonNull)
+                .toList();
+        return readings.size() == parts.size() && !file.needsAnotherReading();
+    }
+
+    private @Nullable Reading readIfClean(Part part) {
+        Reading reading = new Reading(part);
+        try {
+            reading.read();
+            return reading.badRows.count() == 0 ? reading : null;
+        } catch (InvalidInputException e) {
+            return null;
+        }
+    }
+
+    private void readWhole() {
         if (file.kind() == RowKind.INSTRUMENTS) {
             file.forEach((input, _) -> references.define((Instrument) input), new BadRows());
         }
-        RepeatedKeys firstShare = new RepeatedKeys(0, keyPasses);
-        file.forEach(
-                (input, _) -> {
-                    progress.accept(++rows);
-                    firstShare.add(input);
-                    references.check(input);
-                    waitingRows += references.waits(input) ? 1 : 0;
-                    if (input instanceof Account account) {
-                        requireAnAccount(account);
-                    }
-                },
-                badRows);
-        firstShare.report(file, badRows);
+        readings = List.of(new Reading(Part.WHOLE));
+        readings.getFirst().read();
+    }
+
+    private void compareKeys() {
+        RepeatedKeys.report(readings.stream().map(reading -> reading.keys).toList(), file, badRows());
         for (int share = 1; share < keyPasses; share++) {
             RepeatedKeys keys = new RepeatedKeys(share, keyPasses);
             file.forEach((input, _) -> keys.add(input), new BadRows());
-            keys.report(file, badRows);
+            RepeatedKeys.report(List.of(keys), file, badRows());
         }
     }
 
-    /** In any other kind of file, a row of totals or a fence lacks some required cell. */
-    private void requireAnAccount(Account account) {
-        if (account.account().startsWith("```")) {
-            throw new InvalidInputException("'" + account.account() + "' is a Markdown fence: remove it");
+    /** One thread's pass over one part. */
+    private final class Reading {
+        final Part part;
+        final BadRows badRows = new BadRows();
+        final RepeatedKeys keys = new RepeatedKeys(0, keyPasses);
+        long rows;
+        long waitingRows;
+        int lines;
+        private BigDecimal cashSoFar = BigDecimal.ZERO;
+
+        Reading(Part part) {
+            this.part = part;
         }
-        if (rows > 1
-                && account.cash().compareTo(cashSoFar) == 0
-                && TOTAL.matcher(account.account()).matches()) {
-            throw new InvalidInputException("'" + account.account() + "' is the sum of the rows above: remove it");
+
+        void read() {
+            lines = file.forEach(part, (input, _) -> check(input), badRows);
         }
-        cashSoFar = cashSoFar.add(account.cash());
+
+        private void check(Input input) {
+            if (++rows % ROWS_PER_REPORT == 0) {
+                progress.accept(ROWS_PER_REPORT);
+            }
+            keys.add(input);
+            references.check(input);
+            waitingRows += references.waits(input) ? 1 : 0;
+            if (input instanceof Account account) {
+                requireAnAccount(account);
+            }
+        }
+
+        /** In any other kind of file, a row of totals or a fence lacks some required cell. */
+        private void requireAnAccount(Account account) {
+            if (account.account().startsWith("```")) {
+                throw new InvalidInputException("'" + account.account() + "' is a Markdown fence: remove it");
+            }
+            if (rows > 1
+                    && account.cash().compareTo(cashSoFar) == 0
+                    && TOTAL.matcher(account.account()).matches()) {
+                throw new InvalidInputException("'" + account.account() + "' is the sum of the rows above: remove it");
+            }
+            cashSoFar = cashSoFar.add(account.cash());
+        }
     }
 }

@@ -46,7 +46,7 @@ record Header(char separator, int line, int width, Map<String, Integer> columns,
                 long known =
                         cells.stream().filter(c -> columnNamed(kind, c) != null).count();
                 if (known > best.knownCells) {
-                    best = new Candidate(separator, records.line(), cells, known);
+                    best = new Candidate(separator, records.line(), List.copyOf(cells), known);
                 }
             }
             return best;

@@ -1,6 +1,10 @@
 package org.shortfall.cli.csv;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.agrona.collections.LongHashSet;
 import org.shortfall.model.Input;
 
 /**
@@ -8,10 +12,15 @@ import org.shortfall.model.Input;
  * repeat is the file read again, to compare those rows. A very large file takes its keys a share at a time.
  */
 final class RepeatedKeys {
+    /** Hashes are dealt by their top bits, so that each bucket can be compared within the processor's cache. */
+    private static final int BUCKET_BITS = 8;
+
+    private static final int BUCKETS = 1 << BUCKET_BITS;
+
     private final int share;
     private final int shares;
-    private long[] hashes = new long[1024];
-    private int count;
+    private final long[][] hashes = new long[BUCKETS][16];
+    private final int[] counts = new int[BUCKETS];
 
     RepeatedKeys(int share, int shares) {
         this.share = share;
@@ -21,16 +30,18 @@ final class RepeatedKeys {
     void add(Input input) {
         long hash = RowKey.of(input).wideHash();
         if (Math.floorMod(hash, shares) == share) {
-            if (count == hashes.length) {
-                hashes = Arrays.copyOf(hashes, count + count / 2);
+            int bucket = (int) (hash >>> (Long.SIZE - BUCKET_BITS));
+            int count = counts[bucket]++;
+            if (count == hashes[bucket].length) {
+                hashes[bucket] = Arrays.copyOf(hashes[bucket], count + count / 2);
             }
-            hashes[count++] = hash;
+            hashes[bucket][count] = hash;
         }
     }
 
-    /** Call it once, after every row was added. */
-    void report(InputFile file, BadRows badRows) {
-        long[] repeated = repeatedHashes();
+    /** Call it once, after every row was added to one of the parts. */
+    static void report(List<RepeatedKeys> parts, InputFile file, BadRows badRows) {
+        long[] repeated = repeatedHashes(parts);
         if (repeated.length == 0) {
             return;
         }
@@ -55,15 +66,27 @@ final class RepeatedKeys {
                 new BadRows());
     }
 
-    private long[] repeatedHashes() {
-        Arrays.parallelSort(hashes, 0, count);
-        int found = 0;
-        for (int i = 1; i < count; i++) {
-            if (hashes[i] == hashes[i - 1] && (found == 0 || hashes[found - 1] != hashes[i])) {
-                hashes[found++] = hashes[i];
+    private static long[] repeatedHashes(List<RepeatedKeys> parts) {
+        return IntStream.range(0, BUCKETS)
+                .parallel()
+                .boxed()
+                .flatMapToLong(bucket -> repeatedIn(parts, bucket))
+                .sorted()
+                .toArray();
+    }
+
+    private static LongStream repeatedIn(List<RepeatedKeys> parts, int bucket) {
+        LongHashSet seen = new LongHashSet(
+                2 * parts.stream().mapToInt(part -> part.counts[bucket]).sum());
+        LongHashSet repeated = new LongHashSet();
+        for (RepeatedKeys part : parts) {
+            for (int i = 0; i < part.counts[bucket]; i++) {
+                if (!seen.add(part.hashes[bucket][i])) {
+                    repeated.add(part.hashes[bucket][i]);
+                }
             }
+            part.hashes[bucket] = new long[0];
         }
-        hashes = Arrays.copyOf(hashes, found);
-        return hashes;
+        return repeated.stream().mapToLong(Long::longValue);
     }
 }

@@ -12,8 +12,10 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -132,11 +134,64 @@ class FileCheckTest {
             text.append("A%d,ALPHA,%d\n".formatted(row % 10_000, row));
         }
         for (int passes : new int[] {1, 3}) {
-            FileCheck check = FileCheck.of(file(POSITIONS, text.toString()), DEFINED, _ -> {}, passes);
+            FileCheck check = FileCheck.of(file(POSITIONS, text.toString()), DEFINED, _ -> {}, passes, passes);
             assertThat(check.rows()).isEqualTo(10_100);
             assertThat(check.badRows().count()).isEqualTo(100);
             assertThat(check.badRows().describe()).hasSize(51).endsWith("and 50 more");
         }
+    }
+
+    @Test
+    void partsGiveTheRowsLinesAndProblemsOfOneReadingFromTheTop() throws IOException {
+        int readInParts = 0;
+        for (int seed = 0; seed < 300; seed++) {
+            String text = untidyPositions(new Random(seed));
+            InputFile whole = file(POSITIONS, text);
+            FileCheck expected = FileCheck.of(whole, DEFINED, _ -> {}, 1, 1);
+            InputFile cut = file(POSITIONS, text);
+            FileCheck check = FileCheck.of(cut, DEFINED, _ -> {}, 1, 2 + seed % 7);
+            assertThat(check.badRows().describe())
+                    .as(text)
+                    .isEqualTo(expected.badRows().describe());
+            assertThat(check.waitingRows()).isEqualTo(expected.waitingRows());
+            assertThat(rowsWithLines(cut, check)).as(text).isEqualTo(rowsWithLines(whole, expected));
+            readInParts += check.parts().size() > 1 ? 1 : 0;
+        }
+        assertThat(readInParts).isBetween(100, 250);
+    }
+
+    @Test
+    void aFileThatChangesIsNotReadByItsOldParts() throws IOException {
+        InputFile file = file(POSITIONS, "account,instrument,quantity\n" + "A,ALPHA,100\n".repeat(9));
+        FileCheck check = FileCheck.of(file, DEFINED, _ -> {}, 1, 2);
+        Files.setLastModifiedTime(file.path(), FileTime.fromMillis(0));
+        assertThatThrownBy(() -> rowsWithLines(file, check)).hasMessageContaining("changed while it was loaded");
+    }
+
+    private static String untidyPositions(Random random) {
+        String lineEnd = random.nextBoolean() ? "\n" : "\r\n";
+        StringBuilder text = new StringBuilder("\uFEFFBook\naccount;instrument;quantity;note\n");
+        for (int row = random.nextInt(30); row > 0; row--) {
+            String quantity = rarely(random, "" + row, "1.000", "1,000", "2,0", "2.0", "many");
+            String note = rarely(random, "5\" nail", "\"two\nlines\"", "\"\nX;ALPHA;1;\nY;ALPHA;2;\n\"", "\"open");
+            text.append(rarely(random, "", "\n", ";;\n", " \n\n", "\r"));
+            text.append(String.join(
+                    ";", rarely(random, "\u00C4" + row, "A"), rarely(random, "ALPHA", "NEW"), quantity, note));
+            text.append(row > 1 || random.nextBoolean() ? lineEnd : "");
+        }
+        return text.toString();
+    }
+
+    private static String rarely(Random random, String usual, String... others) {
+        return random.nextInt(20) > 0 ? usual : others[random.nextInt(others.length)];
+    }
+
+    private static List<String> rowsWithLines(InputFile file, FileCheck check) {
+        List<String> rows = new ArrayList<>();
+        for (Part part : check.parts()) {
+            file.forEach(part, (input, line) -> rows.add(line + ": " + input), new BadRows());
+        }
+        return rows;
     }
 
     @ParameterizedTest
