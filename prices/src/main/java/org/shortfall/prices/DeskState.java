@@ -39,7 +39,8 @@ final class DeskState {
     private final LeaderPace leadersPace;
     private final CoverInbox[] inboxes;
     private final Watermarks fromPeers;
-    private @Nullable EpochCutter cutter;
+    private volatile @Nullable EpochCutter cutter;
+    private volatile long tickedAtNs;
     private long term = -1;
     private int leader = PriceDesk.NO_LEADER;
     private long sealedAtNs;
@@ -67,6 +68,7 @@ final class DeskState {
         inboxes = new CoverInbox[options.members()];
         Arrays.setAll(inboxes, peer -> new CoverInbox());
         sealedAtNs = clock.monotonicNs();
+        tickedAtNs = sealedAtNs - EpochPacer.SHORTEST_NS;
         leadersPace = new LeaderPace(sealedAtNs);
     }
 
@@ -76,8 +78,14 @@ final class DeskState {
         return outcome;
     }
 
+    /** Any thread may ask. Only a leader has something to do in every millisecond, and waking a thread is dear. */
+    boolean wantsTick() {
+        return cutter != null || clock.monotonicNs() - tickedAtNs >= EpochPacer.SHORTEST_NS;
+    }
+
     void tick() {
         long nowNs = clock.monotonicNs();
+        tickedAtNs = nowNs;
         time.tick(nowNs);
         cutIfDue();
         if (nowNs - sealedAtNs >= betweenSealsNs()) {

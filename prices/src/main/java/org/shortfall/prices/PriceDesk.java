@@ -78,7 +78,7 @@ public final class PriceDesk {
 
     /** Call every millisecond or so. */
     public void tick() {
-        if (!tickQueued.getAndSet(true)) {
+        if (state.wantsTick() && !tickQueued.getAndSet(true)) {
             executor.execute(() -> {
                 tickQueued.set(false);
                 state.tick();
