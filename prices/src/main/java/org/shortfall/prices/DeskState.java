@@ -109,16 +109,16 @@ final class DeskState {
         if (newTerm == term && newLeader == leader) {
             return;
         }
+        boolean wasLeaderless = leader == PriceDesk.NO_LEADER;
         term = newTerm;
         leader = newLeader;
         backlog.leaderChanged();
         leadersPace.leaderChanged(clock.monotonicNs());
-        cutter = null;
-        if (leader == options.self()) {
+        if (mayCutNext() && !wasLeaderless) {
             table.uncutAllUnshown();
             backlog.offerAll();
-            cutter = new EpochCutter(term, this, clock.monotonicNs());
         }
+        cutter = leader == options.self() ? new EpochCutter(term, this, clock.monotonicNs()) : null;
         // The last leader's final inputs may have no epoch after them.
         inputsAwaitEpoch.set(true);
         cutIfDue();
@@ -141,6 +141,7 @@ final class DeskState {
         }
         table.show(epoch.marks());
         followPace(epoch, nowNs);
+        time.pricesMoved(nowNs);
         time.localise(epoch.leaderBoot(), epoch.watermarks(), nowNs).forEach(each -> journaled.offer(each, nowNs));
         freshness.record(number, table.latestTimeNs(), limitedByOwnTicks(journaled.all(), nowNs));
     }
@@ -160,10 +161,15 @@ final class DeskState {
                 time.clockErrorNs() / Durations.MS);
     }
 
+    /** The table is made ready during an election, so that the winner has only to cut. */
+    private boolean mayCutNext() {
+        return leader == options.self() || leader == PriceDesk.NO_LEADER;
+    }
+
     private void arrived(Arrival arrival) {
         table.noteTick(arrival.ticks().latestNs());
         backlog.add(arrival);
-        if (cutter != null) {
+        if (mayCutNext()) {
             table.offer(arrival.ticks());
         }
     }

@@ -12,13 +12,19 @@ import org.shortfall.protocol.Watermark;
 /** Pings the other replicas, lets their clocks outvote this one, and brings their monotonic stamps into local time. */
 final class Timekeeper {
     private static final long PING_EVERY_NS = 50 * Durations.MS;
+
+    /** With no feed message and no epoch for this long, every price is stale, and pings are most of what a node does. */
+    private static final long IDLE_AFTER_NS = Durations.SECOND;
+
+    private static final long IDLE_PING_EVERY_NS = 500 * Durations.MS;
     private static final long VOTE_LASTS_NS = 10 * Durations.SECOND;
 
     private final PriceDesk.Options options;
     private final PriceDesk.Output output;
     private final AnchoredClock own;
     private final @Nullable PeerClock[] peers;
-    private long nextPingAtNs;
+    private long pingedAtNs;
+    private long busyAtNs;
     private boolean checked;
     private volatile TimeBounds bounds;
 
@@ -27,7 +33,8 @@ final class Timekeeper {
         this.output = output;
         own = new AnchoredClock(clock);
         peers = new PeerClock[options.members()];
-        nextPingAtNs = clock.monotonicNs();
+        busyAtNs = clock.monotonicNs();
+        pingedAtNs = busyAtNs - PING_EVERY_NS;
         checked = options.members() == 1;
         bounds = new TimeBounds(own.anchorNs(), own.anchorNs(), options.feedClockErrorNs(), checked);
     }
@@ -40,8 +47,17 @@ final class Timekeeper {
     void tick(long nowNs) {
         own.read(nowNs);
         vote(nowNs);
-        if (nowNs - nextPingAtNs >= 0) {
-            nextPingAtNs = nowNs + PING_EVERY_NS;
+        pingIfDue(nowNs);
+    }
+
+    void pricesMoved(long nowNs) {
+        busyAtNs = nowNs;
+        pingIfDue(nowNs);
+    }
+
+    private void pingIfDue(long nowNs) {
+        if (nowNs - pingedAtNs >= (nowNs - busyAtNs < IDLE_AFTER_NS ? PING_EVERY_NS : IDLE_PING_EVERY_NS)) {
+            pingedAtNs = nowNs;
             byte[] ping = new Ping(options.bootId(), nowNs).encode();
             for (int peer = 0; peer < peers.length; peer++) {
                 if (peer != options.self()) {
@@ -53,9 +69,14 @@ final class Timekeeper {
 
     void feedReached(long watermarkNs, long nowNs) {
         own.feedReached(watermarkNs, nowNs);
+        pricesMoved(nowNs);
     }
 
     void onPing(int peer, Ping ping, long epochIntervalNs, long nowNs) {
+        PeerClock known = peers[peer];
+        if (known == null || known.latest().boot() != ping.boot()) {
+            busyAtNs = nowNs;
+        }
         output.send(
                 peer,
                 new Pong(options.bootId(), ping, nowNs, own.anchorNs(), own.lateOffsetNs(), epochIntervalNs).encode());

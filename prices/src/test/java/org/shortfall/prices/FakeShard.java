@@ -25,6 +25,7 @@ final class FakeShard {
     double messageLoss;
     long reorderingNs = MS / 2;
     boolean commitsStalled;
+    int messagesSent;
 
     FakeShard(long seed) {
         random = new SplittableRandom(seed);
@@ -101,6 +102,7 @@ final class FakeShard {
     }
 
     void send(FakeSite from, FakeSite to, byte[] message) {
+        messagesSent++;
         if (!from.dark && !to.dark && random.nextDouble() >= messageLoss) {
             time.after(
                     oneWayNs(from, to) + random.nextLong(reorderingNs), () -> to.desk.fromPeer(from.number, message));

@@ -107,6 +107,35 @@ class PriceDeskTest {
     }
 
     @Test
+    void anIdleShardSeldomPingsAndItsNextPricesAreFreshEverywhere() {
+        shard.time.runMs(1_500);
+        int before = shard.messagesSent;
+        shard.time.runMs(1_000);
+        assertThat(shard.messagesSent - before)
+                .as("two pings and two pongs, each way")
+                .isEqualTo(3 * 2 * 4);
+
+        publish(1, true);
+        shard.time.runMs(20);
+        assertThat(shard.sites).allMatch(site -> site.ageMs(0) < 60);
+    }
+
+    @Test
+    void ticksFromBeforeAndDuringAnElectionAreInTheWinnersFirstEpoch() {
+        FakeSite winner = shard.site(B);
+        winner.publish(FeedMessage.whole("main", 1, true, now(), ticks(new Tick("ACME", 7, now()))));
+        winner.desk.leadership(1, PriceDesk.NO_LEADER);
+        winner.publish(FeedMessage.whole("main", 2, false, now(), ticks(new Tick("OIL", 8, now()))));
+        int before = shard.epochs().size();
+        shard.elect(B, 0);
+        shard.time.runMs(10);
+
+        Epoch first = shard.epochs().get(before);
+        assertThat(List.of(first.marks().price(0), first.marks().price(1))).containsExactly(7L, 8L);
+        assertThat(first.watermarks()).hasSize(1);
+    }
+
+    @Test
     void anAnswerIsAsOldAsItsOwnEpoch() {
         publish(1, true);
         long earlier = leader.epoch;
