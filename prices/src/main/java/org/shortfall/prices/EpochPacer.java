@@ -6,8 +6,8 @@ import java.util.function.IntSupplier;
 /** Says when the leader may cut. Epochs lengthen while sweeps or commits lag, so that conflation absorbs the load. */
 final class EpochPacer {
     static final long SHORTEST_NS = 5 * Durations.MS;
-    /** Half of all positions move in any round this long, so a shorter one would cost as much, and more often. */
-    private static final long SHORTEST_TURN_NS = 3 * Durations.MS;
+    /** With feeds that send every 2 ms, a turn then comes with about each message. */
+    private static final long SHORTEST_TURN_NS = 3 * Durations.MS / 2;
 
     static final long LONGEST_NS = 50 * Durations.MS;
 
@@ -25,6 +25,10 @@ final class EpochPacer {
     /** Fills have the rest of the time. Epochs that took all that they could would keep a queue of fills standing. */
     private static final double WANTED_BUSY_SHARE = 0.5;
 
+    /** Rounds this short cost little more than longer ones, and can be kept up only while fills are light. */
+    private static final long SHORT_ROUND_NS = 12 * Durations.MS;
+
+    private static final double WANTED_BUSY_SHARE_IF_SHORT = 0.65;
     private static final double STEP = 0.4;
 
     private final IntSupplier unsweptEpochs;
@@ -88,7 +92,8 @@ final class EpochPacer {
         noteOverrun(nowNs);
         double busyShare =
                 uncommittedCutsNs.size() > CONGESTED_EPOCHS ? 1 : (double) busySamples / Math.max(1, samples);
-        long wantedNs = (long) (intervalNs * (1 + STEP * (busyShare - WANTED_BUSY_SHARE) / turns));
+        double wantedShare = intervalNs <= SHORT_ROUND_NS ? WANTED_BUSY_SHARE_IF_SHORT : WANTED_BUSY_SHARE;
+        long wantedNs = (long) (intervalNs * (1 + STEP * (busyShare - wantedShare) / turns));
         samples = 0;
         busySamples = 0;
         intervalNs = Math.clamp(
