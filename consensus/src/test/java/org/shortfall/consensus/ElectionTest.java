@@ -68,6 +68,20 @@ class ElectionTest {
     }
 
     @Test
+    void anIdleShardSaysLittleAndStillReplacesItsLeader() {
+        long beforeBytes = cluster.network.sentBytes[A][B];
+        cluster.runMs(500);
+        long awakeBytes = cluster.network.sentBytes[A][B] - beforeBytes;
+        cluster.runMs(1000);
+        beforeBytes = cluster.network.sentBytes[A][B];
+        cluster.runMs(500);
+        assertThat(cluster.network.sentBytes[A][B] - beforeBytes).isLessThan(awakeBytes / 3);
+        assertThat(cluster.node(C).contactAgeNs()).isLessThan(125 * MS);
+        cluster.network.isolate(A);
+        cluster.await("a new leader", 115, () -> cluster.leader() == B);
+    }
+
+    @Test
     void aFollowersOwnPauseIsNotTheLeadersSilence() {
         cluster.node(B).pause(2000 * MS);
         cluster.node(C).pause(2000 * MS);

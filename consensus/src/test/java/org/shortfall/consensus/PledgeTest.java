@@ -18,7 +18,7 @@ class PledgeTest {
             if (seed % 2 == 0) {
                 cluster.startLoad(MS);
             }
-            cluster.runMs(100 + seed % 17);
+            cluster.runMs((seed % 4 == 1 ? 1500 : 100) + seed % 37);
             cluster.node(A).pause((70 - seed / 10) * MS);
             cluster.runMs(500);
             assertThat(cluster.checker.terms).as("seed %d", seed).hasSize(1);

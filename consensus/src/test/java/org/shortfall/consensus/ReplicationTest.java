@@ -87,6 +87,15 @@ class ReplicationTest {
     }
 
     @Test
+    void aBacklogOfEntriesIsNotTakenForSilence() {
+        cluster.runMs(300);
+        cluster.network.bulkBytesPerSecond = 1;
+        cluster.startLoad(MS);
+        cluster.runMs(2000);
+        assertThat(cluster.liveNodes()).allMatch(node -> node.sequencer.leader() == A && node.sequencer.term() == 1);
+    }
+
+    @Test
     void aFrozenFarFollowerCostsNeitherLatencyNorMemory() {
         cluster.payloadBytes = 20_000;
         cluster.node(C).stallDisk(60_000 * MS);

@@ -35,6 +35,22 @@ class DarkSiteTest {
     }
 
     @Test
+    void aLeaderThatPausesForSixtyMillisecondsKeepsItsTermAndItsAnswersFresh() {
+        play(s -> {
+            s.run(700);
+            long term = s.simulation.status(s.a).term();
+            s.judge.startCounting();
+            for (int pause = 0; pause < 3; pause++) {
+                s.a.pauseFor(60 * MS);
+                s.run(300);
+            }
+            assertThat(s.simulation.status(s.c).term()).isEqualTo(term);
+            assertThat(s.judge.staleAnswers).isZero();
+            assertThat(s.judge.freshAnswers).isPositive();
+        });
+    }
+
+    @Test
     void aCutOffSiteTakesNoFillsAndMarksItsAnswersStale() {
         play(s -> {
             s.clientsUse(s.a);
