@@ -2,6 +2,7 @@ package org.shortfall.transport.bundle;
 
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One connection of a bundle, and the frames on it that no receipt has covered yet. */
@@ -51,9 +52,9 @@ final class Lane {
         return last;
     }
 
-    /** Gives up on frames sent by the given time, and hands back their segments. */
-    void expire(long sentByNs, Collection<Segment> stuck) {
-        while (!watched.isEmpty() && watched.getFirst().atNs() <= sentByNs) {
+    /** Gives up on frames whose deadline has come, and hands back their segments. */
+    void expire(ToLongFunction<Sent> deadlineNs, long nowNs, Collection<Segment> stuck) {
+        while (!watched.isEmpty() && deadlineNs.applyAsLong(watched.getFirst()) <= nowNs) {
             Sent sent = watched.removeFirst();
             overdue.add(sent);
             if (sent.segment() != null && !sent.segment().arrived) {
@@ -64,12 +65,12 @@ final class Lane {
 
     /** Hands back every segment, for a lane that has closed. */
     void abandon(Collection<Segment> stuck) {
-        expire(Bundle.NEVER, stuck);
+        expire(Sent::atNs, Bundle.NEVER, stuck);
     }
 
-    /** When the oldest frame that is not yet overdue was sent, or {@link Bundle#NEVER}. */
-    long oldestWatchedNs() {
-        return watched.isEmpty() ? Bundle.NEVER : watched.getFirst().atNs();
+    /** The deadline of the oldest frame that is not yet overdue, or {@link Bundle#NEVER}. */
+    long nextDeadlineNs(ToLongFunction<Sent> deadlineNs) {
+        return watched.isEmpty() ? Bundle.NEVER : deadlineNs.applyAsLong(watched.getFirst());
     }
 
     boolean isLate() {

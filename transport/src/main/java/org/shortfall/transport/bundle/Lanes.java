@@ -2,12 +2,15 @@ package org.shortfall.transport.bundle;
 
 import java.util.Collection;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A bundle's lanes: whose turn it is, which are late, and the round trip by which that is judged. */
 final class Lanes {
     private static final int MIN_FLIGHT_BYTES = 1 << 20;
     private static final int MAX_FLIGHT_BYTES = 6 << 20;
+    private static final int CONGESTED_FLIGHT_BYTES = 512 << 10;
+    private static final long TOLERATED_QUEUE_NS = 10_000_000;
     private static final int FLIGHT_BYTES_PER_US = 150;
     /** Fits TCP's first congestion window on an ordinary network, so a burst spreads over lanes instead of waiting. */
     private static final int FIRST_WINDOW_BYTES = 14_000;
@@ -18,13 +21,15 @@ final class Lanes {
 
     private static final long SHORT_ROUND_TRIP_NS = 10_000_000;
     private static final long LATENESS_MARGIN_NS = 4_000_000;
-    private static final long FIRST_ROUND_TRIP_NS = 50_000_000;
+    private static final int QUEUED_PATIENCES = 4;
 
     private final @Nullable Lane[] lanes;
+    private final ToLongFunction<Lane.Sent> deadlineNs = this::deadlineNs;
+    private final RoundTrip roundTrip = new RoundTrip();
+    private long newestArrivedSentNs;
     private int openCount;
     private int turn;
     private int packetBytes;
-    private long roundTripNs = FIRST_ROUND_TRIP_NS;
 
     Lanes(int count) {
         lanes = new Lane[count];
@@ -52,7 +57,7 @@ final class Lanes {
     }
 
     boolean isShort() {
-        return roundTripNs < SHORT_ROUND_TRIP_NS;
+        return roundTrip.leastNs() < SHORT_ROUND_TRIP_NS;
     }
 
     /**
@@ -77,7 +82,7 @@ final class Lanes {
     }
 
     long roundTripNs() {
-        return roundTripNs;
+        return roundTrip.usualNs();
     }
 
     /** The next lane in turn that is on time and has room. */
@@ -113,14 +118,12 @@ final class Lanes {
             Lane lane = lanes[index];
             Lane.Sent last = lane == null ? null : lane.confirm(lastArrived[index], nowNs);
             if (last != null) {
+                newestArrivedSentNs = Math.max(newestArrivedSentNs, last.atNs());
                 sampleNs = Math.min(sampleNs, nowNs - last.atNs());
             }
         }
-        if (sampleNs < roundTripNs / 4) {
-            // The first guess, or a stall, has left the estimate far too high.
-            roundTripNs = (roundTripNs + sampleNs) / 2;
-        } else if (sampleNs != Bundle.NEVER) {
-            roundTripNs += (Math.min(sampleNs, 2 * roundTripNs + LATENESS_MARGIN_NS) - roundTripNs) / 8;
+        if (sampleNs != Bundle.NEVER) {
+            roundTrip.add(sampleNs, nowNs);
         }
     }
 
@@ -128,19 +131,19 @@ final class Lanes {
     void expire(long nowNs, Collection<Segment> stuck) {
         for (Lane lane : lanes) {
             if (lane != null && openCount > 1) {
-                lane.expire(nowNs - patienceNs(), stuck);
+                lane.expire(deadlineNs, nowNs, stuck);
             }
         }
     }
 
     long nextExpiryNs() {
-        long oldestNs = Bundle.NEVER;
+        long soonestNs = Bundle.NEVER;
         for (Lane lane : lanes) {
             if (lane != null && openCount > 1) {
-                oldestNs = Math.min(oldestNs, lane.oldestWatchedNs());
+                soonestNs = Math.min(soonestNs, lane.nextDeadlineNs(deadlineNs));
             }
         }
-        return oldestNs == Bundle.NEVER ? Bundle.NEVER : oldestNs + patienceNs();
+        return soonestNs;
     }
 
     void flush() {
@@ -152,8 +155,10 @@ final class Lanes {
         }
     }
 
-    private long patienceNs() {
-        return roundTripNs + roundTripNs / 4 + LATENESS_MARGIN_NS;
+    /** Until a later frame has overtaken it, a frame is more likely queued than stuck, and a second would add to the queue. */
+    private long deadlineNs(Lane.Sent sent) {
+        long patienceNs = roundTrip.usualNs() * 5 / 4 + LATENESS_MARGIN_NS;
+        return sent.atNs() + (sent.atNs() < newestArrivedSentNs ? patienceNs : QUEUED_PATIENCES * patienceNs);
     }
 
     private @Nullable Lane next(Predicate<Lane> fits) {
@@ -167,9 +172,14 @@ final class Lanes {
         return null;
     }
 
-    /** Many lanes together would fill every queue on the path, and urgent messages would wait in them. */
+    /**
+     * Many lanes together would fill every queue on the path, and urgent messages would wait in them. The limit falls as
+     * the round trip shows a queue.
+     */
     private long flightLimitBytes() {
-        return Math.clamp(roundTripNs * FLIGHT_BYTES_PER_US / 1000, MIN_FLIGHT_BYTES, MAX_FLIGHT_BYTES);
+        long bytes = Math.clamp(roundTrip.leastNs() * FLIGHT_BYTES_PER_US / 1000, MIN_FLIGHT_BYTES, MAX_FLIGHT_BYTES);
+        double share = Math.min(1, (double) (roundTrip.leastNs() + TOLERATED_QUEUE_NS) / roundTrip.usualNs());
+        return Math.max(CONGESTED_FLIGHT_BYTES, (long) (bytes * share * share));
     }
 
     private boolean hasRoom(Lane lane) {

@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which parities to send. A quiet link gets a copy of each segment, as does a short one if the budget allows. On a long link
- * bytes cost more and a few milliseconds matter less, so segments are grouped. A budget keeps parities from taking
- * capacity that a heavy stream needs.
+ * bytes cost more and a few milliseconds matter less, so segments are grouped. Segments and parities share a budget,
+ * so a heavy stream, which may need all that the path can carry, gets none.
  *
  * <p>A packet costs more than its bytes, so a small parity waits a little for the next segment, and goes with it.
  */
@@ -15,8 +15,8 @@ final class Redundancy {
     static final int GROUP_SEGMENTS = 4;
     private static final long GROUP_WAIT_NS = 4_000_000;
     private static final long QUIET_NS = 5_000_000;
-    private static final double BUDGET_BYTES_PER_NS = 20e6 / 1e9;
-    private static final double BURST_BYTES = BUDGET_BYTES_PER_NS * 50_000_000;
+    private static final double BUDGET_BYTES_PER_NS = 24e6 / 1e9;
+    private static final double BURST_BYTES = BUDGET_BYTES_PER_NS * 100_000_000;
 
     private final Shape shape;
     private final Lanes lanes;
@@ -24,7 +24,7 @@ final class Redundancy {
     private int longestBytes;
     private long rideWaitNs;
     private long completeNs = Bundle.NEVER;
-    private double budgetBytes;
+    private double budgetBytes = BURST_BYTES;
     private long addedNs;
 
     Redundancy(Shape shape, Lanes lanes) {
@@ -39,6 +39,7 @@ final class Redundancy {
         boolean quiet = nowNs - addedNs >= QUIET_NS;
         rideWaitNs = quiet ? 0 : shape.copyWaitNs();
         addedNs = nowNs;
+        budgetBytes = Math.max(-BURST_BYTES / 2, budgetBytes - segment.bytes().length);
         group.add(segment);
         longestBytes = Math.max(longestBytes, segment.bytes().length);
         boolean isShort = lanes.isShort();

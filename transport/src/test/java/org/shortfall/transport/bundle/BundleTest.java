@@ -104,11 +104,45 @@ class BundleTest {
     @Test
     void aStreamTooHeavyToCopyStillHasEverySegmentCovered() {
         SimulatedLink link = warm(THRIFTY, 2 * MS);
-        longestWaitNs(link, 22_000);
+        longestWaitNs(link, 8_000);
         link.stall(3, 200 * MS);
         link.sentBytes = 0;
-        assertThat(longestWaitNs(link, 22_000)).isLessThanOrEqualTo(2 * MS);
-        assertThat(link.sentBytes).isLessThan(1000 * 22_000 * 3 / 2);
+        assertThat(longestWaitNs(link, 8_000)).isLessThanOrEqualTo(2 * MS);
+        assertThat(link.sentBytes).isLessThan(1000 * 8_000 * 7 / 4);
+    }
+
+    @Test
+    void aStreamThatMayFillThePathIsSentOnce() {
+        SimulatedLink link = warm(THRIFTY, 2 * MS);
+        longestWaitNs(link, 22_000);
+        link.sentBytes = 0;
+        longestWaitNs(link, 22_000);
+        assertThat(link.sentBytes).isLessThan(1000 * 22_000 * 11 / 10);
+    }
+
+    @Test
+    void aPathThatIsFullCarriesLittleTwiceAndKeepsAShortQueue() {
+        SimulatedLink link = warm(new Shape(16, true, 16 << 20, 1 << 20, MS), 36 * MS);
+        link.bytesPerMs = 40_000;
+        link.arrivals.clear();
+        for (int ms = 0; ms < 2000; ms++) {
+            link.sending.offer(Outgoing.of(List.of(new byte[60_000])));
+            link.run(MS);
+        }
+        assertThat(link.arrivals.size() * 60_000L).isGreaterThan(2000 * link.bytesPerMs * 9 / 10);
+        assertThat(link.sending.roundTripNs()).isLessThan(76 * MS);
+    }
+
+    @Test
+    void aDelayOnEveryLaneIsNoReasonToSendAgain() {
+        SimulatedLink link = warm(THRIFTY, 2 * MS);
+        link.sentBytes = 0;
+        longestWaitNs(link);
+        long usualBytes = link.sentBytes;
+        link.sentBytes = 0;
+        IntStream.range(0, THRIFTY.lanes()).forEach(lane -> link.stall(lane, 20 * MS));
+        longestWaitNs(link);
+        assertThat(link.sentBytes).isLessThan(usualBytes + 2500);
     }
 
     @Test

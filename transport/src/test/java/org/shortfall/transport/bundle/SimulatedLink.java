@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -22,6 +23,10 @@ final class SimulatedLink {
     long nowNs = 1;
     long sentBytes;
     long flushes;
+    /** Shared by all lanes, with a queue of any length. */
+    long bytesPerMs = Long.MAX_VALUE;
+
+    private long busyUntilNs;
 
     private final Pipe[] forward;
     private final Pipe[] backward;
@@ -85,7 +90,14 @@ final class SimulatedLink {
         @Override
         public void flush() {
             flushes++;
-            unflushed.forEach(frame -> frames.add(new Frame(frame, nowNs + oneWayNs)));
+            for (ByteBuf frame : unflushed) {
+                long leavesNs = nowNs;
+                if (Arrays.asList(forward).contains(this)) {
+                    busyUntilNs = Math.max(busyUntilNs, nowNs) + frame.readableBytes() * MS / bytesPerMs;
+                    leavesNs = busyUntilNs;
+                }
+                frames.add(new Frame(frame, leavesNs + oneWayNs));
+            }
             unflushed.clear();
         }
 

@@ -1,0 +1,37 @@
+package org.shortfall.transport.bundle;
+
+/** The time from sending a frame to its receipt: the usual one, and the least of late, which no queue has added to. */
+final class RoundTrip {
+    private static final long FIRST_GUESS_NS = 50_000_000;
+    private static final long MOST_RISE_NS = 4_000_000;
+    /** A path may change for a longer one. */
+    private static final long LEAST_LASTS_NS = 15_000_000_000L;
+
+    private long usualNs = FIRST_GUESS_NS;
+    private long leastNs = Bundle.NEVER;
+    private long formerLeastNs = Bundle.NEVER;
+    private long leastSinceNs;
+
+    void add(long sampleNs, long nowNs) {
+        if (sampleNs < usualNs / 4) {
+            // The first guess, or a stall, has left the estimate far too high.
+            usualNs = (usualNs + sampleNs) / 2;
+        } else {
+            usualNs += (Math.min(sampleNs, 2 * usualNs + MOST_RISE_NS) - usualNs) / 8;
+        }
+        if (nowNs - leastSinceNs >= LEAST_LASTS_NS) {
+            formerLeastNs = leastNs;
+            leastNs = Bundle.NEVER;
+            leastSinceNs = nowNs;
+        }
+        leastNs = Math.min(leastNs, sampleNs);
+    }
+
+    long usualNs() {
+        return usualNs;
+    }
+
+    long leastNs() {
+        return Math.min(usualNs, Math.min(leastNs, formerLeastNs));
+    }
+}
