@@ -26,6 +26,9 @@ final class Admission {
     private static final double MOST_BYTES_PER_NS_PER_PARTITION = 16e6 / 1e9;
 
     private static final long LONGEST_COMMIT_NS = MILLISECONDS.toNanos(200);
+    /** Well over a far round trip. Entries are queueing on the links or at the disks, where epochs can't pass them. */
+    private static final long CONGESTED_COMMIT_NS = MILLISECONDS.toNanos(70);
+
     private static final long EASED_BURST_NS = MILLISECONDS.toNanos(20);
 
     private record Proposal(long index, long inputBytes, long atNs) {}
@@ -63,7 +66,8 @@ final class Admission {
         }
         long commitNs = uncommitted.isEmpty() ? 0 : Math.min(nowNs - uncommitted.element().atNs, LONGEST_COMMIT_NS);
         double bytesPerNs = Math.max(rates.peakBytesPerNs(), leastBytesPerNs);
-        windowBytes = (long) (Math.min(bytesPerNs, mostBytesPerNs) * (QUEUE_NS + commitNs));
+        double ceilingBytesPerNs = commitNs < CONGESTED_COMMIT_NS ? mostBytesPerNs : RATED_BYTES_PER_NS;
+        windowBytes = (long) (Math.min(bytesPerNs, ceilingBytesPerNs) * (QUEUE_NS + commitNs));
         leastEasedBytesPerNs = Math.min(Math.max(1.5 * rates.usualBytesPerNs(), bytesPerNs / 2), RATED_BYTES_PER_NS);
     }
 

@@ -98,7 +98,7 @@ public final class Replica {
         admission = new Admission(stages.partitions().size(), clock.monotonicNs());
         flow = new FlowControl(sequencer, admission, progress, surroundings, clock.monotonicNs());
         intake = new Intake(sequencer, admission, clock, surroundings::after);
-        submissions = new Submissions(boot, self, intake, surroundings);
+        submissions = new Submissions(boot, self, intake, clock, surroundings);
         desk = new PriceDesk(
                 new PriceDesk.Options(self, Settings.VOTERS, boot, settings.feedClockErrorNs()),
                 stages.prices(),

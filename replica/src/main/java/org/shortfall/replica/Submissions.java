@@ -9,6 +9,8 @@ import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.consensus.Sequencer;
+import org.shortfall.model.Clock;
+import org.shortfall.model.Spacing;
 import org.shortfall.protocol.Parcel;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.Receipt;
@@ -18,6 +20,8 @@ import org.shortfall.protocol.service.Reply;
 final class Submissions {
     static final long MOST_PENDING_BYTES = 32 << 20;
     private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(2);
+    /** Bodies that arrive closer together than this share their packets to the leader. */
+    private static final long FORWARD_SPACING_NS = 500_000;
     // Tiny bodies still cost memory.
     private static final int OVERHEAD_BYTES = 256;
 
@@ -30,17 +34,22 @@ final class Submissions {
     private final Surroundings surroundings;
     private final SequencedMap<Long, Pending> pending = new LinkedHashMap<>();
     private final Deque<Pending> unsent = new ArrayDeque<>();
+    private final Spacing forwarding;
     private long pendingBytes;
     private long lastRequest;
     private boolean oldestWasClaimed;
     private long movedAtNs;
     private int leader = Sequencer.NOBODY;
 
-    Submissions(long origin, int self, Intake intake, Surroundings surroundings) {
+    Submissions(long origin, int self, Intake intake, Clock clock, Surroundings surroundings) {
         this.origin = origin;
         this.self = self;
         this.intake = intake;
         this.surroundings = surroundings;
+        forwarding = new Spacing(clock, surroundings::after, () -> {
+            sendNow();
+            return FORWARD_SPACING_NS;
+        });
     }
 
     void add(byte[] body, boolean withAnswers, Reply<Receipt> reply, long nowNs) {
@@ -93,6 +102,14 @@ final class Submissions {
     }
 
     void send() {
+        if (leader == self) {
+            sendNow();
+        } else if (!unsent.isEmpty() && leader != Sequencer.NOBODY) {
+            forwarding.request();
+        }
+    }
+
+    private void sendNow() {
         while (!unsent.isEmpty()) {
             Parcel parcel = unsent.element().parcel();
             if (pending.containsKey(parcel.request()) && !sendToLeader(parcel)) {

@@ -42,6 +42,16 @@ class AdmissionTest {
     }
 
     @Test
+    void onceCommitsQueueTheWindowIsThatOfTheRatedPeak() {
+        Backlog.Rates fast = new Backlog.Rates(40_000.0 / MS, 0);
+        admission.onProposed(1, 1_000_000, 0);
+        admission.onProgress(0, 0, fast, 60 * MS);
+        assertThat(admission.roomBytes(60 * MS)).isEqualTo(3_000_000);
+        admission.onProgress(0, 0, fast, 110 * MS);
+        assertThat(admission.roomBytes(110 * MS)).isEqualTo(50_000);
+    }
+
+    @Test
     void aboveTheRatedPeakTheSlowerFollowerSetsTheRate() {
         Admission five = new Admission(5, 0);
         long admitted = 0;
