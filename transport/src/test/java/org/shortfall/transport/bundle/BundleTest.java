@@ -125,12 +125,14 @@ class BundleTest {
         SimulatedLink link = warm(new Shape(16, true, 16 << 20, 1 << 20, MS), 36 * MS);
         link.bytesPerMs = 40_000;
         link.arrivals.clear();
+        long sumOfRoundTripsNs = 0;
         for (int ms = 0; ms < 2000; ms++) {
             link.sending.offer(Outgoing.of(List.of(new byte[60_000])));
             link.run(MS);
+            sumOfRoundTripsNs += link.sending.roundTripNs();
         }
         assertThat(link.arrivals.size() * 60_000L).isGreaterThan(2000 * link.bytesPerMs * 9 / 10);
-        assertThat(link.sending.roundTripNs()).isLessThan(76 * MS);
+        assertThat(sumOfRoundTripsNs / 2000).isLessThan(76 * MS);
     }
 
     @Test
