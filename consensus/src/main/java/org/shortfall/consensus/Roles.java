@@ -163,7 +163,7 @@ final class Roles {
                 voter.detector().deadline());
     }
 
-    private boolean isLeaderTrusted() {
+    boolean isLeaderTrusted() {
         return leadership != null || (leader != NOBODY && !voter.detector().doubts());
     }
 

@@ -140,6 +140,11 @@ public final class Sequencer {
         return roles.leader();
     }
 
+    /** The leader, unless it has been silent for so long that an election is being prepared. */
+    public int trustedLeader() {
+        return roles.isLeaderTrusted() ? leader() : NOBODY;
+    }
+
     public boolean isLeader() {
         return roles.leadership() != null;
     }

@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.shortfall.consensus.Message.Ack;
 import org.shortfall.consensus.Message.Append;
+import org.shortfall.consensus.Message.Canvass;
 import org.shortfall.consensus.Message.Notice;
 import org.shortfall.consensus.Message.Stage;
 import org.shortfall.consensus.Message.Vote;
@@ -81,6 +82,18 @@ class CountingRulesTest {
         assertThat(voter.nextCommitted()).isNull();
         peers.deliver(B, 3, new Append(new LogEnd(0, 0), 0, 0, List.of(new Entry(1, 3, new byte[0]))));
         assertThat(voter.nextCommitted().term()).isEqualTo(3);
+    }
+
+    @Test
+    void aVoterThatHasPledgedEntersNoEarlierTerm() {
+        voter.attestDiskIsCurrent();
+        peers.deliver(C, 3, new Notice(0, 0));
+        peers.waitMs(50);
+        peers.deliver(B, 3, new Canvass(6, new LogEnd(3, 9), Trust.VERIFIED, true, true));
+        assertThat(voter.term()).isEqualTo(3);
+        peers.deliver(C, 4, new Notice(0, 0));
+        assertThat(voter.term()).isEqualTo(6);
+        assertThat(voter.leader()).isEqualTo(Sequencer.NOBODY);
     }
 
     @Test

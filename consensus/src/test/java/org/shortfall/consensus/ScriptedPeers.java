@@ -37,6 +37,13 @@ final class ScriptedPeers implements Host {
         }
     }
 
+    void waitMs(int ms) {
+        for (int passed = 0; passed < ms; passed++) {
+            nowNs += AwakeClock.MS;
+            sequencer.tick(nowNs);
+        }
+    }
+
     @Override
     public void send(int to, List<byte[]> parts, boolean urgent) {
         if (Envelope.decode(ByteBuffer.wrap(WireWriter.join(parts))).message() instanceof Hello hello) {

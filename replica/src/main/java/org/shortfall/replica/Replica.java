@@ -54,6 +54,7 @@ public final class Replica {
 
     private boolean stepScheduled;
     private boolean busy;
+    private int desksLeader = Sequencer.NOBODY;
     private long lastCommitIndex;
     private long busyUntilNs;
     private long nextHeartbeatNs;
@@ -221,6 +222,9 @@ public final class Replica {
 
     private void step() {
         stepScheduled = false;
+        if (sequencer.trustedLeader() != desksLeader) {
+            tellDesk(sequencer.trustedLeader(), sequencer.term());
+        }
         submissions.send();
         flow.review(applier.liveBacklog(), clock.monotonicNs());
         intake.propose();
@@ -230,6 +234,12 @@ public final class Replica {
             busy = true;
             surroundings.tickSoon();
         }
+    }
+
+    /** A desk without a leader gets its first epoch ready, so it hears as soon as the leader is in doubt. */
+    private void tellDesk(int leader, long term) {
+        desksLeader = leader;
+        desk.leadership(term, leader == Sequencer.NOBODY ? PriceDesk.NO_LEADER : leader);
     }
 
     private void onDurable(long writeNumber) {
@@ -306,7 +316,7 @@ public final class Replica {
             }
             intake.onLeaderChanged();
             submissions.onLeaderChanged(leader);
-            desk.leadership(term, leader == Sequencer.NOBODY ? PriceDesk.NO_LEADER : leader);
+            tellDesk(leader, term);
         }
 
         @Override
