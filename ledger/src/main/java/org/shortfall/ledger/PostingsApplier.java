@@ -14,6 +14,13 @@ final class PostingsApplier {
     private final Bookings bookings;
     private final Reports reports;
 
+    // The columns of the batch in hand.
+    private int[] accounts = {};
+    private int[] books = {};
+    private int[] instruments = {};
+    private int[] sources = {};
+    private int[] fingerprints = {};
+
     PostingsApplier(Sections state, Bookings bookings, Reports reports) {
         this.reports = reports;
         names = state.names;
@@ -23,15 +30,18 @@ final class PostingsApplier {
 
     void apply(Postings postings, Verdicts verdicts) {
         boolean fills = postings.type() == Postings.Type.FILLS;
-        int[] accounts = ids(postings, NameSpace.ACCOUNT);
-        int[] books = ids(postings, NameSpace.BOOK);
-        int[] instruments = ids(postings, NameSpace.INSTRUMENT);
-        int[] sources = fills ? ids(postings, NameSpace.SOURCE) : accounts;
-        int[] fingerprints = fills ? fingerprints(postings, accounts, books, instruments) : accounts;
+        makeRoomFor(postings.size());
+        findIds(postings, NameSpace.ACCOUNT, accounts);
+        findIds(postings, NameSpace.BOOK, books);
+        findIds(postings, NameSpace.INSTRUMENT, instruments);
+        if (fills) {
+            findIds(postings, NameSpace.SOURCE, sources);
+            takeFingerprints(postings);
+        }
         for (int row = 0; row < postings.size(); row++) {
             progress.nextInput();
             Verdict verdict;
-            if ((accounts[row] | books[row] | instruments[row] | sources[row]) < 0) {
+            if ((accounts[row] | books[row] | instruments[row] | (fills ? sources[row] : 0)) < 0) {
                 verdict = UNKNOWN_ID;
             } else if (fills) {
                 verdict = bookings.fill(
@@ -54,30 +64,36 @@ final class PostingsApplier {
         }
     }
 
+    private void makeRoomFor(int rows) {
+        if (rows > accounts.length) {
+            accounts = new int[2 * rows];
+            books = new int[accounts.length];
+            instruments = new int[accounts.length];
+            sources = new int[accounts.length];
+            fingerprints = new int[accounts.length];
+        }
+    }
+
     /** Each is a long chain of multiplications. In a loop of their own, those of many rows overlap. */
-    private static int[] fingerprints(Postings fills, int[] accounts, int[] books, int[] instruments) {
-        int[] fingerprints = new int[fills.size()];
-        for (int row = 0; row < fingerprints.length; row++) {
+    private void takeFingerprints(Postings fills) {
+        for (int row = 0; row < fills.size(); row++) {
             fingerprints[row] = Bookings.fingerprint(
                     accounts[row], books[row], instruments[row], fills.quantity(row), fills.price(row));
         }
-        return fingerprints;
     }
 
     /** A column's ids, with each literal added to the table once, and {@link Names#UNKNOWN} for an id past its end. */
-    private int[] ids(Postings postings, NameSpace space) {
+    private void findIds(Postings postings, NameSpace space, int[] ids) {
         Names table = names.of(space);
         int known = table.size();
         int[] ofLiteral = new int[postings.literalCount()];
         Arrays.fill(ofLiteral, Names.UNKNOWN);
-        int[] ids = new int[postings.size()];
-        for (int row = 0; row < ids.length; row++) {
+        for (int row = 0; row < postings.size(); row++) {
             int ref = postings.ref(space, row);
             if (ref < 0 && ofLiteral[~ref] == Names.UNKNOWN) {
                 ofLiteral[~ref] = table.intern(postings.literal(ref));
             }
             ids[row] = ref < 0 ? ofLiteral[~ref] : ref < known ? ref : Names.UNKNOWN;
         }
-        return ids;
     }
 }

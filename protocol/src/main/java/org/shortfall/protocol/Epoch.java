@@ -38,6 +38,14 @@ public record Epoch(
         Watermark.writeAll(watermarks, timeNs, cutAtNs, out);
     }
 
+    /** A mark takes about four bytes. */
+    @Override
+    public byte[] encode() {
+        ByteWriter out = new ByteWriter(256 + 5 * marks.size());
+        writeTo(out);
+        return out.toArray();
+    }
+
     static Epoch read(ByteReader in) {
         long timeNs = in.i64();
         long leaderBoot = in.i64();

@@ -1,14 +1,12 @@
 package org.shortfall.protocol;
 
 /**
- * Divides its own multiples, and tells them from other numbers, with one multiplication: by the inverse of its odd part,
- * modulo 2^64. A division takes several times as long. No number here is negative.
- *
- * @param mostQuotient no multiple's quotient is higher, and what {@link #divide} makes of any other number is
+ * Divides its own multiples with a shift and a multiplication: by the inverse of its odd part, modulo 2^64. A division
+ * takes several times as long.
  */
-record ExactDivisor(long value, int twos, long inverse, long mostQuotient) {
+record ExactDivisor(long value, int twos, long inverse) {
     /** Only zero is a multiple of it. */
-    private static final ExactDivisor ZERO = new ExactDivisor(0, 0, 1, 0);
+    private static final ExactDivisor ZERO = new ExactDivisor(0, 0, 1);
 
     /** The greatest that divides each value's distance above {@code least}, or 0 if there is no distance. */
     static ExactDivisor common(long[] values, int count, long least) {
@@ -21,7 +19,8 @@ record ExactDivisor(long value, int twos, long inverse, long mostQuotient) {
         return divisor;
     }
 
-    private static ExactDivisor of(long value) {
+    /** The value is above zero. */
+    static ExactDivisor of(long value) {
         int twos = Long.numberOfTrailingZeros(value);
         long odd = value >>> twos;
         // Newton's method. An odd number is its own inverse to 3 bits, and each step doubles them.
@@ -29,15 +28,17 @@ record ExactDivisor(long value, int twos, long inverse, long mostQuotient) {
         for (int step = 0; step < 5; step++) {
             inverse *= 2 - odd * inverse;
         }
-        return new ExactDivisor(value, twos, inverse, Long.MAX_VALUE / value);
+        return new ExactDivisor(value, twos, inverse);
     }
 
     long divide(long multiple) {
-        return Long.rotateRight(multiple * inverse, twos);
+        return (multiple >> twos) * inverse;
     }
 
-    private boolean divides(long number) {
-        return Long.compareUnsigned(divide(number), mostQuotient) <= 0;
+    /** Multiplying back gives the number, in all 128 bits, only if the quotient was exact. */
+    boolean divides(long number) {
+        long quotient = divide(number);
+        return quotient * value == number && Math.multiplyHigh(quotient, value) == number >> (Long.SIZE - 1);
     }
 
     private static long greatestCommon(long first, long second) {

@@ -2,9 +2,7 @@ package org.shortfall.protocol;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.math.BigInteger;
 import java.nio.ByteOrder;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** The layout that {@link ByteWriter} and {@link ByteReader} share. */
@@ -17,44 +15,31 @@ final class Packing {
 
     static final int MAX_EXPONENT = 9;
 
-    private static final long[] POWERS_OF_TEN =
-            LongStream.iterate(1, power -> power * 10).limit(MAX_EXPONENT + 1).toArray();
-
-    /** Dividing a multiple of 10^e is a shift by e and a product with the inverse of 5^e, modulo 2^64. */
-    private static final long[] INVERSES = IntStream.rangeClosed(0, MAX_EXPONENT)
-            .mapToLong(exponent -> BigInteger.valueOf(5)
-                    .pow(exponent)
-                    .modInverse(BigInteger.ONE.shiftLeft(Long.SIZE))
-                    .longValue())
-            .toArray();
+    private static final ExactDivisor[] POWERS_OF_TEN = LongStream.iterate(1, power -> power * 10)
+            .limit(MAX_EXPONENT + 1)
+            .mapToObj(ExactDivisor::of)
+            .toArray(ExactDivisor[]::new);
 
     private Packing() {}
 
     /** Right only if the power of ten divides the value, and several times faster than a division. */
     static long exactQuotient(long value, int exponent) {
-        return (value >> exponent) * INVERSES[exponent];
+        return POWERS_OF_TEN[exponent].divide(value);
     }
 
     /** The largest exponent whose power of ten divides all of the first {@code count} values. */
     static int sharedExponent(long[] values, int count) {
         int exponent = MAX_EXPONENT;
         for (int i = 0; i < count && exponent > 0; i++) {
-            while (exponent > 0 && !isMultiple(values[i], exponent)) {
+            while (exponent > 0 && !POWERS_OF_TEN[exponent].divides(values[i])) {
                 exponent--;
             }
         }
         return exponent;
     }
 
-    /** Multiplying back gives the value, in all 128 bits, only if the quotient was exact. */
-    private static boolean isMultiple(long value, int exponent) {
-        long quotient = exactQuotient(value, exponent);
-        long power = POWERS_OF_TEN[exponent];
-        return quotient * power == value && Math.multiplyHigh(quotient, power) == value >> (Long.SIZE - 1);
-    }
-
     static long powerOfTen(int exponent) {
-        return POWERS_OF_TEN[exponent];
+        return POWERS_OF_TEN[exponent].value();
     }
 
     static long packedBytes(int count, int width) {
