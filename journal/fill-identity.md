@@ -49,7 +49,8 @@ order depend on the cache, which a restored replica doesn't have.
 
 The first version kept the queue in a `LinkedHashSet`. I guessed 0.2 ms to freeze it for a snapshot, and the front's
 longest task during a snapshot measured 7 ms in both warm rounds. The queue is now a ring with the masks beside it, frozen
-by two array copies; the longest task was then 2 and 5 ms, on a busier machine.
+by two array copies; the longest task was then 2 and 5 ms, on a busier machine. The pages have since moved into the ring
+itself: see [the front](front.md).
 
 ## Inputs without a number
 

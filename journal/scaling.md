@@ -30,7 +30,7 @@ took half of the price thread whenever a site had to cover for the leader. They 
 Overload also fed itself. Followers waited for a mark by the interval that the leader wanted. When its books fell behind
 and rounds took longer, they sent it all their marks, which slowed it further. The leader now reports how long its
 rounds really take. A follower in the last run below still sent 580,000 marks a second, of about 4 million, so this is
-reduced and not gone.
+reduced and not gone. [The cost of a mark](cost-of-a-mark.md) has what removed it, and later figures for all of this.
 
 ## Results
 
