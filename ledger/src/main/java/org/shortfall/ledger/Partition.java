@@ -1,9 +1,7 @@
 package org.shortfall.ledger;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.Executor;
@@ -28,14 +26,17 @@ final class Partition {
 
     private record Read(Tag sent, long atLeastPosition, Valuations.Share share, Runnable valued) {}
 
+    private record Job(Pass pass, Runnable done) {}
+
     private final Executor executor;
     private final int index;
     private final int partitionCount;
     private final Book book = new Book();
     private final Queue<Queue<Step>> runs = new ArrayDeque<>();
     private final Queue<Read> reads = new PriorityQueue<>(Comparator.comparingLong(Read::atLeastPosition));
-    private final List<Pass> passes = new ArrayList<>();
+    private final Queue<Job> jobs = new ArrayDeque<>();
     private final Runnable work = this::work;
+    private final Runnable slice = this::slice;
     private final Runnable onFirstHeld;
     private Tag received;
     private boolean workScheduled;
@@ -139,20 +140,36 @@ final class Partition {
         executor.execute(task);
     }
 
-    /** From within a step: runs a pass that values accounts, a slice at a time. */
+    /** From within a step: runs a pass that values accounts, a slice at a time. All passes together queue one slice. */
     void value(Pass pass, Runnable done) {
-        passes.add(pass);
-        executor.execute(() -> slice(pass, done));
+        jobs.add(new Job(pass, done));
+        if (jobs.size() == 1) {
+            executor.execute(slice);
+        }
     }
 
-    private void slice(Pass pass, Runnable done) {
-        if (pass.advance(Pass.SLICE)) {
-            passes.remove(pass);
-            done.run();
+    private void slice() {
+        Job job = nextJob();
+        jobs.remove(job);
+        if (job.pass.advance(Pass.SLICE)) {
+            job.done.run();
         } else {
-            executor.execute(() -> slice(pass, done));
+            jobs.add(job);
         }
         scheduleWork();
+        if (!jobs.isEmpty()) {
+            executor.execute(slice);
+        }
+    }
+
+    /** A sweep goes ahead of lists and exports, which take turns: the next epoch and the fills behind it wait for it. */
+    private Job nextJob() {
+        for (Job job : jobs) {
+            if (job.pass.usesMarks() || job.pass.isDone()) {
+                return job;
+            }
+        }
+        return jobs.element();
     }
 
     private void scheduleWork() {
@@ -172,8 +189,8 @@ final class Partition {
     }
 
     private boolean isUsingMarks() {
-        for (Pass pass : passes) {
-            if (pass.usesMarks()) {
+        for (Job job : jobs) {
+            if (job.pass.usesMarks()) {
                 return true;
             }
         }

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.shortfall.model.Fill;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Tick;
 import org.shortfall.protocol.Epoch;
@@ -96,6 +97,38 @@ class StreamTest {
         rig.settle();
         assertThat(answers).hasSameSizeAs(accounts);
         return onTheSpot;
+    }
+
+    @Test
+    void manyExportsHoldAFillUpNoLongerThanOne() {
+        define(5000);
+        rig.apply(epoch(0, 20, 1));
+        List<Census> exports = new ArrayList<>();
+        for (int i = 0; i < 60; i++) {
+            rig.ledger.census(exports::add);
+        }
+        List<Receipt> receipts = new ArrayList<>();
+        rig.runFront();
+        for (int i = 0; i < 10; i++) {
+            rig.step();
+        }
+
+        rig.ledger.apply(
+                Rig.bytes(Inputs.fills(List.of(new Fill("venue", 1, "A0", "", "ACME", 1, ONE, 1)))),
+                true,
+                receipts::add);
+        rig.runFront();
+        int tasks = 0;
+        while (receipts.isEmpty() && rig.step()) {
+            tasks++;
+        }
+
+        assertThat(tasks).isLessThan(20);
+        assertThat(exports).isEmpty();
+        rig.settle();
+        assertThat(exports)
+                .hasSize(60)
+                .allSatisfy(export -> assertThat(export.accounts()).hasSize(5000));
     }
 
     @Test
