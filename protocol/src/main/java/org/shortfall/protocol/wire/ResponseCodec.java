@@ -27,6 +27,9 @@ public final class ResponseCodec {
     private static final int STREAMED = 9;
     private static final int STREAM_GAP = 10;
 
+    private static final int HEADER_BYTES = 64;
+    private static final int USUAL_ROW_BYTES = 14;
+
     private static final Outcome[] OUTCOMES = Outcome.values();
     private static final Failure.Cause[] CAUSES = Failure.Cause.values();
     private static final FeedOutcome.Status[] STATUSES = FeedOutcome.Status.values();
@@ -35,7 +38,7 @@ public final class ResponseCodec {
     private ResponseCodec() {}
 
     public static byte[] encode(Response response) {
-        ByteWriter out = new ByteWriter().varint(response.id());
+        ByteWriter out = new ByteWriter(HEADER_BYTES + USUAL_ROW_BYTES * rowsOf(response)).varint(response.id());
         switch (response) {
             case Response.Failed(long _, Failure failure) ->
                 out.u8(FAILED).u8(failure.cause().ordinal()).string(failure.message());
@@ -79,6 +82,14 @@ public final class ResponseCodec {
         };
         in.expectEnd();
         return response;
+    }
+
+    private static int rowsOf(Response response) {
+        return switch (response) {
+            case Response.Answered answered -> answered.answers().size();
+            case Response.Acked(long _, Receipt receipt) when receipt.answers() != null -> receipt.outcomes().length;
+            default -> 0;
+        };
     }
 
     private static void writeReceipt(Receipt receipt, ByteWriter out) {
