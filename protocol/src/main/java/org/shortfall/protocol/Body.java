@@ -43,7 +43,8 @@ public sealed interface Body permits Postings, Records, Epoch {
         return read(in, new Postings(Postings.Type.FILLS, 0));
     }
 
-    private static Body read(ByteReader in, Postings spareFills) {
+    /** The same, and a body of fills is {@code spareFills} itself. */
+    static Body read(ByteReader in, Postings spareFills) {
         int code = in.u8();
         return switch (code) {
             case FILLS -> PostingsCodec.read(spareFills, in);

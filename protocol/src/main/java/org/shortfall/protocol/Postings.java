@@ -32,6 +32,8 @@ public final class Postings implements Body {
         }
     }
 
+    private static final int USUAL_HEADER_BYTES = 96;
+    private static final int USUAL_ROW_BYTES = 11;
     private static final int SPACES = NameSpace.ALL.size();
 
     private final Type type;
@@ -42,6 +44,7 @@ public final class Postings implements Body {
     long[] prices;
     long[] timesNs;
     int size;
+    final SequenceCodec sequenceCodec = new SequenceCodec();
 
     /** An empty batch, which grows past {@code capacity} if it must. */
     public Postings(Type type, int capacity) {
@@ -126,6 +129,13 @@ public final class Postings implements Body {
     @Override
     public void writeTo(ByteWriter out) {
         PostingsCodec.write(this, out);
+    }
+
+    @Override
+    public byte[] encode() {
+        ByteWriter out = new ByteWriter(USUAL_HEADER_BYTES + USUAL_ROW_BYTES * size);
+        writeTo(out);
+        return out.toArray();
     }
 
     private int addRow(int account, int book, int instrument, long quantity) {

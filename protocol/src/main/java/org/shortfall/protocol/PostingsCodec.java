@@ -4,9 +4,6 @@ import org.shortfall.model.Limits;
 
 /** The layout of {@link Postings}: code, row count, literals, then one packed column for each field. */
 final class PostingsCodec {
-    /** How many sources' latest numbers are remembered while a batch's sequences are coded. */
-    private static final int SOURCE_SLOTS = 64;
-
     private static final int MAX_LITERALS = NameSpace.ALL.size() * Postings.MAX_ROWS;
 
     private PostingsCodec() {}
@@ -24,7 +21,7 @@ final class PostingsCodec {
         out.column(postings.quantities, rows);
         if (fills) {
             out.column(postings.prices, rows).column(postings.timesNs, rows);
-            writeSequences(postings, out);
+            postings.sequenceCodec.write(postings, out);
         }
     }
 
@@ -43,7 +40,7 @@ final class PostingsCodec {
         if (type == Postings.Type.FILLS) {
             in.column(postings.prices, rows);
             in.column(postings.timesNs, rows);
-            readSequences(postings, in);
+            postings.sequenceCodec.read(postings, in);
         }
         for (int row = 0; row < rows; row++) {
             Limits.quantity("quantity", postings.quantities[row]);
@@ -60,53 +57,5 @@ final class PostingsCodec {
                 space.check(postings.literal((int) refs[row]));
             }
         }
-    }
-
-    /** A source's first number goes in full and its later ones as steps, which are mostly equal and so take no bits. */
-    private static void writeSequences(Postings postings, ByteWriter out) {
-        int[] earlier = earlierRowsOfSource(postings);
-        long[] steps = new long[postings.size];
-        int stepCount = 0;
-        for (int row = 0; row < postings.size; row++) {
-            if (earlier[row] < 0) {
-                out.varint(postings.sequences[row]);
-            } else {
-                steps[stepCount++] = postings.sequences[row] - postings.sequences[earlier[row]];
-            }
-        }
-        out.column(steps, stepCount);
-    }
-
-    private static void readSequences(Postings postings, ByteReader in) {
-        int[] earlier = earlierRowsOfSource(postings);
-        int stepCount = 0;
-        for (int row = 0; row < postings.size; row++) {
-            if (earlier[row] < 0) {
-                postings.sequences[row] = in.varint();
-            } else {
-                stepCount++;
-            }
-        }
-        long[] steps = new long[stepCount];
-        in.column(steps, stepCount);
-        for (int row = 0, step = 0; row < postings.size; row++) {
-            if (earlier[row] >= 0) {
-                postings.sequences[row] = postings.sequences[earlier[row]] + steps[step++];
-            }
-        }
-    }
-
-    /** For each row, the last one before it with the same source, or -1 if that is not remembered. */
-    private static int[] earlierRowsOfSource(Postings postings) {
-        long[] sources = postings.refs[NameSpace.SOURCE.index()];
-        int[] rowAfterLatest = new int[SOURCE_SLOTS];
-        int[] earlier = new int[postings.size];
-        for (int row = 0; row < postings.size; row++) {
-            int slot = (int) sources[row] & (SOURCE_SLOTS - 1);
-            int latest = rowAfterLatest[slot] - 1;
-            earlier[row] = latest >= 0 && sources[latest] == sources[row] ? latest : -1;
-            rowAfterLatest[slot] = row + 1;
-        }
-        return earlier;
     }
 }

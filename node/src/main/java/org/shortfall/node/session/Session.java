@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.Access;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.protocol.ByteReader;
+import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.service.AnswerRows;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.ShardService;
@@ -31,6 +32,7 @@ final class Session implements Connection.Listener {
     private final Translator translator;
     private final Executor streamEncoder;
     private final Outbox outbox;
+    private final Postings fills = new Postings(Postings.Type.FILLS, 0);
     private final Future<?> watchdog;
     private @Nullable Calls calls;
     private boolean heard;
@@ -55,7 +57,7 @@ final class Session implements Connection.Listener {
                 greet(in);
             } else {
                 id = RequestCodec.readId(in);
-                handle(RequestCodec.read(id, in), calls);
+                handle(RequestCodec.read(id, in, fills), calls);
             }
         } catch (InvalidInputException e) {
             refuse(id, Failure.invalid(String.valueOf(e.getMessage())));

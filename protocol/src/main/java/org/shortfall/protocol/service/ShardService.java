@@ -16,7 +16,7 @@ public interface ShardService {
     boolean isServing();
 
     /**
-     * Journals a body whose refs are this shard's ids. The caller must not touch it again. Bodies from one thread keep
+     * Journals a body whose refs are this shard's ids. It is not kept once this returns. Bodies from one thread keep
      * their order while the leader stays. The caller bounds its work in flight; past the node's own bound, or if the
      * body is not committed within about two seconds, the reply is {@link Failure.Cause#UNAVAILABLE}.
      */

@@ -11,6 +11,7 @@ import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.NameSpace;
+import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Smile;
 import org.shortfall.protocol.service.AccountRefs;
 import org.shortfall.protocol.service.Gate;
@@ -63,12 +64,17 @@ public final class RequestCodec {
 
     /** Reads all that follows the id. */
     public static Request read(long id, ByteReader in) {
+        return read(id, in, new Postings(Postings.Type.FILLS, 0));
+    }
+
+    /** The same, and submitted fills are {@code spareFills} itself, overwritten. */
+    public static Request read(long id, ByteReader in, Postings spareFills) {
         int code = in.u8();
         Request request = switch (code) {
             case HELLO -> readHello(in);
             case PING -> new Request.Ping(in.i64());
             case DEFINE -> readDefine(in);
-            case SUBMIT -> new Request.Submit(id, in.bool(), Body.read(in));
+            case SUBMIT -> new Request.Submit(id, in.bool(), Body.read(in, spareFills));
             case READ -> new Request.Read(id, readGate(in), AccountRefs.named(readNames(NameSpace.ACCOUNT, in)));
             case READ_BY_REF -> new Request.Read(id, readGate(in), readRefs(in));
             case PUBLISH -> new Request.Publish(id, FeedMessage.read(in));

@@ -93,9 +93,7 @@ public final class ResponseCodec {
     }
 
     private static void writeReceipt(Receipt receipt, ByteWriter out) {
-        long[] outcomes = new long[receipt.outcomes().length];
-        Arrays.setAll(outcomes, row -> receipt.outcomes()[row].ordinal());
-        out.varint(receipt.position()).varint(outcomes.length).column(outcomes, outcomes.length);
+        writeOutcomes(receipt.outcomes(), out.varint(receipt.position()));
         out.varint(receipt.refusals().size());
         new TreeMap<>(receipt.refusals())
                 .forEach((row, reason) -> out.varint(row).string(reason));
@@ -105,6 +103,17 @@ public final class ResponseCodec {
             AnswersCodec.writeUnnamed(answers, out);
         }
         out.i64(receipt.agedAtNs());
+    }
+
+    /** Nearly always they are all the same, and equal values pack to the same bytes however many they are. */
+    private static void writeOutcomes(Outcome[] outcomes, ByteWriter out) {
+        int same = 0;
+        while (same < outcomes.length && outcomes[same] == outcomes[0]) {
+            same++;
+        }
+        long[] codes = new long[same == outcomes.length ? Math.min(same, 1) : outcomes.length];
+        Arrays.setAll(codes, row -> outcomes[row].ordinal());
+        out.varint(outcomes.length).column(codes, codes.length);
     }
 
     private static Receipt readReceipt(int shard, ByteReader in) {
