@@ -51,7 +51,7 @@ A profile put about a third of all samples in hashing and looking up names, whic
 themselves; every variant touches those. The dictionary stays for the node's sake: it resolves a name once for each
 connection, where literals would need four look-ups a fill before they could be journaled as ids. The last row leaves
 that cost out. Agrona was not worth a dependency. Reads do send literal names, so that asking for unknown accounts can't
-fill the dictionary.
+fill the dictionary. [answer-path.md](answer-path.md) later changed that, the table, and the map of the next section.
 
 ## A token alone does not keep answers in order
 
