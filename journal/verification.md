@@ -120,3 +120,10 @@ whose machines barely held peak. A node catches up only by the margin between it
 - A partition that was made up, to prove the Minority check, passed. It had most likely ended before the checker began, and
   was still reported as judged. Such partitions are now counted apart, and one inside the run fails as it should.
 - On two busy cores a 25 s run drew one fault. Faults that are named are now each struck at least once.
+
+## Two slow clocks and a lagging feed
+
+After a change of timing elsewhere, one seed in 2,000 gave an answer that claimed 193 ms and lacked a tick 273 ms old. All three
+clocks had been stepped back by 100 ms, two nodes had restarted since, and a feed lagged. No replica can know of that lag, and
+the promises say so, but the simulator drew such faults and judged them anyway. It still draws them. While two nodes have
+started slow, it now excuses the lesser of their error and the longest lag of that feed, and nothing else.

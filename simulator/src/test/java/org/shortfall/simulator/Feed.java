@@ -33,6 +33,7 @@ final class Feed {
 
     final List<Line> lines = List.of(new Line(), new Line(), new Line());
     boolean halted;
+    long longestLagNs;
 
     private final int number;
     private final Timeline timeline;
@@ -69,6 +70,7 @@ final class Feed {
         if (line.dead) {
             return;
         }
+        longestLagNs = Math.max(longestLagNs, line.lagNs);
         boolean image = line.needsImage;
         line.needsImage = false;
         List<Published> ticks = new ArrayList<>(image ? latest.values() : news);

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -37,6 +38,9 @@ final class Judge {
     private long lastAcknowledgedNs;
     /** A share that a feed leaves out without a word, or -1. Its age is understated until another site supplies it. */
     int omittedShare = -1;
+
+    /** For a share, how much of its age no replica could know of. */
+    IntToLongFunction hiddenLagNs = _ -> 0;
 
     long longestGapNs;
     int staleAnswers;
@@ -189,7 +193,7 @@ final class Judge {
         long missedAgeNs = missed < timesNs.size() ? timeline.nowNs() - timesNs.get(missed) : 0;
         int boundMs = Math.min(Limits.FRESH_MS, answer.priceAgeMs() + (share == omittedShare ? COVER_MS : 0));
         require(
-                answer.priceAgeMs() <= Limits.FRESH_MS && missedAgeNs <= boundMs * MS,
+                answer.priceAgeMs() <= Limits.FRESH_MS && missedAgeNs <= boundMs * MS + hiddenLagNs.applyAsLong(share),
                 "Fresh",
                 () -> answer + " lacks a tick that is " + missedAgeNs / MS + " ms old");
     }

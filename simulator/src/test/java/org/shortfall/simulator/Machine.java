@@ -34,6 +34,7 @@ final class Machine implements Surroundings {
     final int site;
     final SimulatedDisk disk;
     long clockErrorNs;
+    long clockErrorAtStartNs;
     /** Added to each task of its partitions. */
     long bookDelayNs;
 
@@ -92,6 +93,7 @@ final class Machine implements Surroundings {
             return;
         }
         log("starts");
+        clockErrorAtStartNs = clockErrorNs;
         process = new Incarnation(timeline, this);
         stages = process.stages();
         survive(() -> {

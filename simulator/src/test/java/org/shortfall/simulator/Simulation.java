@@ -49,6 +49,7 @@ final class Simulation {
         for (int feed = 0; feed < Firm.FEEDS; feed++) {
             feeds.add(new Feed(feed, timeline, machines, judge));
         }
+        judge.hiddenLagNs = this::hiddenLagNs;
         awaitServing();
         submit(new Records(1, Firm.openingBook()));
         submit(Firm.openingPositions());
@@ -62,6 +63,15 @@ final class Simulation {
         }
         subscribers.add(new Subscriber(timeline, machines, judge));
         subscribers.add(new Subscriber(timeline, machines, judge));
+    }
+
+    /** The promise assumes that two nodes start with a right clock. If two start slow, a feed's lag is hidden by as much. */
+    private long hiddenLagNs(int share) {
+        long[] errorsNs = machines.stream()
+                .mapToLong(machine -> machine.clockErrorAtStartNs)
+                .sorted()
+                .toArray();
+        return Math.clamp(-errorsNs[1], 0, feeds.get(share % Firm.FEEDS).longestLagNs);
     }
 
     void run(long durationNs) {
