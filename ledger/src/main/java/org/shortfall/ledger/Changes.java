@@ -69,10 +69,10 @@ final class Changes {
         size += WIDTH;
     }
 
-    /** It stops at anything but a trade, which might define what later rows name. */
+    /** It stops at anything but a posting, which might define what later rows name. */
     private void prefetch(Book target, int from) {
         int end = Math.min(size, from + WIDTH * Book.PREFETCH_FILLS);
-        for (int at = from; at < end && (int) (rows[at] >> Integer.SIZE) == TRADE; at += WIDTH) {
+        for (int at = from; at < end && (int) (rows[at] >> Integer.SIZE) != OTHER; at += WIDTH) {
             target.expectFill((int) rows[at], (int) (rows[at + 1] >> Integer.SIZE), (int) rows[at + 1]);
         }
         target.prefetch();

@@ -145,7 +145,7 @@ public final class Book {
         addCash(account, currency, amount.setScale(Decimals.PLACES).unscaledValue());
     }
 
-    /** Names one of the next {@link #PREFETCH_FILLS} fills, of a defined account and instrument. */
+    /** Names one of the next {@link #PREFETCH_FILLS} fills or opening positions, of a defined account and instrument. */
     public void expectFill(int account, int book, int instrument) {
         prefetcher.add(account, book, instrument);
     }

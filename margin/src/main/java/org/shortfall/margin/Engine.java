@@ -285,7 +285,8 @@ final class Engine {
 
     private BitSet doubtfulAccounts(boolean sinceLastSweep) {
         index.applyMarks();
-        BitSet doubtful = (BitSet) irregular.clone();
+        BitSet doubtful = new BitSet(exposures.length);
+        doubtful.or(irregular);
         totals.addDoubtfulAccounts(sinceLastSweep, doubtful);
         return doubtful;
     }

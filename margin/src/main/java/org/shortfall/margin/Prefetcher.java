@@ -12,6 +12,7 @@ final class Prefetcher {
     private static final int FILLS = Book.PREFETCH_FILLS;
     private static final int MOST_READS_EACH = 6;
 
+    private final Reads reads = new Reads(MOST_READS_EACH * FILLS);
     private final int[] accounts = new int[FILLS];
     private final int[] books = new int[FILLS];
     private final int[] traded = new int[FILLS];
@@ -37,7 +38,7 @@ final class Prefetcher {
         for (int i = 0; i < count; i++) {
             read += Objects.requireNonNull(states[accounts[i]]).touch();
         }
-        Reads reads = new Reads(2 * count);
+
         for (int i = 0; i < count; i++) {
             Objects.requireNonNull(states[accounts[i]]).lots.expect(traded[i], books[i], reads);
         }
@@ -49,7 +50,7 @@ final class Prefetcher {
         long read = fetchTerms(engine.index().instruments());
         keepFollowed(engine);
         read += fetchOwners(engine) + fetchOtherLists(engine.index());
-        Reads reads = new Reads(MOST_READS_EACH * count);
+
         for (int i = 0; i < count; i++) {
             engine.followed(accounts[i]).expectSlots(traded[i], heads[i], reads);
         }

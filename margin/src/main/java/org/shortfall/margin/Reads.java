@@ -3,15 +3,17 @@ package org.shortfall.margin;
 /**
  * Places in arrays that are about to be needed. Java cannot prefetch, but it can read, and the processor overlaps the
  * waits of a loop that does nothing else: each then costs about a fifteenth as much.
- *
- * <p>Make a new one for each batch. Storing a reference in an old array costs a fence, which ends the overlap.
  */
 final class Reads {
     static final int LONGS_PER_LINE = 8;
 
-    private final long[][] arrays;
+    /** Storing a reference in an old array costs a fence, which ends the overlap, so the array is kept young. */
+    private static final int FETCHES_PER_ARRAY = 64;
+
     private final int[] indexes;
+    private long[][] arrays;
     private int count;
+    private int fetches;
 
     Reads(int most) {
         arrays = new long[most][];
@@ -30,6 +32,9 @@ final class Reads {
             sum += arrays[i][indexes[i]];
         }
         count = 0;
+        if (++fetches % FETCHES_PER_ARRAY == 0) {
+            arrays = new long[arrays.length][];
+        }
         return sum;
     }
 }
