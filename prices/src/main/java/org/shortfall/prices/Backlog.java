@@ -58,8 +58,16 @@ final class Backlog {
         forEachGroup(arrivals -> arrivals.forEach(arrival -> table.offer(arrival.ticks())));
     }
 
-    /** A new leader has none of what was sent. */
-    void leaderChanged() {
+    /** How many of the ticks that were sent have not been seen to show. */
+    int unshownSent() {
+        return sent.stream()
+                .flatMap(each -> each.arrivals.stream())
+                .mapToInt(arrival -> arrival.ticks().size())
+                .sum();
+    }
+
+    /** For a leader that has none of what was sent. */
+    void sendAllAgain() {
         resendWanted = true;
         fruitlessResends = 0;
     }

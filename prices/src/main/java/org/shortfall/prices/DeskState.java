@@ -19,10 +19,14 @@ import org.shortfall.prices.PeerMessage.Resend;
 import org.shortfall.protocol.Epoch;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedOutcome;
+import org.shortfall.protocol.Marks;
 import org.shortfall.protocol.Watermark;
 
 /** The parts of a {@link PriceDesk}, and what each event does to them. Confined to the desk's executor. */
 final class DeskState {
+    /** A replica that is catching up would send the leader every mark. On a wide book that turns other sites stale. */
+    static final int MOST_SENT_BLINDLY = 4 * Marks.MAX_SIZE;
+
     final PriceDesk.Options options;
     final PriceDesk.Output output;
     final Catalogue catalogue = new Catalogue();
@@ -46,6 +50,7 @@ final class DeskState {
     private long sealedAtNs;
     private long epochNeededAtNs = Long.MAX_VALUE;
     private long relayedMarks;
+    private boolean withholding;
 
     DeskState(
             PriceDesk.Options options,
@@ -112,7 +117,7 @@ final class DeskState {
         boolean wasLeaderless = leader == PriceDesk.NO_LEADER;
         term = newTerm;
         leader = newLeader;
-        backlog.leaderChanged();
+        backlog.sendAllAgain();
         leadersPace.leaderChanged(clock.monotonicNs());
         if (mayCutNext() && !wasLeaderless) {
             table.uncutAllUnshown();
@@ -215,7 +220,7 @@ final class DeskState {
     }
 
     private void sendToLeader(Cover cover) {
-        if (leader != PriceDesk.NO_LEADER && leader != options.self()) {
+        if (leader != PriceDesk.NO_LEADER && leader != options.self() && !withholding) {
             relayedMarks += cover.marks().size();
             output.send(leader, cover.encode());
         }
@@ -227,6 +232,11 @@ final class DeskState {
     }
 
     private void coverForLeader(long nowNs) {
+        boolean wasWithholding = withholding;
+        withholding = output.isOutOfTouch() && (withholding || backlog.unshownSent() > MOST_SENT_BLINDLY);
+        if (wasWithholding && !withholding) {
+            backlog.sendAllAgain();
+        }
         if (!leadersPace.awaitsFirstEpoch(nowNs)) {
             PeerClock peer = leadersClock();
             long dueNs = leadersPace.dueNs(leadersIntervalNs(), peer == null ? 0 : peer.roundTripNs(), nowNs);

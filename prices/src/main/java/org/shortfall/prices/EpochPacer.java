@@ -11,9 +11,6 @@ final class EpochPacer {
 
     static final long LONGEST_NS = 50 * Durations.MS;
 
-    /** For a book so wide that its feeds take more turns than usual. A failover still fits within freshness, just. */
-    private static final long LONGEST_IF_WIDE_NS = 80 * Durations.MS;
-
     /** Well above the 10 or so that are in flight when every commit crosses the far link. */
     private static final int CONGESTED_EPOCHS = 20;
 
@@ -96,10 +93,7 @@ final class EpochPacer {
         long wantedNs = (long) (intervalNs * (1 + STEP * (busyShare - wantedShare) / turns));
         samples = 0;
         busySamples = 0;
-        intervalNs = Math.clamp(
-                wantedNs,
-                Math.max(SHORTEST_NS, turns * SHORTEST_TURN_NS),
-                turns > FeedTurns.USUAL_TURNS ? LONGEST_IF_WIDE_NS : LONGEST_NS);
+        intervalNs = Math.clamp(wantedNs, Math.max(SHORTEST_NS, turns * SHORTEST_TURN_NS), LONGEST_NS);
         cutAtNs = nowNs;
     }
 

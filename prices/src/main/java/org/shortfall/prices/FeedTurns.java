@@ -9,7 +9,7 @@ final class FeedTurns {
     /** Fewer marks than this are applied in about a millisecond. */
     static final int BUSY_MARKS = 1_000;
 
-    static final int USUAL_TURNS = 4;
+    private static final int USUAL_TURNS = 4;
 
     /** Each turn lengthens the round, so there are more only where an epoch would pass this many marks. */
     static final int LONG_EPOCH_MARKS = 4_000;

@@ -49,6 +49,11 @@ public final class PriceDesk {
 
         /** The message may be lost, repeated or overtaken. */
         void send(int peer, byte[] message);
+
+        /** Whether this replica lacks much of the journal, and so can't tell which of its marks the leader has. */
+        default boolean isOutOfTouch() {
+            return false;
+        }
     }
 
     private final Executor executor;

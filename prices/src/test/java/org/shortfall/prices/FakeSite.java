@@ -28,6 +28,7 @@ final class FakeSite implements Clock, PriceDesk.Output {
     PriceDesk desk;
     long wallErrorNs;
     long applyLagNs;
+    boolean outOfTouch;
     boolean dark;
     int unsweptEpochs;
     int applied;
@@ -72,6 +73,11 @@ final class FakeSite implements Clock, PriceDesk.Output {
     @Override
     public void send(int peer, byte[] message) {
         shard.send(this, shard.site(peer), message);
+    }
+
+    @Override
+    public boolean isOutOfTouch() {
+        return outOfTouch;
     }
 
     FeedOutcome publish(FeedMessage message) {

@@ -153,13 +153,35 @@ class PriceDeskTest {
         shard.time.runMs(100);
         shard.journal("a fill, whose epoch starts the interval");
         shard.time.runMs(1);
-        imageOf(count);
+        imageOf(leader, count);
         shard.time.runMs(20);
         List<Epoch> epochs = shard.epochs().reversed();
         assertThat(epochs.get(1).marks().size()).isEqualTo(Marks.MAX_SIZE);
         assertThat(epochs.get(1).watermarks()).isEmpty();
         assertThat(epochs.get(0).marks().size()).isEqualTo(8);
         assertThat(epochs.get(0).watermarks()).hasSize(1);
+    }
+
+    @Test
+    void aSiteThatIsCatchingUpStopsRelayingAWideBookAndResumesOnceItHas() {
+        int count = DeskState.MOST_SENT_BLINDLY + 10;
+        IntStream.range(2, count).forEach(id -> shard.define(id, Instrument.stock("S" + id, 1), 0));
+        shard.time.runMs(100);
+        FakeSite behind = shard.site(B);
+        behind.outOfTouch = true;
+        behind.dark = true;
+        imageOf(behind, count);
+        shard.time.runMs(60);
+        behind.dark = false;
+        long relayed = behind.status().relayedMarks();
+
+        shard.time.runMs(200);
+        assertThat(behind.status().relayedMarks()).isEqualTo(relayed);
+
+        behind.outOfTouch = false;
+        shard.time.runMs(30);
+        assertThat(leader.marks.get(count - 1).price()).isEqualTo(2);
+        assertThat(leader.ageMs(0)).isLessThan(Answer.UNKNOWN_AGE);
     }
 
     @Test
@@ -192,7 +214,7 @@ class PriceDeskTest {
 
     @Test
     void aDefinitionAfterHeldTicksOverflowedCallsForAnImage() {
-        imageOf(FeedIntake.MAX_HELD_TICKS + 10);
+        imageOf(leader, FeedIntake.MAX_HELD_TICKS + 10);
         shard.time.runMs(20);
         assertThat(leader.status().heldTicks()).isEqualTo(FeedIntake.MAX_HELD_TICKS);
         assertThat(leader.ageMs(0)).isLessThan(50);
@@ -222,13 +244,13 @@ class PriceDeskTest {
     }
 
     /** Ticks for S2 and on, in parts. */
-    private void imageOf(int count) {
+    private void imageOf(FakeSite site, int count) {
         for (int from = 2, part = 0; from < count; from += Ticks.MAX_SIZE, part++) {
             int to = Math.min(count, from + Ticks.MAX_SIZE);
             Ticks ticks = ticks(IntStream.range(from, to)
                     .mapToObj(id -> new Tick("S" + id, 2, now()))
                     .toArray(Tick[]::new));
-            assertThat(leader.publish(new FeedMessage("main", 1, true, part, to == count, now(), ticks)))
+            assertThat(site.publish(new FeedMessage("main", 1, true, part, to == count, now(), ticks)))
                     .isEqualTo(FeedOutcome.ACCEPTED);
         }
     }

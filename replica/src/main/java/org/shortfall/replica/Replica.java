@@ -336,6 +336,11 @@ public final class Replica {
         }
 
         @Override
+        public boolean isOutOfTouch() {
+            return !progress.isCurrent(clock.monotonicNs());
+        }
+
+        @Override
         public void send(int peer, byte[] message) {
             stages.sequencer().execute(() -> surroundings.send(peer, Topic.PRICES.wrap(message), false));
         }
