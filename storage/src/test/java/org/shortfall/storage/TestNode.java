@@ -9,13 +9,27 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Uses a data folder as a replica would. An entry's or snapshot's bytes follow from its index, so all is checked. */
 final class TestNode implements AutoCloseable {
     static final FolderIdentity IDENTITY = new FolderIdentity("cluster-1", 1, "a1");
     static final StorageOptions SMALL = new StorageOptions(400_000, 8 * Block.BYTES, null);
+
+    /** Drawing the same bytes again for every check would take half of the crash tests' time. */
+    private static final Map<Draw, byte[]> DRAWN = new ConcurrentHashMap<>();
+
+    private record Draw(long seed, int maxLength) {
+        byte[] bytes() {
+            Random random = new Random(seed * 0x9E3779B97F4A7C15L);
+            byte[] bytes = new byte[random.nextInt(maxLength)];
+            random.nextBytes(bytes);
+            return bytes;
+        }
+    }
 
     final DataFolder folder;
     final Recovery recovery;
@@ -58,10 +72,7 @@ final class TestNode implements AutoCloseable {
     }
 
     static byte[] bytes(long seed, int maxLength) {
-        Random random = new Random(seed * 0x9E3779B97F4A7C15L);
-        byte[] bytes = new byte[random.nextInt(maxLength)];
-        random.nextBytes(bytes);
-        return bytes;
+        return DRAWN.computeIfAbsent(new Draw(seed, maxLength), Draw::bytes).clone();
     }
 
     static byte[] readAll(InputStream stream) {
