@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -125,14 +126,15 @@ class BundleTest {
         SimulatedLink link = warm(new Shape(16, true, 16 << 20, 1 << 20, MS), 36 * MS);
         link.bytesPerMs = 40_000;
         link.arrivals.clear();
-        long sumOfRoundTripsNs = 0;
+        LongSummaryStatistics roundTripsNs = new LongSummaryStatistics();
         for (int ms = 0; ms < 2000; ms++) {
             link.sending.offer(Outgoing.of(List.of(new byte[60_000])));
             link.run(MS);
-            sumOfRoundTripsNs += link.sending.roundTripNs();
+            roundTripsNs.accept(link.sending.roundTripNs());
         }
         assertThat(link.arrivals.size() * 60_000L).isGreaterThan(2000 * link.bytesPerMs * 9 / 10);
-        assertThat(sumOfRoundTripsNs / 2000).isLessThan(76 * MS);
+        assertThat(roundTripsNs.getAverage()).isLessThan(76.0 * MS);
+        assertThat(roundTripsNs.getMax()).isLessThan(100 * MS);
     }
 
     @Test
