@@ -124,6 +124,16 @@ whose machines barely held peak. A node catches up only by the margin between it
 ## Two slow clocks and a lagging feed
 
 After a change of timing elsewhere, one seed in 2,000 gave an answer that claimed 193 ms and lacked a tick 273 ms old. All three
-clocks had been stepped back by 100 ms, two nodes had restarted since, and a feed lagged. No replica can know of that lag, and
-the promises say so, but the simulator drew such faults and judged them anyway. It still draws them. While two nodes have
-started slow, it now excuses the lesser of their error and the longest lag of that feed, and nothing else.
+clocks had been stepped back by 100 ms, two nodes had restarted since, and a feed lagged. That breaks an assumption of the
+promises, so the judge was wrong to hold it against the replicas.
+
+The third node's clock was right, but its peers can't use it. Two slow clocks and a right one look just like two right ones
+and a fast one, and believing the latest clock would let one bad host make every site stale.
+
+The first excuse was too wide. It covered all three sites, lasted after the clocks were put right, and allowed the longest lag
+that the feed had ever had, up to 600 ms, even to clocks an hour slow. Now the answering node must have started slow, be slow
+still and have a peer that started slow, and the lag must be recent. `DarkSiteTest` plays the case, and fails without the excuse.
+
+With faults drawn mostly from slow clocks, restarts and feeds, 4 of 20,000 seeds still fail, all after two slow starts. In three
+a node's pause did the work of the lag, and in one the second slow node had just restarted and its old vote still counted.
+The judge excuses neither, so a rare seed of the usual mix may show them too.

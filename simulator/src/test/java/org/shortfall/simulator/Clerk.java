@@ -41,9 +41,9 @@ final class Clerk {
         Body body = unsent.poll();
         if (body != null && !(body instanceof Epoch)) {
             for (long copies = timeline.between(1, 2); copies > 0; copies--) {
-                timeline.any(machines)
-                        .call(service ->
-                                service.submit(body, true, Reply.of(receipt -> accept(body, receipt), _ -> {})));
+                Machine machine = timeline.any(machines);
+                machine.call(service ->
+                        service.submit(body, true, Reply.of(receipt -> accept(machine, body, receipt), _ -> {})));
             }
         }
         sequence++;
@@ -53,12 +53,12 @@ final class Clerk {
         }
     }
 
-    private void accept(Body body, Receipt receipt) {
+    private void accept(Machine machine, Body body, Receipt receipt) {
         receipts++;
         AnswerRows answers = receipt.answers();
         for (int row = 0; row < answers.size(); row++) {
             if (answers.has(row)) {
-                judge.onAnswer(answers.answer(row, accountOf(body, row)), receipt.position());
+                judge.onAnswer(machine.site, answers.answer(row, accountOf(body, row)), receipt.position());
             }
         }
     }

@@ -111,6 +111,29 @@ class DarkSiteTest {
         });
     }
 
+    /** The judge excuses the two that started slow, and only until their clocks are put right. */
+    @Test
+    void twoSlowStartsHideALagNeitherFromTheThirdSiteNorOnceTheClocksAreRight() {
+        play(s -> {
+            s.simulation.machines.forEach(machine -> machine.clockErrorNs = -100 * MS);
+            s.simulation.feeds.forEach(feed -> feed.lines.forEach(line -> line.lagNs = 130 * MS));
+            for (Machine machine : List.of(s.b, s.c)) {
+                machine.kill();
+                machine.start();
+                s.simulation.awaitServing();
+            }
+            s.clientsUse(s.a);
+            s.countAnswers();
+            assertThat(s.judge.freshAnswers).isPositive();
+            s.clientsUse(s.b, s.c);
+            s.run(500);
+            s.simulation.machines.forEach(machine -> machine.clockErrorNs = 0);
+            s.judge.startCounting();
+            s.run(500);
+            assertThat(s.judge.freshAnswers).isPositive();
+        });
+    }
+
     @Test
     void aReplicaWhoseStateDiffersRebuildsFromItsPeers() {
         play(s -> {

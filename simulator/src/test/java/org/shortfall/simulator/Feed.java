@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.shortfall.model.Limits;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedOutcome;
 
@@ -33,7 +34,6 @@ final class Feed {
 
     final List<Line> lines = List.of(new Line(), new Line(), new Line());
     boolean halted;
-    long longestLagNs;
 
     private final int number;
     private final Timeline timeline;
@@ -41,6 +41,8 @@ final class Feed {
     private final Judge judge;
     private final List<Published> history = new ArrayList<>();
     private final Map<Integer, Published> latest = new TreeMap<>();
+    private long longestLagNs;
+    private long laggedUntilNs;
 
     Feed(int number, Timeline timeline, List<Machine> machines, Judge judge) {
         this.number = number;
@@ -48,6 +50,11 @@ final class Feed {
         this.machines = machines;
         this.judge = judge;
         timeline.every(5 * MS, 30 * MS, this::publish);
+    }
+
+    /** The longest lag of a spell whose last message arrived so lately that it could still pass as fresh, or 0. */
+    long recentLagNs() {
+        return timeline.nowNs() - laggedUntilNs <= Limits.FRESH_MS * MS ? longestLagNs : 0;
     }
 
     private void publish() {
@@ -70,7 +77,6 @@ final class Feed {
         if (line.dead) {
             return;
         }
-        longestLagNs = Math.max(longestLagNs, line.lagNs);
         boolean image = line.needsImage;
         line.needsImage = false;
         List<Published> ticks = new ArrayList<>(image ? latest.values() : news);
@@ -80,6 +86,10 @@ final class Feed {
         }
         FeedMessage message = FeedMessage.whole(Firm.feed(number), sequence, image, timeNs, columns(ticks));
         line.freeAtNs = Math.max(line.freeAtNs, timeline.nowNs() + line.lagNs + timeline.between(0, 2 * MS));
+        if (line.lagNs > 0) {
+            longestLagNs = Math.max(recentLagNs(), line.lagNs);
+            laggedUntilNs = Math.max(laggedUntilNs, line.freeAtNs);
+        }
         timeline.at(
                 line.freeAtNs,
                 () -> machine.call(service -> service.publish(

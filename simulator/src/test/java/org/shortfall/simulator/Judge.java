@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -39,14 +38,18 @@ final class Judge {
     /** A share that a feed leaves out without a word, or -1. Its age is understated until another site supplies it. */
     int omittedShare = -1;
 
-    /** For a share, how much of its age no replica could know of. */
-    IntToLongFunction hiddenLagNs = _ -> 0;
+    HiddenLag hiddenLag = (_, _) -> 0;
 
     long longestGapNs;
     int staleAnswers;
     int freshAnswers;
     int staleLiveEvents;
     int acknowledgements;
+
+    interface HiddenLag {
+        /** How much of a share's age a site could not know of. */
+        long ns(int site, int share);
+    }
 
     Judge(Timeline timeline) {
         this.timeline = timeline;
@@ -110,7 +113,7 @@ final class Judge {
     }
 
     /** @param leastPosition what the reader had seen, or had saved, when it asked */
-    void onAnswer(Answer answer, long leastPosition) {
+    void onAnswer(int site, Answer answer, long leastPosition) {
         require(
                 answer.tag().position() >= leastPosition,
                 "Ordered",
@@ -122,7 +125,7 @@ final class Judge {
         int account = Firm.accountNumber(answer.account());
         checkFills(account, answer);
         checkAgainstOtherAnswers(answersByPosition.get(account), answer);
-        checkAge(Firm.shareOf(account), answer);
+        checkAge(site, Firm.shareOf(account), answer);
         newestPosition = Math.max(newestPosition, answer.tag().position());
     }
 
@@ -184,7 +187,7 @@ final class Judge {
         require(fits, "Exact", () -> later + " can't follow " + earlier);
     }
 
-    private void checkAge(int share, Answer answer) {
+    private void checkAge(int site, int share, Answer answer) {
         if (answer.stale()) {
             return;
         }
@@ -193,7 +196,7 @@ final class Judge {
         long missedAgeNs = missed < timesNs.size() ? timeline.nowNs() - timesNs.get(missed) : 0;
         int boundMs = Math.min(Limits.FRESH_MS, answer.priceAgeMs() + (share == omittedShare ? COVER_MS : 0));
         require(
-                answer.priceAgeMs() <= Limits.FRESH_MS && missedAgeNs <= boundMs * MS + hiddenLagNs.applyAsLong(share),
+                answer.priceAgeMs() <= Limits.FRESH_MS && missedAgeNs <= boundMs * MS + hiddenLag.ns(site, share),
                 "Fresh",
                 () -> answer + " lacks a tick that is " + missedAgeNs / MS + " ms old");
     }

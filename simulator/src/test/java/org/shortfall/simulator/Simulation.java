@@ -28,6 +28,7 @@ import org.shortfall.storage.SnapshotId;
 /** One shard at three sites, running the shipped replica, with its book loaded and its clients and feeds at work. */
 final class Simulation {
     private static final long PATIENCE_NS = 20 * SECOND;
+    private static final long PLAINLY_FUTURE_NS = 110 * MS;
 
     final Timeline timeline;
     final List<Machine> machines = new ArrayList<>();
@@ -49,7 +50,7 @@ final class Simulation {
         for (int feed = 0; feed < Firm.FEEDS; feed++) {
             feeds.add(new Feed(feed, timeline, machines, judge));
         }
-        judge.hiddenLagNs = this::hiddenLagNs;
+        judge.hiddenLag = this::hiddenLagNs;
         awaitServing();
         submit(new Records(1, Firm.openingBook()));
         submit(Firm.openingPositions());
@@ -65,13 +66,17 @@ final class Simulation {
         subscribers.add(new Subscriber(timeline, machines, judge));
     }
 
-    /** The promise assumes that two nodes start with a right clock. If two start slow, a feed's lag is hidden by as much. */
-    private long hiddenLagNs(int share) {
-        long[] errorsNs = machines.stream()
-                .mapToLong(machine -> machine.clockErrorAtStartNs)
-                .sorted()
-                .toArray();
-        return Math.clamp(-errorsNs[1], 0, feeds.get(share % Firm.FEEDS).longestLagNs);
+    /**
+     * The promise assumes that two nodes start with a right clock. A node that started slow, is slow still, and has a peer
+     * that agrees, can't see a feed lag by as much. A much slower one sees ticks from the future, and has no excuse.
+     */
+    private long hiddenLagNs(int site, int share) {
+        Machine own = machines.get(site);
+        long peersErrorNs = Math.min(
+                machines.get((site + 1) % 3).clockErrorAtStartNs, machines.get((site + 2) % 3).clockErrorAtStartNs);
+        long slowNs = -Math.max(Math.max(own.clockErrorAtStartNs, own.clockErrorNs), peersErrorNs);
+        long lagNs = feeds.get(share % Firm.FEEDS).recentLagNs();
+        return slowNs > lagNs + PLAINLY_FUTURE_NS ? 0 : Math.clamp(slowNs, 0, lagNs);
     }
 
     void run(long durationNs) {
@@ -164,7 +169,10 @@ final class Simulation {
             }
         }
         for (Valuation value : machine.audit().recompute().accounts()) {
-            judge.onAnswer(new Answer(value.account(), value.margin(), value.tag(), Answer.UNKNOWN_AGE, true), reached);
+            judge.onAnswer(
+                    machine.site,
+                    new Answer(value.account(), value.margin(), value.tag(), Answer.UNKNOWN_AGE, true),
+                    reached);
         }
     }
 
@@ -194,7 +202,8 @@ final class Simulation {
                         Gate.CONFIRMED,
                         Reply.of(
                                 result -> {
-                                    result.answers().forEach(answer -> judge.onAnswer(answer, leastPosition));
+                                    result.answers()
+                                            .forEach(answer -> judge.onAnswer(machine.site, answer, leastPosition));
                                     reply.succeed(result);
                                 },
                                 reply::fail)));

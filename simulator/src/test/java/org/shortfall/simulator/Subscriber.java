@@ -49,12 +49,14 @@ final class Subscriber {
         connection = opened;
         heardAtNs = timeline.nowNs();
         OptionalLong from = cursor;
-        timeline.any(sites)
-                .call(service -> opened.cancel = service.subscribe(from, Gate.after(loadedPosition), opened));
+        Machine machine = timeline.any(sites);
+        opened.site = machine.site;
+        machine.call(service -> opened.cancel = service.subscribe(from, Gate.after(loadedPosition), opened));
     }
 
     private final class Connection implements StreamSink {
         Runnable cancel = () -> {};
+        int site;
 
         /** What was missed is replayed before the first heartbeat. */
         private boolean live;
@@ -113,7 +115,7 @@ final class Subscriber {
         }
 
         private void cross(Answer answer) {
-            judge.onAnswer(answer, 0);
+            judge.onAnswer(site, answer, 0);
             boolean changed = answer.margin().inShortfall()
                     ? inShortfall.add(answer.account())
                     : inShortfall.remove(answer.account());

@@ -110,13 +110,13 @@ final class Trader {
                                     !network.isolatedSince(site.site, sentAtNs),
                                     "Minority",
                                     () -> "site " + site.site + " acknowledged alone");
-                            accept(batch, receipt);
+                            accept(site, batch, receipt);
                             onAcknowledged.run();
                         },
                         Trader::requireRetriable)));
     }
 
-    private void accept(List<Trade> batch, Receipt receipt) {
+    private void accept(Machine site, List<Trade> batch, Receipt receipt) {
         token = Math.max(token, receipt.position());
         for (int row = 0; row < batch.size(); row++) {
             judge.onAcknowledged(
@@ -125,7 +125,7 @@ final class Trader {
         for (int row = 0; row < batch.size(); row++) {
             Answer answer =
                     receipt.answers().answer(row, Firm.account(batch.get(row).account()));
-            judge.onAnswer(answer, receipt.position());
+            judge.onAnswer(site.site, answer, receipt.position());
             judge.count(answer);
         }
     }
@@ -155,21 +155,22 @@ final class Trader {
         Gate gate = timeline.any(List.of(Gate.after(token), Gate.after(token), Gate.CONFIRMED, Gate.STALE_OK));
         long leastPosition = gate.mode() == Gate.Mode.AFTER ? token : judge.newestPosition();
         String account = Firm.account(timeline.random.nextInt(Firm.ACCOUNTS));
-        pickSite()
-                .call(service -> service.read(
-                        AccountRefs.named(List.of(account)),
-                        gate,
-                        Reply.of(
-                                answers -> {
-                                    Judge.require(answers.has(0), "Ordered", () -> account + " was called unknown");
-                                    Answer answer = answers.answer(0, account);
-                                    judge.onAnswer(
-                                            answer,
-                                            gate.mode() == Gate.Mode.STALE_OK && answer.stale() ? 0 : leastPosition);
-                                    judge.count(answer);
-                                    token = Math.max(token, answer.tag().position());
-                                },
-                                Trader::requireRetriable)));
+        Machine site = pickSite();
+        site.call(service -> service.read(
+                AccountRefs.named(List.of(account)),
+                gate,
+                Reply.of(
+                        answers -> {
+                            Judge.require(answers.has(0), "Ordered", () -> account + " was called unknown");
+                            Answer answer = answers.answer(0, account);
+                            judge.onAnswer(
+                                    site.site,
+                                    answer,
+                                    gate.mode() == Gate.Mode.STALE_OK && answer.stale() ? 0 : leastPosition);
+                            judge.count(answer);
+                            token = Math.max(token, answer.tag().position());
+                        },
+                        Trader::requireRetriable)));
     }
 
     private Machine pickSite() {
