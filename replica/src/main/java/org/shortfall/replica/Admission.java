@@ -9,12 +9,12 @@ import java.util.Deque;
  * How many bytes of clients' inputs the leader may journal now. An epoch must wait for every input ahead of it in the
  * journal, so inputs that the ledgers have no time for wait outside, where epochs pass them.
  *
- * <p>The leader keeps its own ledger a few tens of milliseconds of work. A follower that falls behind asks for ease,
+ * <p>The leader keeps its own ledger about twenty milliseconds of work. A follower that falls behind asks for ease,
  * again and again, and names the rate that it can take. That trims a surge or a flow beyond the rated peak, but nothing
  * less, so a follower that is dead, frozen or hopelessly slow costs the others little.
  */
 final class Admission {
-    static final long QUEUE_NS = MILLISECONDS.toNanos(40);
+    static final long QUEUE_NS = MILLISECONDS.toNanos(20);
     /** About half a million fills a second: above the rated peak. */
     static final double RATED_BYTES_PER_NS = 7e6 / 1e9;
 

@@ -11,12 +11,12 @@ import org.shortfall.protocol.ByteWriter;
 
 /** Tells the leader's {@link Admission} how this replica's ledger, and its link to the leader, are keeping up. */
 final class FlowControl {
-    // A little longer than the queue that the leader keeps.
-    private static final long ASK_BEYOND_NS = Admission.QUEUE_NS + MILLISECONDS.toNanos(10);
+    // The queue that the leader keeps, and as much again for a pause or an epoch.
+    private static final long ASK_BEYOND_NS = 2 * Admission.QUEUE_NS;
     // By now clients have left this replica, and it can only get back by catching up.
     private static final long GIVE_UP_BEYOND_MS = 500;
     /** The further behind, the less of its rate a follower asks for, so that it catches up while it is still fresh. */
-    private static final double ASKS_FOR_NOTHING_AT_NS = MILLISECONDS.toNanos(250);
+    private static final double ASKS_FOR_NOTHING_AT_NS = MILLISECONDS.toNanos(150);
 
     private static final long ASK_EVERY_NS = Admission.EASE_LASTS_NS / 3;
     private static final Backlog.Rates RATED =

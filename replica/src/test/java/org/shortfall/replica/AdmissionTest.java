@@ -13,11 +13,11 @@ class AdmissionTest {
     private final Admission admission = new Admission(1, 0);
 
     @Test
-    void theWindowIsFortyMillisecondsOfTheLedgersWorkPlusTheWaitForACommit() {
+    void theWindowIsTwentyMillisecondsOfTheLedgersWorkPlusTheWaitForACommit() {
         admission.onProgress(0, 0, TEN_KB_A_MS, 0);
-        assertThat(admission.roomBytes(0)).isEqualTo(400_000);
+        assertThat(admission.roomBytes(0)).isEqualTo(200_000);
 
-        admission.onProposed(1, 400_000, 0);
+        admission.onProposed(1, 200_000, 0);
         assertThat(admission.roomBytes(0)).isZero();
         admission.onProgress(0, 0, TEN_KB_A_MS, 35 * MS);
         assertThat(admission.roomBytes(35 * MS)).isEqualTo(350_000);
@@ -25,28 +25,28 @@ class AdmissionTest {
         admission.onProgress(1, 0, TEN_KB_A_MS, 36 * MS);
         assertThat(admission.roomBytes(36 * MS)).isZero();
         admission.onProgress(1, 1, TEN_KB_A_MS, 37 * MS);
-        assertThat(admission.roomBytes(37 * MS)).isEqualTo(400_000);
+        assertThat(admission.roomBytes(37 * MS)).isEqualTo(200_000);
     }
 
     @Test
     void theWindowNeverCloses() {
         admission.onProgress(0, 0, new Backlog.Rates(0, 0), 0);
-        assertThat(admission.roomBytes(0)).isEqualTo(40_000);
+        assertThat(admission.roomBytes(0)).isEqualTo(20_000);
     }
 
     @Test
     void aRunOfRepeatsOpensTheWindowOnlyAsFarAsThePartitionsCouldTakeFills() {
         Admission five = new Admission(5, 0);
         five.onProgress(0, 0, new Backlog.Rates(1_000_000.0 / MS, 0), 0);
-        assertThat(five.roomBytes(0)).isEqualTo(3_200_000);
+        assertThat(five.roomBytes(0)).isEqualTo(1_600_000);
     }
 
     @Test
     void onceCommitsQueueTheWindowIsThatOfTheRatedPeak() {
         Backlog.Rates fast = new Backlog.Rates(40_000.0 / MS, 0);
-        admission.onProposed(1, 1_000_000, 0);
+        admission.onProposed(1, 860_000, 0);
         admission.onProgress(0, 0, fast, 60 * MS);
-        assertThat(admission.roomBytes(60 * MS)).isEqualTo(3_000_000);
+        assertThat(admission.roomBytes(60 * MS)).isEqualTo(2_340_000);
         admission.onProgress(0, 0, fast, 110 * MS);
         assertThat(admission.roomBytes(110 * MS)).isEqualTo(50_000);
     }
@@ -79,6 +79,6 @@ class AdmissionTest {
             admitted += room;
         }
         assertThat(admitted).isBetween(1000 * easedPerMs, 1020 * easedPerMs);
-        assertThat(admission.roomBytes(1000 * MS + Admission.EASE_LASTS_NS)).isGreaterThan(30 * (long) peakPerMs);
+        assertThat(admission.roomBytes(1000 * MS + Admission.EASE_LASTS_NS)).isGreaterThan(15 * (long) peakPerMs);
     }
 }
