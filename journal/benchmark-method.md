@@ -75,6 +75,15 @@ full recomputation.
 Memory is bounded by the client's window and by a cap on open re-reads: with a site dark for 50 s at scale 0.1, the
 generator's live heap rose from 67 MB to 163 MB and stayed there.
 
+## The generator's own stalls
+
+On virtual machines fill to answer had a p99 of 48 ms, and the floor, which shares none of the product's code, had 19. Both ran in
+the generator, whose heap was touching new pages. With that heap touched at start they were 12.8 and 8.1. So much of the tail that
+release 0.1.0 published was the benchmark's. Comparisons now give the older generator the same options.
+
+A load process that is not ready at the start refuses to run, and the check then counts the fills that it never sent as lost. That
+once showed as 1.6 million wrong answers at scale 10. The same load with all eighteen processes running had none.
+
 ## Limits
 
 A local run has no packet loss, and its WAN proxy shares a process with the generator, so a pause there delays the links

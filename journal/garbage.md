@@ -53,6 +53,24 @@ the change, and the first pair was stopped before it reported. That was my mista
 that the machine had 8 cores, and as three shared it, each started one book thread instead of five. The runs are also too
 short for the new flags to reach a mixed collection. Heaps above 3 GiB were not measured.
 
+## Growing the heap
+
+On virtual machines a first touch of memory took about 2.5 ms a megabyte, and a heap that is touched at start is also touched as
+it grows, inside a pause. With only a least young size, G1 enlarged eden until the heap had to grow: one pause took 89 ms. The
+young size is now fixed. At scale 1 pauses are then 2.5 to 8 ms, every 3.5 to 6 s.
+
+The scale-10 book has about 3 GB live at each node. Starting from 3 GiB, every node grew in steps of 60 to 600 ms, once 1,042,
+and nearly every shard changed leader. The heap then stayed so tight that marking never stopped.
+
+| First heap; young | Fill to answer p99 at A; at B, one run each | Growth |
+|---|---|---|
+| 3 GiB; 1 | 44; 53, and 36; 80 | In the load or the warm-up, and again when a site returned |
+| 9 GiB; 2 | 58; 40 | None |
+| 6 GiB; 1.5 (chosen for several shards) | 41; 954, with one node at B lagging throughout | One node in the four that I read, when its site returned |
+
+I expected the larger heap to shorten the tail, and it did not. It is kept for the elections that it avoids. Touching the heap from
+Java, so that growth would not be touched in a pause, was not built. One shard with a wide book still has to be given its size.
+
 ## Not done
 
 - Unloading classes took 19 ms of one 31 ms remark on a busy machine. Turning it off would also stop marking from

@@ -71,6 +71,29 @@ fills a second, all stale. Three runs during the work, at 50 to 75, acknowledged
 77% and 56% stale. In the last two even reads, which no window holds back, took seconds, so I take the load generator to
 have been starved too.
 
+## A shorter queue
+
+On real machines a site that returned from a partition sent its backlog at 2.5 million fills a second. The far site then gave
+stale answers for up to 0.7 s, in one return of eleven and again after a long absence. Surges of 3 to 4 million were used to try remedies.
+
+I first blamed the far follower's late request, and limited how fast the rate may climb: by half in each 50 ms. On quiet machines that
+gained nothing, and the unchanged code had the fewest stale answers. Then busy hosts gave me a follower that was really slower than its leader:
+
+| Leader's queue; follower asks at; asks for nothing at | Stale answers, two runs of 20 s | Fills a second at A with 4 million offered, of 1.33 million |
+|---|---|---|
+| 40; 50; 250 ms | 1,638,000; 872,000 | 726,000; 595,000 |
+| 15; 50; 250 | 231,000; 563,000 | 867,000; 900,000 |
+| 15; 40; 150 | 12,600; 9,900 | 1,088,000; 900,000 |
+
+A follower settles where its share of its best rate equals its mean rate, which is about halfway to the point where it asks for nothing.
+Half of 250 ms, with a round of epochs and the link, is stale. Stale answers are then read again, which is why the rate rose as they fell.
+
+The queue is now 20 ms, to leave room for a burst, with 40 and 150. The price is that a stall of the far link eases the leader sooner, which
+shows in the metro sites' p99 above a million fills a second.
+
+Pacing a returned site's backlog would keep the others' waits short. I did not build it: those fills are already late, and until they are
+booked their accounts' answers lack them.
+
 ## Left as it is
 
 - A follower that stays slower than the eased rate turns stale, and so does one whose link can't carry the journal.

@@ -143,6 +143,44 @@ For one partition, with the parallel collector:
 The four books hold 613 MiB after a full collection, against 821 MiB for the bounds. Shenandoah reported 1.1 to 1.7 GiB
 in use for the same books after `System.gc()`; I did not find out how much of that it could have given back.
 
+## Second pass: the cost of a miss
+
+At peak the books took 2.56 of a node's 3.98 cores: 1.5 for epochs, and 1.6 us for each fill. A 12 ms round changes 4,136
+marks, which touch 2.3 million positions and 305,000 short options. A miss that does not depend on another cost 10 ns, and
+one that does cost 150, so the aim was to break chains.
+
+The walk over the lists was tried alone first, for one such round:
+
+| Read ahead | Time |
+|---|---|
+| Nothing | 7.2 to 8.6 ms |
+| The first six cache lines of each list | 5.3 to 5.6 |
+| The whole list (chosen) | 4.2 to 4.3 |
+| The same, with records of 4 bytes | 4.0. Not worth a second layout |
+
+`0bcddc0` then made these changes together:
+
+- An account's lots and slots are open-addressed tables. A fill had searched sorted pages and up to four maps.
+- A snapshot shares the table, and trades meanwhile are noted beside it. Copying the largest account's would stall its partition.
+- Reading ahead stores no references. G1 follows a store of one into an old array with a fence, which had ended the overlap
+  that the reading was for. I found that only in the assembly.
+- The short options of one contract share its charge, and the sweep judges 64 sleeves without a branch.
+
+| `RevaluationBench`, three partitions, busy machine | Before | After |
+|---|---|---|
+| The fills of a 10 ms epoch, at 1.5 million a second | 6.75 to 7.0 ms | 4.4 to 4.5 |
+| The epoch | 4.4 ms | 3.9 to 4.2 |
+| Wide book, 10 million ticks/s, 40 ms epochs: fills; the epoch | 9.7; 26 ms | 5.8; 28.5 |
+| First valuation; writing a snapshot | 1.8 s; 0.17 s | 2.3 s; 0.24 s |
+| Heap; for the wide book | 650 MiB; 1.33 GB | 770 MiB; 1.51 GB |
+
+In a running node the books fell to 1.61 cores: 1.0 for epochs and 0.85 us a fill, on four partitions where there had been five.
+I had expected 2.5 times on epochs and 4 on fills, and got 1.5 and 1.9. The wide book's epochs gained nothing, since most of its
+lists hold a record or two. Memory, the first valuation and snapshots all got worse.
+
+Ten thousand more random days found a bug before it landed: a list made in the middle of an epoch started from the old mark.
+Seeds 5022 and 8331 are now in the tests.
+
 ## Not built
 
 The burst cannot simply be sliced, since an answer at the new epoch needs all of it. I costed valuing small accounts on
