@@ -69,9 +69,13 @@ final class Redundancy {
         }
         Payload parity = budgetBytes > 0 ? Payload.parity(group) : null;
         budgetBytes -= parity == null ? 0 : longestBytes;
+        dropGroup();
+        return parity;
+    }
+
+    void dropGroup() {
         group.clear();
         longestBytes = 0;
         completeNs = Bundle.NEVER;
-        return parity;
     }
 }

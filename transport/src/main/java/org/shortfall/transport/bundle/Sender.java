@@ -96,6 +96,9 @@ final class Sender {
             sendParity(redundancy.canRide() ? lane : null, nowNs);
             redundancy.add(segment.payload, nowNs);
             sendParityIfDue(nowNs);
+        } else {
+            // A parity stands for consecutive segments, so its group can't go on past one that it leaves out.
+            redundancy.dropGroup();
         }
     }
 

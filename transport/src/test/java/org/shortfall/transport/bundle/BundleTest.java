@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BundleTest {
     private static final Shape BULK = new Shape(16, true, 2 << 20, 1 << 20, 0);
@@ -56,6 +57,27 @@ class BundleTest {
         assertThat(ordered ? arrived : arrived.stream().sorted().toList())
                 .isEqualTo(ordered ? taken : taken.stream().sorted().toList());
         assertThat(link.sending.isHalfEmpty()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4, 5, 6})
+    void aSegmentSentWhileOneLaneWasLeftIsNotRebuiltFromOthers(int count) {
+        SimulatedLink link = warm(new Shape(2, true, 2 << 20, 1 << 20, MS), 36 * MS);
+        link.arrivals.clear();
+        link.stall(0, 30 * MS);
+        List<Integer> sent = IntStream.rangeClosed(0, count).boxed().toList();
+        for (int number : sent) {
+            if (number == 2) {
+                link.close(1);
+            } else if (number == 3) {
+                link.replace(1);
+            }
+            link.sending.offer(
+                    Outgoing.of(List.of(ByteBuffer.allocate(4).putInt(number).array())));
+            link.run(MS / 4);
+        }
+        link.run(500 * MS);
+        assertThat(link.arrivals).map(arrival -> arrival.message().getInt(0)).isEqualTo(sent);
     }
 
     @Test

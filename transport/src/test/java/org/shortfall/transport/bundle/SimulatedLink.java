@@ -51,6 +51,13 @@ final class SimulatedLink {
         receiving.open(lane, backward[lane], nowNs);
     }
 
+    /** Loses all that is on the lane, and leaves it closed until it is replaced. */
+    void close(int lane) {
+        replace(lane);
+        sending.close(lane);
+        receiving.close(lane);
+    }
+
     void stall(int lane, long durationNs) {
         forward[lane].stalledUntilNs = nowNs + durationNs;
     }
