@@ -168,3 +168,19 @@ Those included lost identity files, cold starts, and bursts of pauses of 35 to 1
 One more test had been changed after it failed. `BundleTest` held the last round trip on a full path under 76 ms, read 77, and
 was made to judge the mean. The last reading did show only the phase of a swing from 51 to 94 ms, but the mean left the peak
 unbounded. The peak is now held under 100 ms too. The swing itself remains.
+
+## The checks repeated after the shorter queue
+
+| Check | Commit | Seeds | Covered | Failed |
+|---|---|---|---|---|
+| `RandomFaultsTest` | d737234 | 3,000,001 to 3,100,000 | 3 s of overlapping faults each | 0 |
+| `check`, 240 s each, on one and two shards | d737234 | 9301 to 9304 | 94 faults; 920,262 answers, 71,111 fills saved, 235,199 stream changes | 0 |
+| The same | 171b3f4 | 9305, 9306 | 47 faults; 444,346 answers, 35,734 fills saved, 110,565 stream changes | 0 |
+
+Each run of `check` had all 15 kinds of fault. They shared 20 cores with the simulator, so their outage times say nothing.
+
+Reading the transport found a bug that neither check can see: the simulator has no transport, and a loopback link has one lane
+for each bundle, and so no parity. A parity names consecutive segments, but one that was sent while a single lane was open was
+left out of its group. If a second lane opened within the group's 4 ms, the receiver could rebuild that segment from the others'
+bytes and deliver a wrong message. `BundleTest` had replaced lanes, but never left one closed. A throwaway test that closed
+lanes at random failed on 28 of 3,000 seeds, and on none after the fix (171b3f4). `BundleTest` now plays the case.
