@@ -90,11 +90,11 @@ final class FailureDetector {
         }
     }
 
+    /** A pause within the timeout did no harm, and any growth comes out of the freshness left for the next failover. */
     private void learnFromSilence() {
         long silenceNs = clock.since(silentFrom);
-        long wantedNs = Math.min(silenceNs * 3 / 2, Math.min(2 * timeoutNs, LONGEST_TIMEOUT_NS));
-        if (wantedNs > timeoutNs && silenceNs < Math.max(LONGEST_HICCUP_NS, 2 * timeoutNs)) {
-            adjust(wantedNs);
+        if (silenceNs >= timeoutNs && silenceNs < Math.max(LONGEST_HICCUP_NS, 2 * timeoutNs)) {
+            adjust(Math.min(silenceNs * 3 / 2, Math.min(2 * timeoutNs, LONGEST_TIMEOUT_NS)));
         }
     }
 

@@ -105,6 +105,17 @@ class ElectionTest {
     }
 
     @Test
+    void aPauseWithinTheTimeoutDoesNotSlowTheNextFailover() {
+        long shortestNs = cluster.status(C).suspicionTimeoutNs();
+        cluster.startLoad(MS);
+        cluster.runMs(100);
+        cluster.node(A).pause(70 * MS);
+        cluster.runMs(300);
+        assertThat(cluster.status(B).suspicionTimeoutNs()).isEqualTo(shortestNs);
+        assertThat(cluster.status(C).suspicionTimeoutNs()).isEqualTo(shortestNs);
+    }
+
+    @Test
     void aRealOutageDoesNotSlowTheNextFailover() {
         long shortestNs = cluster.status(C).suspicionTimeoutNs();
         cluster.network.isolate(A);
