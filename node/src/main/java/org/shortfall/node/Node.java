@@ -1,5 +1,6 @@
 package org.shortfall.node;
 
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -7,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.Access;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
+import org.shortfall.prices.Rehearsal;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +26,12 @@ public final class Node implements AutoCloseable {
         this.cluster = cluster;
         this.config = config;
         this.running = startReplica();
+        if (Sizing.of(cluster.config(), config).hasCoreToSpare()) {
+            Thread.ofPlatform()
+                    .name(config.name() + "-rehearsal")
+                    .daemon()
+                    .start(() -> Rehearsal.run(new SplittableRandom(1)));
+        }
     }
 
     /** Makes the data folder of a node of a new cluster. Only such folders can found one. */
