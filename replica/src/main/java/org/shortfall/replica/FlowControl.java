@@ -1,6 +1,7 @@
 package org.shortfall.replica;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -18,6 +19,14 @@ final class FlowControl {
     /** The further behind, the less of its rate a follower asks for, so that it catches up while it is still fresh. */
     private static final double ASKS_FOR_NOTHING_AT_NS = MILLISECONDS.toNanos(150);
 
+    /**
+     * A site that returns brings a backlog of inputs. At the shard's full rate, its replica could not gain on them. The
+     * request ends in case that replica never will.
+     */
+    private static final double CATCHING_UP_BYTES_PER_NS = 2 * Admission.RATED_BYTES_PER_NS;
+
+    private static final long CATCHING_UP_ASKS_FOR_NS = SECONDS.toNanos(10);
+
     private static final long ASK_EVERY_NS = Admission.EASE_LASTS_NS / 3;
     private static final Backlog.Rates RATED =
             new Backlog.Rates(Admission.RATED_BYTES_PER_NS, Admission.RATED_BYTES_PER_NS);
@@ -30,6 +39,7 @@ final class FlowControl {
     private final Surroundings surroundings;
     private final Deque<Commit> unapplied = new ArrayDeque<>();
     private long askedNs;
+    private long catchingUpSinceNs;
 
     FlowControl(Sequencer sequencer, Admission admission, Progress progress, Surroundings surroundings, long nowNs) {
         this.sequencer = sequencer;
@@ -37,11 +47,13 @@ final class FlowControl {
         this.progress = progress;
         this.surroundings = surroundings;
         askedNs = nowNs;
+        catchingUpSinceNs = nowNs;
     }
 
-    /** @param backlog null while the ledger catches up, when it must not hold back the other sites' inputs */
+    /** @param backlog null while the ledger catches up, when its pace says nothing about the shard's */
     void review(@Nullable Backlog backlog, long nowNs) {
         long commitIndex = sequencer.commitIndex();
+        askIfCatchingUp(backlog == null || progress.outOfTouchMs(nowNs) >= GIVE_UP_BEYOND_MS, nowNs);
         if (backlog == null) {
             admission.onProgress(commitIndex, commitIndex, RATED, nowNs);
         } else if (sequencer.isLeader()) {
@@ -59,16 +71,27 @@ final class FlowControl {
         admission.onAskedForEase(member, bytesPerMs / 1e6, nowNs);
     }
 
+    private void askIfCatchingUp(boolean isFarBehind, long nowNs) {
+        if (!isFarBehind || sequencer.isLeader() || sequencer.leader() == Sequencer.NOBODY) {
+            catchingUpSinceNs = nowNs;
+        } else if (nowNs - catchingUpSinceNs < CATCHING_UP_ASKS_FOR_NS) {
+            ask(CATCHING_UP_BYTES_PER_NS, nowNs);
+        }
+    }
+
     private void askIfBehind(Backlog backlog, long nowNs) {
         long behindNs = behindNs(backlog.appliedIndex(), nowNs);
-        if (behindNs > ASK_BEYOND_NS && nowNs - askedNs >= ASK_EVERY_NS) {
-            askedNs = nowNs;
+        if (behindNs > ASK_BEYOND_NS) {
             double share = Math.max(0, 1 - behindNs / ASKS_FOR_NOTHING_AT_NS);
-            long bytesPerMs = (long) (share * backlog.rates().peakBytesPerNs() * 1e6);
-            surroundings.send(
-                    sequencer.leader(),
-                    Topic.EASE.wrap(new ByteWriter().varint(bytesPerMs).toArray()),
-                    true);
+            ask(share * backlog.rates().peakBytesPerNs(), nowNs);
+        }
+    }
+
+    private void ask(double bytesPerNs, long nowNs) {
+        if (nowNs - askedNs >= ASK_EVERY_NS) {
+            askedNs = nowNs;
+            byte[] request = new ByteWriter().varint((long) (bytesPerNs * 1e6)).toArray();
+            surroundings.send(sequencer.leader(), Topic.EASE.wrap(request), true);
         }
     }
 

@@ -56,6 +56,23 @@ class OverloadTest {
     }
 
     @Test
+    void aFollowerThatCannotCatchUpAsksForEaseForTenSecondsOnly() {
+        play(1, s -> {
+            s.clientsUse(s.a, s.c);
+            s.run(700);
+            s.b.bookDelayNs = 13_000 * MS;
+            s.run(2000);
+            long askedEarly = s.counter(s.a, "requests_for_ease");
+            s.run(9000);
+            long askedInAll = s.counter(s.a, "requests_for_ease");
+            s.run(1000);
+
+            assertThat(askedInAll).isGreaterThan(askedEarly);
+            assertThat(s.counter(s.a, "requests_for_ease")).isEqualTo(askedInAll);
+        });
+    }
+
+    @Test
     void leadershipIsNotHandedToAReplicaWhoseLedgerCannotServe() {
         play(s -> {
             s.network.isolate(s.a.site);
