@@ -54,7 +54,7 @@ Loss was expected to set the limit, and it does not: an election needs both foll
 even with a site dark 5% loss caused none. Pauses of the leader set it. 42 ms is the longest of these that meets the aim
 of 120 ms at the median. Shorter ones look free here only because the simulation has so few sources of delay.
 
-The timeout grows to one and a half times any silence that the leader outlives, at most doubling each time, and its
+The timeout grows to one and a half times any longer silence that the leader outlives, at most doubling each time, and its
 excess halves every 5 s. A silence over 500 ms counts as a real outage and teaches nothing, or one failover would slow
 the next. The cost is that a failover just after a hiccup is slower by the excess.
 
@@ -91,3 +91,25 @@ lost a message, which this simulation does not send twice as the transport does.
 
 A leader's proof of being current now names the log's end when its heartbeat left, not when the answer came. With a metro
 site dark, that confirms a read in one far round trip instead of two.
+
+## The first failover
+
+On real machines at peak, two runs of twelve losses each had stale answers only in their first loss: 11 at the far site, and 1,075
+at the new leader's. A run of eleven before them had none.
+
+I blamed the timeout first. A harmless pause of 70 ms grew it from 82 to 105 ms, as a test showed, and that run had one in its
+warm-up. It now grows only for a pause that it did not cover. That was worth fixing, but the second run came after the fix.
+
+Its timeline showed the first epoch committed about 50 ms later than in the other losses. A follower has never run the leader's code.
+`Rehearsal` now plays thirty failovers between two price desks as a node starts. To compare, I restarted all nodes, ran peak for
+15 s and froze the leader, three times each in turn:
+
+| | Stale answers | Longest fill to answer at B | Longest tick to shortfall at B |
+|---|---|---|---|
+| Without | 0, 0, 163 | 170, 180, 180 ms | 164, 160, 175 ms |
+| With | 0, 0, 0 | 160, 168, 172 | 173, 170, 176 |
+
+A botched round, in which B mostly had no feed of its own, gave 74,000 and 6,400 stale answers without it and 1,500 with.
+So the gain is about 10 ms for fills and none for ticks, where I expected 50, and three pairs prove little. A warm failover takes about
+130 ms from tick to shortfall. The rest is probably compiled code being thrown away as the sequencer and ledger take new branches,
+which only a rehearsal of the whole replica would prevent. That was not built.

@@ -48,6 +48,13 @@ A wide snapshot is 170 MB. Loading the wide book takes 16 to 33 s. At scale 10 t
 Two things remain. The wide book's resident memory is above the 4 GiB that scale 1 aims for. And the leader usually changes
 once as its feeds first send their images, probably in a collection: pauses of 200 ms were logged then.
 
+## On real machines
+
+Ten 8-core nodes at each site later held the whole scale-10 load: [performance.md](../docs/performance.md#more-nodes) has the runs. The books took
+2.2 of a node's 3.7 cores and the leader's price thread 0.36. Epochs were 12 MB/s a shard with rounds of 50 ms. I expected the price thread to set the
+limit, but it was the slowest of the thirty machines, and the freshness that long rounds leave: after the loss of a site every commit adds 35 ms, and
+a lost packet then turns answers stale. The list below uses the earlier costs. The price thread's is now under half of that, and the far link's a third more.
+
 ## What would break at 100 nodes a site
 
 Adding shards divides accounts and fills. It does not divide instruments or ticks. These are the measured costs for one

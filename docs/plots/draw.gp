@@ -16,7 +16,8 @@ set xlabel 'Thousand fills a second offered'
 set ylabel "p99 at the leader's site, ms"
 plot 'load.csv' using 1:2 title 'Shortfall: fill to answer', \
      '' using 1:3 title 'Aeron Cluster: ack only', \
-     '' using 1:4 title 'SOFAJRaft: ack only'
+     '' using 1:4 title 'SOFAJRaft: ack only', \
+     '' using 1:5 title 'Shortfall on other machines, with faster links'
 unset logscale
 set xtics autofreq
 
@@ -34,5 +35,7 @@ set key top left
 set xrange [0:11]
 set xtics (1, 2, 4, 10)
 set xlabel 'Nodes at each site'
-set ylabel 'Most fills acknowledged a second, millions'
-plot 'scaling.csv' using 1:($2 / 1e6) title 'Measured', 0.811547 * x with lines linetype 4 dashtype 2 title 'Linear'
+set ylabel 'Million fills a second'
+plot 'scaling.csv' using 1:($2 / 1e6) title 'Most acknowledged', \
+     '' using 1:($3 / 1e6) title 'Most with p99 under 50 ms', \
+     2.481 * x with lines linetype 4 dashtype 2 title 'Linear'
