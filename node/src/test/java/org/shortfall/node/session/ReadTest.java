@@ -139,6 +139,23 @@ class ReadTest extends WithCluster {
     }
 
     @Test
+    void aReadThatWaitedForALeaderIsAskedAgainAndIsFresh() throws Exception {
+        ShortfallClient client = cluster.pinned();
+        client.submit(fill(1, first, 1)).join();
+        FakeNode node = cluster.node("a1");
+        node.holding = true;
+        var read = client.read(first, Consistency.CONFIRMED);
+        Runnable reply = node.heldReplies.take();
+        Thread.sleep(300);
+        node.holding = false;
+        reply.run();
+
+        Answer answer = read.join().value().orElseThrow();
+        assertThat(answer.stale()).isFalse();
+        assertThat(node.gates).endsWith(Gate.CONFIRMED, Gate.after(answer.tag().position()));
+    }
+
+    @Test
     void aSlowReadIsStale() throws Exception {
         ShortfallClient client = cluster.pinned();
         client.submit(fill(1, first, 1)).join();
