@@ -113,3 +113,12 @@ A botched round, in which B mostly had no feed of its own, gave 74,000 and 6,400
 So the gain is about 10 ms for fills and none for ticks, where I expected 50, and three pairs prove little. A warm failover takes about
 130 ms from tick to shortfall. The rest is probably compiled code being thrown away as the sequencer and ledger take new branches,
 which only a rehearsal of the whole replica would prevent. That was not built.
+
+## Reads with no token
+
+The benchmark's reads carry tokens, so it missed this. A poller of `?stale=ok` over HTTP got one stale answer at a surviving site in most failovers.
+On one machine that read took 125 ms and reported an age of 273: the client adds its call's whole time to the node's figure, so the gap counted twice.
+
+Sending the time of valuation, as receipts do, would be exact, but changes the wire format. Instead the client asks once more, at the position that was
+confirmed, which needs no leader. The same trial then gave ages of 159 and 196 ms at the two sites. That was one local run, and none on real machines. Lists and exports
+with no token still count the wait.

@@ -184,3 +184,8 @@ for each bundle, and so no parity. A parity names consecutive segments, but one 
 left out of its group. If a second lane opened within the group's 4 ms, the receiver could rebuild that segment from the others'
 bytes and deliver a wrong message. `BundleTest` had replaced lanes, but never left one closed. A throwaway test that closed
 lanes at random failed on 28 of 3,000 seeds, and on none after the fix (171b3f4). `BundleTest` now plays the case.
+
+At `f68d93b`, `check` ran with seeds 90701 to 90703 for 82 faults, and the simulator with 20,000 more seeds. Every promise held.
+
+One run of random faults on real machines was void. I had copied the cluster's folder to the nodes without a sync, so the first power cut
+emptied one node's `cluster.toml`, and the shard rightly waited for it. The same draws were run again with the copy synced.
