@@ -189,3 +189,6 @@ At `f68d93b`, `check` ran with seeds 90701 to 90703 for 82 faults, and the simul
 
 One run of random faults on real machines was void. I had copied the cluster's folder to the nodes without a sync, so the first power cut
 emptied one node's `cluster.toml`, and the shard rightly waited for it. The same draws were run again with the copy synced.
+
+At `bf98049`, `check` ran with seeds 917431 and 917862 for 62 faults, and every promise held. Reading the client's repeated read found two flaws that
+remain: it can take twice its timeout, and if the node dies between the two requests, a read that allows stale answers can fail instead.
