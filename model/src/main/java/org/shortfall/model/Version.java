@@ -6,15 +6,16 @@ import java.util.Optional;
 /**
  * What a journal means: how its inputs are judged, and how accounts are valued. A shard's journal says when each
  * version takes effect, so a tag keeps its figures for ever. Any change of an outcome, a figure or a flag therefore
- * needs a new version, and the code for the old ones stays.
+ * needs a new version and a {@link RuleChange}, and the code for the old ones stays.
  */
 public enum Version {
     /** A journal means this until it activates another. */
     V1(1),
-    V2(2);
+    V2(2),
+    V3(3);
 
     /** The latest that this build has. */
-    public static final Version CURRENT = V2;
+    public static final Version CURRENT = V3;
 
     private final int number;
 
@@ -34,5 +35,9 @@ public enum Version {
     /** Whether what {@code other} brought in applies under this version. */
     public boolean has(Version other) {
         return number >= other.number;
+    }
+
+    public boolean has(RuleChange change) {
+        return has(change.since());
     }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.Activation;
 import org.shortfall.protocol.ByteReader;
@@ -31,6 +32,15 @@ final class Versions implements Section {
         return active.has(version);
     }
 
+    boolean has(RuleChange change) {
+        return active.has(change);
+    }
+
+    /** The step runs once, at the position where {@code change} takes effect. A restored snapshot has had it. */
+    void onActivation(RuleChange change, Runnable step) {
+        onActivation(change.since(), step);
+    }
+
     /** The step runs once, at the position where {@code version} takes effect. A restored snapshot has had it. */
     void onActivation(Version version, Runnable step) {
         migrations.add(new Migration(version, step));
@@ -49,10 +59,13 @@ final class Versions implements Section {
         if (progress.position() > 0) {
             progress.nextInput();
         }
-        set(version);
-        migrations.stream()
-                .filter(migration -> version.has(migration.to) && !before.has(migration.to))
-                .forEach(migration -> migration.step.run());
+        // A migration expects the state of the version before its own, so none is skipped.
+        for (Version next : Version.values()) {
+            if (version.has(next) && !before.has(next)) {
+                set(next);
+                migrations.stream().filter(each -> each.to == next).forEach(each -> each.step.run());
+            }
+        }
     }
 
     private void set(Version version) {
@@ -66,7 +79,7 @@ final class Versions implements Section {
     @Override
     public Items freeze() {
         int number = active.number();
-        return new Items(has(Version.V2) ? 1 : 0, (out, _) -> out.varint(number));
+        return new Items(has(RuleChange.STORED_VERSION) ? 1 : 0, (out, _) -> out.varint(number));
     }
 
     @Override
