@@ -9,27 +9,28 @@ import static org.shortfall.model.Version.V3;
  */
 public enum RuleChange {
     // Names and identity.
-    STORED_VERSION(V2, "A snapshot says which version is in effect."),
     CODED_REASONS(V3, "The state holds a reason as its cause and arguments, and not as a sentence."),
 
-// Fills and the index of fills.
+    // Fills and the index of fills.
 
-// Drop copies.
+    // Drop copies.
 
-// Openings, cut-offs and statements.
+    // Openings, cut-offs and statements.
 
-// Prices and marks.
+    // Prices and marks.
 
-// Expiry.
+    // Expiry.
 
-// Corporate actions and adjusted contracts.
+    // Corporate actions and adjusted contracts.
 
-// Strategies.
+    // Strategies.
 
-// Portfolio margin.
+    // Portfolio margin.
 
-// Replication and shards.
-;
+    // Replication and shards.
+
+    // The journal itself.
+    STORED_VERSION(V2, "A snapshot says which version is in effect.");
 
     private final Version since;
     private final String description;
