@@ -18,14 +18,21 @@ public enum RuleChange {
     // Openings, cut-offs and statements.
 
     // Prices and marks.
+    NO_FLOOR_ON_AN_INDEX(V3, "An option on an index is valued at its mark, even below its intrinsic value."),
+    MAX_MOVE_BY_KIND(V3, "The default of max_move depends on the kind, so a stated 0.5 is no longer the default."),
+    TWOFOLD_TRADE_PRICES(V3, "A fill, or a future's carried price, is suspect at over twice or under half the mark."),
+    OPTION_CEILING(V3, "An option's mark or fill is suspect above the most that the option could pay."),
+    MANUAL_PRICES_AGE(V3, "A price that is set by hand turns stale after four days."),
 
     // Expiry.
+    CHECKED_DELIVERIES(V3, "A lapse in the money awaits a delivery, and no more is delivered than was held."),
 
     // Corporate actions and adjusted contracts.
 
     // Strategies.
 
     // Portfolio margin.
+    FUNDS_MOVE_WITH_THEIR_CLASS(V3, "A leveraged fund moves at least as far as its class does, times its leverage."),
 
     // Replication and shards.
 
