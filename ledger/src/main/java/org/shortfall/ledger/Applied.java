@@ -14,7 +14,8 @@ import org.shortfall.model.Tag;
  * @param tag covers every input of the body, and the original of every repeat
  * @param outcomes one for each input; none if the body could not be read, and then reason 0 says why
  * @param reasons why an input was refused, or a duplicate could not be compared, by its index
- * @param answers empty unless asked for; then one for each input, null where it names no known account
+ * @param answers empty unless asked for; then one for each input, null where it names no known account. Their tags may
+ *     also cover fills that were committed along with the body
  * @param number a stamp or a carried batch's number, as the kind of body says
  * @param questions by index, the inputs whose outcomes are not final until an {@link Inquiry} has ended
  */

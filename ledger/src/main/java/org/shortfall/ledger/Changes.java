@@ -21,6 +21,7 @@ final class Changes {
     private int size;
     private List<BiConsumer<Book, Verdicts>> others = new ArrayList<>();
     private boolean movesMarket;
+    private boolean hasOnlyTrades = true;
 
     /** Moves everything to a copy with no spare room. This one keeps its room for the next body. */
     Changes take() {
@@ -32,7 +33,22 @@ final class Changes {
         size = 0;
         others = new ArrayList<>();
         movesMarket = false;
+        hasOnlyTrades = true;
         return taken;
+    }
+
+    /** Moves the other's rows, which are all trades, behind these. */
+    void takeTradesOf(Changes other) {
+        if (size + other.size > rows.length) {
+            rows = Arrays.copyOf(rows, 2 * (size + other.size));
+        }
+        System.arraycopy(other.rows, 0, rows, size, other.size);
+        size += other.size;
+        other.size = 0;
+    }
+
+    boolean hasOnlyTrades() {
+        return hasOnlyTrades;
     }
 
     int rowCount() {
@@ -70,6 +86,7 @@ final class Changes {
         if (size == rows.length) {
             rows = Arrays.copyOf(rows, 2 * size);
         }
+        hasOnlyTrades &= kind == TRADE;
         rows[size] = (long) kind << Integer.SIZE | account;
         rows[size + 1] = (long) book << Integer.SIZE | instrument;
         rows[size + 2] = millionths;

@@ -1,7 +1,10 @@
 package org.shortfall.ledger;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.Executor;
@@ -9,6 +12,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.state.Verdicts;
 import org.shortfall.margin.Book;
 import org.shortfall.margin.Pass;
 import org.shortfall.model.Tag;
@@ -27,7 +31,12 @@ final class Partition {
 
     private record Read(Tag sent, long atLeastPosition, Valuations.Share share, Runnable valued) {}
 
+    private record Answer(Valuations.Share share, Runnable valued) {}
+
     private record Job(Pass pass, Runnable done) {}
+
+    /** Trades decide no input's outcome. */
+    private static final Verdicts NO_VERDICTS = new Verdicts(0);
 
     private final Executor executor;
     private final int index;
@@ -47,6 +56,11 @@ final class Partition {
     private @Nullable Queue<Step> held;
 
     private Tag heldUpTo;
+
+    // Also the apply thread's: the trades and answers since the last held step, which become one step.
+    private final Changes trades = new Changes();
+    private List<Answer> answers = new ArrayList<>();
+    private @Nullable Tag beforeTrades;
 
     /** @param onFirstHeld must see to a later call of {@link #handOver} */
     Partition(Executor executor, int index, int partitionCount, Tag start, Runnable onFirstHeld) {
@@ -81,17 +95,64 @@ final class Partition {
         submit(after, new Step(before, true, () -> slice.test(book)));
     }
 
+    /**
+     * From the apply thread: takes a body's trades. They join those of the bodies before it, so that more of their waits
+     * for memory overlap, and a net that several of them change is charged once.
+     */
+    void trade(Tag before, Tag after, Changes more) {
+        startTrades(before, after);
+        trades.takeTradesOf(more);
+    }
+
+    /** From the apply thread, which is at {@code now}: values accounts once the trades that join these are booked too. */
+    void answer(Tag now, Valuations.Share share, Runnable valued) {
+        startTrades(now, now);
+        answers.add(new Answer(share, valued));
+    }
+
+    private void startTrades(Tag before, Tag after) {
+        hold();
+        beforeTrades = Objects.requireNonNullElse(beforeTrades, before);
+        heldUpTo = after;
+    }
+
+    private void endTrades() {
+        Tag before = beforeTrades;
+        if (before == null) {
+            return;
+        }
+        Changes booked = trades.take();
+        List<Answer> due = answers;
+        Tag after = heldUpTo;
+        beforeTrades = null;
+        answers = new ArrayList<>();
+        hold().add(new Step(before, false, () -> {
+            booked.applyTo(book, NO_VERDICTS);
+            for (Answer answer : due) {
+                answer.share.value(book, after);
+                answer.valued.run();
+            }
+            return true;
+        }));
+    }
+
     private void submit(Tag after, Step step) {
+        endTrades();
+        hold().add(step);
+        heldUpTo = after;
+    }
+
+    private Queue<Step> hold() {
         if (held == null) {
             held = new ArrayDeque<>();
             onFirstHeld.run();
         }
-        held.add(step);
-        heldUpTo = after;
+        return held;
     }
 
     /** From the apply thread: sends the steps submitted since the last call. */
     void handOver() {
+        endTrades();
         Queue<Step> run = held;
         if (run != null) {
             held = null;

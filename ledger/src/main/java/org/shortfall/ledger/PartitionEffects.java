@@ -72,7 +72,9 @@ final class PartitionEffects implements Effects {
             if (epoch == null && vectors.options.length > 0) {
                 changes[index].toMarket(vectors::applyTo);
             }
-            if (changes[index].rowCount() > 0) {
+            if (changes[index].rowCount() > 0 && changes[index].hasOnlyTrades()) {
+                partitions.all().get(index).trade(before, after, changes[index]);
+            } else if (changes[index].rowCount() > 0) {
                 Changes share = changes[index].take();
                 provisional |= share.movesMarket();
                 Partition partition = partitions.all().get(index);

@@ -105,16 +105,9 @@ final class Partitions {
         all.forEach(partition -> partition.submit(now, now, false, _ -> arrive.run()));
     }
 
-    /** From the apply thread: values accounts at exactly {@code now}, which is where it is. */
+    /** From the apply thread: values accounts at {@code now}, which is where it is, or after the fills that follow at once. */
     void answer(Names names, int[] accounts, Tag now, Consumer<? super Valuations> done) {
-        ask(
-                names,
-                accounts,
-                done,
-                (partition, share, valued) -> partition.submit(now, now, false, book -> {
-                    share.value(book, now);
-                    valued.run();
-                }));
+        ask(names, accounts, done, (partition, share, valued) -> partition.answer(now, share, valued));
     }
 
     /** From any thread, which has seen {@code known} as {@link #sent}. */

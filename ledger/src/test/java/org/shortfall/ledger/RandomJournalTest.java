@@ -159,8 +159,10 @@ class RandomJournalTest {
             }
             if (withAnswers && input instanceof Input.ForAccount named) {
                 TaggedValuation answer = receipt.answers().get(i);
+                Tag tag = answer == null ? receipt.tag() : answer.tag();
+                assertThat(tag.position()).isGreaterThanOrEqualTo(end);
                 assertThat(answer == null ? null : answer.margin())
-                        .isEqualTo(marginsAt(receipt.tag()).get(named.account()));
+                        .isEqualTo(marginsAt(tag).get(named.account()));
             }
         }
     }
