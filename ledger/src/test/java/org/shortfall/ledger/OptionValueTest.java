@@ -101,4 +101,23 @@ class OptionValueTest {
         assertThat(desk.listing("PUT").mark()).isEqualTo(21 * ONE);
         assertMargin("4000", "6000");
     }
+
+    @ParameterizedTest
+    @CsvSource({"rules, -100, 25, 3, -45000, -30000", "portfolio, 100, 60, 15.5, 388000, 155000"})
+    void anOptionOnAnIndexHasNoFloorFromVersionThree(
+            String method, int contracts, int level, String mark, String floored, String marked) {
+        PortfolioDesk market = new PortfolioDesk(
+                Version.V2,
+                "2027-01-05",
+                "VOL kind=index price=" + level,
+                "C20 kind=call underlying=VOL strike=20 expiry=2027-03-17 price=" + mark);
+        String account = market.open(method, "C20=" + contracts);
+        assertThat(market.margin(account).equity()).isEqualByComparingTo(floored);
+
+        market.desk.rig.apply(new Activation(Version.V3));
+        assertThat(market.margin(account).equity()).isEqualByComparingTo(marked);
+        market.desk.restart();
+        market.tick("VOL=" + (level + 5));
+        assertThat(market.margin(account).equity()).isEqualByComparingTo(marked);
+    }
 }

@@ -132,7 +132,8 @@ final class Instruments implements Market {
     }
 
     boolean hasFloor(int instrument) {
-        return Rules.hasFloor(version, terms(instrument).kind(), isOverridden(instrument));
+        return terms(instrument).kind().isOption()
+                && Rules.hasFloor(version, terms(underlying(instrument)).kind(), isOverridden(instrument));
     }
 
     Gains scenarios(int instrument) {

@@ -51,11 +51,12 @@ public interface Market {
     default long valuedAt(int instrument) {
         MarkedTerms listing = listing(instrument);
         Terms terms = listing.terms();
-        return Rules.hasFloor(version(), terms.kind(), listing.overridden())
-                ? Math.max(
-                        listing.mark(),
-                        Rules.leastOptionValue(
-                                terms, listing(terms.underlying()).mark()))
+        if (!terms.kind().isOption()) {
+            return listing.mark();
+        }
+        MarkedTerms underlying = listing(terms.underlying());
+        return Rules.hasFloor(version(), underlying.terms().kind(), listing.overridden())
+                ? Math.max(listing.mark(), Rules.leastOptionValue(terms, underlying.mark()))
                 : listing.mark();
     }
 

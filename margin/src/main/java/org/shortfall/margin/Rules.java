@@ -11,6 +11,7 @@ import org.shortfall.model.Limits;
 import org.shortfall.model.Margin;
 import org.shortfall.model.Multiplier;
 import org.shortfall.model.Rates;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.Scenarios;
 import org.shortfall.model.Version;
 
@@ -80,9 +81,14 @@ final class Rules {
         return option.kind() == Kind.CALL ? delivered - option.strike() : option.strike() - delivered;
     }
 
-    /** An operator's price stands, as the way to value an option that really is worth less. */
-    static boolean hasFloor(Version version, Kind kind, boolean overridden) {
-        return kind.isOption() && !overridden && version.has(Version.V2);
+    /**
+     * Whether an option on this kind of underlying has a floor. One on an index can't be exercised early, so it may
+     * really be worth less than its intrinsic value. An operator's price stands, as the way to value any other such option.
+     */
+    static boolean hasFloor(Version version, Kind underlying, boolean overridden) {
+        return !overridden
+                && version.has(Version.V2)
+                && !(underlying == Kind.INDEX && version.has(RuleChange.NO_FLOOR_ON_AN_INDEX));
     }
 
     /** What a unit of an option that {@link #hasFloor} is valued at, if its mark is less. */

@@ -108,6 +108,24 @@ public record Rates(
                 0);
     }
 
+    /**
+     * These rates of a leveraged fund, with moves of at least its leverage times those of the index that it follows.
+     * Both are in force. An inverse fund rises as its index falls.
+     */
+    public Rates following(Rates index) {
+        boolean isInverse = leverage() < 0;
+        return new Rates(
+                longRate,
+                shortRate,
+                optionRate,
+                Math.clamp(leveraged(isInverse ? index.moveUp : index.moveDown), moveDown, Decimals.ONE),
+                Math.clamp(leveraged(isInverse ? index.moveDown : index.moveUp), moveUp, Limits.MAX_RATE),
+                addonRate,
+                ownMaxMove,
+                ownLeverage,
+                statedDefaults);
+    }
+
     private long inForce(int which, long stated, long usual, long most) {
         return isUnstated(which) ? Math.min(leveraged(usual), most) : stated;
     }

@@ -123,6 +123,21 @@ record Definition(
                 : risk.then(RiskTerms.ofClass(instruments.name(riskClass)));
     }
 
+    /** The class that a leveraged fund names, or {@link RiskProfile#NO_CLASS} for any other instrument. */
+    int followedClass() {
+        return rates.ownLeverage() == null ? RiskProfile.NO_CLASS : terms.risk().riskClass();
+    }
+
+    /** For a fund whose {@link #followedClass} has this instrument's name. Only a plain stock or index leads a class. */
+    Definition following(Definition leader) {
+        Kind kind = leader.terms.kind();
+        if ((kind != Kind.STOCK && kind != Kind.INDEX) || leader.rates.ownLeverage() != null) {
+            return this;
+        }
+        Terms moved = terms.withRates(terms.rates().following(leader.terms.rates()));
+        return new Definition(moved, openingPrice, underlying, expiry, rates, risk, scenarios, standIn);
+    }
+
     Definition withScenarios(List<Long> gains) {
         return new Definition(terms, openingPrice, underlying, expiry, rates, risk, Gains.copyOf(gains), standIn);
     }

@@ -18,12 +18,14 @@ import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.margin.ClassGroups;
 import org.shortfall.margin.Market;
+import org.shortfall.margin.RiskProfile;
 import org.shortfall.margin.Terms;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Rates;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Validator;
 import org.shortfall.model.Version;
@@ -48,7 +50,8 @@ public final class InstrumentTable implements Section {
     /** Which are options, for the same reason. */
     private final BitSet options = new BitSet();
 
-    private final OptionsByUnderlying optionsByUnderlying = new OptionsByUnderlying();
+    private final Dependents optionsByUnderlying = new Dependents();
+    private final Dependents fundsByClass = new Dependents();
     private final ClassGroups groups = new ClassGroups();
     private final BitSet indexes = new BitSet();
 
@@ -72,17 +75,29 @@ public final class InstrumentTable implements Section {
         this.names = names;
         this.feeds = feeds;
         this.effects = effects;
-        versions.onActivation(Version.V2, () -> forEachListed(this::applyNewDefaults));
+        versions.onActivation(Version.V2, () -> forEachListed(this::reviseTerms));
+        versions.onActivation(RuleChange.FUNDS_MOVE_WITH_THEIR_CLASS.since(), () -> forEachListed(this::reviseFunds));
     }
 
-    private void applyNewDefaults(int id) {
+    private void reviseFunds(int riskClass) {
+        fundsByClass.forEach(riskClass, fund -> {
+            if (reviseTerms(fund)) {
+                anchors.outdated.add(fund);
+            }
+        });
+    }
+
+    /** Works out again the terms in force from those that were given, and says whether they have changed. */
+    private boolean reviseTerms(int id) {
         Definition old = get(id);
         Definition definition = definitionOf(given(id), old);
-        if (!definition.terms().equals(old.terms())) {
-            put(id, definition);
-            effects.listed(presentMarket().entry(id), definition.terms());
-            restoreStandIn(id);
+        if (definition.terms().equals(old.terms())) {
+            return false;
         }
+        put(id, definition);
+        effects.listed(presentMarket().entry(id), definition.terms());
+        restoreStandIn(id);
+        return true;
     }
 
     /** The journal's time is now this, or zero if it has none yet. */
@@ -228,13 +243,21 @@ public final class InstrumentTable implements Section {
         if (versions.has(Version.V2)) {
             anchors.outdated.add(id);
         }
+        reviseFunds(id);
         onDefined.accept(old, id);
     }
 
     private Definition definitionOf(Instrument given, @Nullable Definition old) {
-        Definition definition =
-                Definition.of(given, old == null ? List.of() : old.scenarios(), names, feeds, versions.active());
+        Definition definition = followingItsClass(
+                Definition.of(given, old == null ? List.of() : old.scenarios(), names, feeds, versions.active()));
         return old == null ? definition : definition.withStandIn(old.standIn());
+    }
+
+    private Definition followingItsClass(Definition fund) {
+        Definition leader = find(fund.followedClass());
+        return leader != null && versions.active().has(RuleChange.FUNDS_MOVE_WITH_THEIR_CLASS)
+                ? fund.following(leader)
+                : fund;
     }
 
     void setScenarios(int id, Definition old, List<Long> gains) {
@@ -273,6 +296,7 @@ public final class InstrumentTable implements Section {
                 id,
                 old == null ? Terms.NO_UNDERLYING : old.terms().underlying(),
                 definition.terms().underlying());
+        fundsByClass.move(id, old == null ? RiskProfile.NO_CLASS : old.followedClass(), definition.followedClass());
         groups.define(id, old == null ? null : old.terms(), definition.terms());
         definitions[id] = definition;
         published = definitions;
@@ -457,12 +481,14 @@ public final class InstrumentTable implements Section {
         int id = (int) item.varint();
         long mark = item.signed();
         long timeNs = item.i64();
-        Definition definition = Definition.read(id, item, names, feeds, versions.active());
+        Definition definition = followingItsClass(Definition.read(id, item, names, feeds, versions.active()));
         put(id, definition);
         ticks.set(id, mark, timeNs);
         effects.listed(presentMarket().entry(id), definition.terms());
         if (!definition.scenarios().isEmpty()) {
             announceScenarios(id);
         }
+        // The snapshot has the options' anchors, so none is outdated by this.
+        fundsByClass.forEach(id, this::reviseTerms);
     }
 }
