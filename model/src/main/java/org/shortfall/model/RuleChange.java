@@ -16,6 +16,10 @@ public enum RuleChange {
     // Drop copies.
 
     // Openings, cut-offs and statements.
+    CUT_OFF_COVERS_ACTIONS(
+            V3, "An opening or a statement has the splits and dividends up to its cut-off, and no others."),
+    UNDATED_OPENINGS(V3, "An input from before the load of an opening with no cut-off flags its account."),
+    UNDATED_PRICE_AT_A_SPLIT(V3, "A price with no time of its own is in doubt after a split from before its load."),
 
     // Prices and marks.
     NO_FLOOR_ON_AN_INDEX(V3, "An option on an index is valued at its mark, even below its intrinsic value."),
