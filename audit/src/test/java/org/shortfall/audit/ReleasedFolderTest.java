@@ -26,8 +26,10 @@ import org.shortfall.storage.StorageOptions;
 
 /** Today's code makes of a released version's files what that version did. See the README beside them. */
 @ParameterizedClass
-@ValueSource(strings = "src/test/resources/released/0.1.0")
+@ValueSource(strings = {"src/test/resources/released/0.1.0", "src/test/resources/released/0.2.0"})
 class ReleasedFolderTest {
+    private static final int RECOMPUTED_TAGS = 150;
+
     @Parameter
     Path release;
 
@@ -85,6 +87,31 @@ class ReleasedFolderTest {
                 .map(it -> it.account() + "," + it.margin().equity() + ","
                         + it.margin().requirement())
                 .containsExactlyInAnyOrderElementsOf(exported.subList(1, exported.size()));
+    }
+
+    /** A recomputation shares no running totals with a ledger, so it could differ from the release on its own. */
+    @Test
+    void oldTagsRecomputeToTheReleasedFigures() throws IOException {
+        Audit audit = Audit.of(data, null);
+        List<String> released = released("transcript.txt");
+        int step = released.size() / RECOMPUTED_TAGS;
+        for (int line = step; line < released.size(); line += step) {
+            String[] words = released.get(line).strip().split(" ", -1);
+            if (released.get(line).startsWith(" ")) {
+                String body = released.subList(0, line).reversed().stream()
+                        .filter(each -> !each.startsWith(" "))
+                        .findFirst()
+                        .orElseThrow();
+                assertThat(audit.recompute(Long.parseLong(body.split(" ", -1)[0]))
+                                .accounts())
+                        .as(body)
+                        .map(it -> List.of(
+                                it.account(),
+                                it.margin().equity().toString(),
+                                it.margin().requirement().toString()))
+                        .contains(List.of(words[0], words[1], words[2]));
+            }
+        }
     }
 
     @Test

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.shortfall.consensus.LogFold;
 import org.shortfall.ledger.Applied;
 import org.shortfall.ledger.Census;
@@ -90,17 +91,27 @@ public final class Transcript {
     private void addChangedAnswers() {
         for (TaggedValuation value : rig.<Census>await(rig.ledger::census).accounts()) {
             Margin margin = value.margin();
-            String line = "  %s %s %s feeds %d%s%s"
+            String line = "  %s %s %s feeds %d%s%s%s"
                     .formatted(
                             value.account(),
                             margin.equity(),
                             margin.requirement(),
                             value.feeds(),
                             margin.incomplete() ? " incomplete" : "",
-                            margin.overridden() ? " overridden" : "");
+                            margin.overridden() ? " overridden" : "",
+                            rig.ledger.version() == Version.V1 ? "" : causes(value));
             if (!line.equals(answers.put(value.account(), line))) {
                 lines.add(line);
             }
         }
+    }
+
+    /** Version 1 gave no reasons. Their words are left out, as those may change. */
+    private static String causes(TaggedValuation value) {
+        return Stream.concat(value.margin().reasons().stream(), value.staleReasons().stream())
+                .map(reason -> " " + reason.cause().label())
+                .distinct()
+                .sorted()
+                .collect(Collectors.joining());
     }
 }

@@ -1,0 +1,333 @@
+package org.shortfall.audit;
+
+import static org.shortfall.model.Decimals.ONE;
+
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.*;
+import java.util.stream.IntStream;
+import org.shortfall.ledger.*;
+import org.shortfall.model.*;
+import org.shortfall.protocol.*;
+import org.shortfall.storage.StorageOptions;
+
+/**
+ * Writes a data folder with a release's own classes: disorderly inputs across the upgrade from version 1, and then a
+ * small firm's days. It prints which kinds of input were saved and which doubts were raised.
+ */
+public class TradingDays {
+    static final long SECOND = 1_000_000_000L;
+    static final long HOUR = 3600 * SECOND;
+    static final LocalDate MONDAY = LocalDate.parse("2026-03-02");
+    static final Map<String, LocalDate> EXPIRIES =
+            Map.of("W", MONDAY.plusDays(1), "M", MONDAY.plusDays(46), "Y", MONDAY.plusDays(400));
+
+    /** One account for each strategy, and the legs that it holds. */
+    static final String RULES = """
+            long-short   STK 300 PENNY -4000 LOW -500 LEV 200 INV -100 THIN 900
+            naked        STK-M-C110 -3 STK-M-P90 -2 IDX-M-P4800 -1
+            long-options STK-Y-C100 2 STK-W-P100 3
+            vertical     STK-M-C100 -2 STK-M-C110 2
+            calendar     STK-W-P100 -2 STK-Y-P100 2 STK-M-C90 -1 STK-W-C90 1
+            butterfly    STK-M-C90 1 STK-M-C100 -2 STK-M-C110 1
+            condor       STK-M-P80 1 STK-M-P90 -1 STK-M-C110 -1 STK-M-C120 1
+            box          STK-M-C90 1 STK-M-C110 -1 STK-M-P110 1 STK-M-P90 -1
+            straddle     STK-M-C100 -1 STK-M-P100 -1
+            covered-call STK 250 STK-M-C100 -3
+            covered-put  STK -200 STK-M-P100 -2
+            guarded      STK 100 STK-M-P90 1 ODD -100 ODD-M-C60 1
+            collar       STK 100 STK-W-C110 -1 STK-Y-P90 1
+            conversion   STK 100 STK-M-C100 -1 STK-M-P100 1
+            reversal     STK -100 STK-M-C100 1 STK-M-P100 -1
+            adjusted     ODD 300 ODD-M-C60 -2 ODD-M-P60 -1
+            foreign      BERG 100 BERG-M-C200 -1 PENCE -5000 CHF 20000 NOTE 50000 JUNK -10000
+            futures      OIL1 3 OIL2 -2 OIL1-M-P65 -2 OIL1-M-C75 1
+            near-zero    GAS -1 GAS-M-P1 -2""";
+
+    static final String PORTFOLIO = """
+            p-hedged     STK 1000 STK-M-P90 10 STK-Y-C120 -5
+            p-seller     STK-M-P80 -100 STK-W-C110 -50 STK-M-C80 -5
+            p-stated     VOL-M-P45 -20 VOL-Y-C55 10 VOL 100
+            p-group      IDX-M-P4800 -1 FUND 1000 OTHER -900 INV 300 LEV -50
+            p-supplied   ODD-M-P60 -10 ODD-M-C60 5 ODD -100
+            p-mixed      BERG -40 BERG-M-C200 2 NOTE 9000 OIL1 -1 OIL1-M-C75 2 THIN 900 PENNY 5000""";
+
+    static final Random random = new Random(2);
+    static final Rig rig = new Rig(2, 1, Version.V1);
+    static final Map<String, Instrument> listed = new LinkedHashMap<>();
+    static final Map<String, Double> marks = new LinkedHashMap<>();
+    static final List<String[]> holdings = new ArrayList<>();
+    static final Set<InputKind> unsaved = EnumSet.allOf(InputKind.class);
+    static final Set<Reason.Cause> raised = EnumSet.noneOf(Reason.Cause.class);
+    static NodeFiles files;
+    static long nowNs = Times.toNs(Instant.parse("2026-03-02T15:00:00Z"));
+    static long sequence;
+    static long conflictAt;
+
+    public static void main(String[] arguments) throws IOException {
+        files = new NodeFiles(Path.of(arguments[0]), StorageOptions.DEFAULTS, Version.V1);
+        disorder();
+        open();
+        trade(70, 0.0006);
+        files.snapshot();
+        trade(12, 0.02);
+        doubts();
+        files.snapshot();
+        trade(10, 0.001);
+        corporateActions();
+        trade(15, 0.001);
+        statements();
+        files.snapshot();
+        expiries();
+        trade(15, 0.003);
+        endDoubts();
+        otherShards();
+        files.close();
+        List<String> export = new ArrayList<>(List.of("account,equity,requirement"));
+        census().forEach(it -> export.add(it.account() + "," + it.margin().equity() + "," + it.margin().requirement()));
+        Files.write(Path.of(arguments[1]), export);
+        System.out.println("Never saved: " + unsaved + "\nDoubts: " + raised);
+    }
+
+    static void disorder() {
+        List<Body> bodies = RiskJournal.of(7, 220);
+        for (int at = 0; at < bodies.size(); at++) {
+            if (at == 40) {
+                files.snapshot();
+            } else if (at == 70) {
+                commit(new Activation(Version.V2));
+            }
+            commit(bodies.get(at));
+        }
+        files.snapshot();
+    }
+
+    static void open() {
+        epoch();
+        list(Instrument.stock("STK", price(100)).withRisk(new RiskTerms(null, null, null, null, null, price(0.04), price(0.01))));
+        Map.of("PENNY", 1.2, "LOW", 9.0, "ODD", 60.0, "VOL", 50.0, "LEV", 30.0, "INV", 20.0, "FUND", 500.0, "OTHER", 400.0)
+                .entrySet().stream().sorted(Map.Entry.comparingByKey())
+                .forEach(it -> list(Instrument.stock(it.getKey(), price(it.getValue()))));
+        list(Instrument.index("IDX", price(5000)));
+        list(plain("THIN", Kind.STOCK, 12, "1", new Rates(ONE, ONE, ONE / 5, ONE / 4, ONE / 4, ONE / 10), 500, "USD"));
+        list(plain("GBP", Kind.FX, 1.27, "1", Rates.DEFAULT, Instrument.ALWAYS_LIQUID, "USD"));
+        list(plain("CHF", Kind.FX, 1.13, "1", Rates.DEFAULT, Instrument.ALWAYS_LIQUID, "USD"));
+        list(plain("BERG", Kind.STOCK, 200, "1", Rates.DEFAULT, Instrument.ALWAYS_LIQUID, "CHF"));
+        list(plain("PENCE", Kind.STOCK, 340, "0.01", Rates.DEFAULT, Instrument.ALWAYS_LIQUID, "GBP"));
+        list(plain("NOTE", Kind.BOND, 98.5, "0.01", Rates.DEFAULT, Instrument.ALWAYS_LIQUID, "USD"));
+        list(plain("JUNK", Kind.BOND, 18, "0.01", Rates.DEFAULT, Instrument.ALWAYS_LIQUID, "USD"));
+        RiskTerms crude = new RiskTerms("CRUDE", null, null, price(400), null, null, null);
+        list(Instrument.future("OIL1", price(70), 1000, price(7500)).withRisk(crude).withExpiry(EXPIRIES.get("M")));
+        list(Instrument.future("OIL2", price(71), 1000, price(7000)).withRisk(crude).withExpiry(EXPIRIES.get("Y")));
+        list(Instrument.future("GAS", price(1.1), 10_000, price(6000)));
+        (RULES + "\n" + PORTFOLIO).lines()
+                .forEach(line -> holdings.add(line.split(" +")));
+        holdings.stream().flatMap(Arrays::stream).filter(name -> name.matches(".*-[WMY]-.*")).distinct()
+                .forEach(TradingDays::listOption);
+        send(listed.values().toArray(Input[]::new));
+        RatesChange broad = new RatesChange(null, null, price(0.15), price(0.08), price(0.06), null, null, null);
+        send(
+                InstrumentChange.ofRates("IDX", broad),
+                InstrumentChange.ofRates("FUND", broad),
+                InstrumentChange.ofRates("LEV", RatesChange.ofLeverage(3 * ONE)),
+                InstrumentChange.ofRates("INV", RatesChange.ofLeverage(-2 * ONE)),
+                InstrumentChange.ofRisk("FUND", RiskTerms.ofClass("IDX")),
+                InstrumentChange.ofRisk("INV", RiskTerms.ofClass("IDX")),
+                InstrumentChange.ofRisk("IDX", new RiskTerms(null, "BROAD", price(0.9), null, null, null, null)),
+                InstrumentChange.ofRisk("OTHER", new RiskTerms(null, "BROAD", price(0.8), null, null, null, null)),
+                InstrumentChange.ofRisk("VOL-M-P45", new RiskTerms(null, null, null, null, price(0.35), null, null)),
+                InstrumentChange.ofRisk("VOL-Y-C55", new RiskTerms(null, null, null, null, price(0.3), null, null)),
+                new Scenarios("ODD-M-P60", IntStream.of(65, 50, 35, 22, 10, -8, -14, -19, -22, -24)
+                        .mapToObj(tenths -> tenths * ONE / 10).toList()));
+        for (String[] held : holdings) {
+            String account = held[0];
+            List<Input> inputs = new ArrayList<>(List.of(
+                    new Account(account, account.startsWith("p-") ? Method.PORTFOLIO : Method.RULES,
+                            BigDecimal.valueOf(random.nextInt(-5000, 40_000)), random.nextInt(4) == 0 ? price(1.5) : null),
+                    new LoadNotice(account, nowNs, false)));
+            for (int at = 1; at < held.length; at += 2) {
+                inputs.add(new OpeningPosition(account, at == 3 ? "hedge" : "", held[at], Quantity.of(Long.parseLong(held[at + 1])),
+                        listed.get(held[at]).kind() == Kind.FUTURE ? price(marks.get(held[at]) * 0.99) : null));
+            }
+            if (!account.equals("box")) {
+                inputs.add(new LoadNotice(account, nowNs, true));
+            }
+            send(inputs.toArray(Input[]::new));
+        }
+        send(new Account("trader", Method.RULES, BigDecimal.valueOf(90_000)),
+                new Account("p-trader", Method.PORTFOLIO, BigDecimal.valueOf(90_000)),
+                new CashMovement("bank", 1, "foreign", BigDecimal.valueOf(-7000), "GBP", nowNs));
+        List<Integer> named = listed.keySet().stream().filter(name -> !name.equals("JUNK")).map(TradingDays::id).sorted().toList();
+        commit(new Epoch(nowNs, 0, 0, Epoch.KEEP_DATES, new Marks.Builder(1).build(), List.of(), List.of(new Mentions("main", named))));
+    }
+
+    /** Small steps cross the bands within which an option is not priced again, and large ones are a crash. */
+    static void trade(int epochs, double step) {
+        List<String> names = listed.keySet().stream().filter(name -> !name.equals("IDX")).toList();
+        for (int left = epochs; left > 0; left--) {
+            nowNs += random.nextInt(10) == 0 ? 20 * SECOND : SECOND / 4;
+            epoch(marks.keySet().stream().filter(_ -> random.nextInt(5) == 0).peek(name -> {
+                double size = listed.get(name).kind().isOption() ? Math.min(0.2, 40 * step) : 2 * step;
+                marks.put(name, marks.get(name) * Math.exp(random.nextGaussian() * size));
+            }).toArray(String[]::new));
+            if (left % 3 == 0) {
+                commit(Inputs.fills(random.ints(3, 0, names.size()).mapToObj(names::get)
+                        .map(name -> fill(random.nextBoolean() ? "trader" : "p-trader", name, random.nextInt(-9, 10) | 1, marks.get(name)))
+                        .toList()));
+            }
+        }
+    }
+
+    static void doubts() {
+        Fill first = fill("trader", "STK", 10, 100);
+        ExecutionId report = new ExecutionId("copy", MONDAY, "X1", "trader", Side.BUY);
+        send(first, fill("trader", "LOW", 5, 900), fill("naked", "UNLISTED", 1, 1),
+                new Execution(report, "", "STK", new Quantity(2_500_000), price(99), nowNs),
+                new UnbookedReport("copy", MONDAY, "X2", "straddle", Side.SELL, "STK", "it has no price"),
+                new UnbookedReport("copy", null, "", "", null, "", "it names no account"),
+                new Account("debtor", Method.RULES, BigDecimal.valueOf(-100)),
+                Instrument.option("ORPHAN", Kind.CALL, ONE, "MISSPELT", ONE));
+        Fill other = new Fill("oms", first.sequence(), "trader", "", "STK", 11, price(100), nowNs);
+        conflictAt = send(other).tag().position();
+        send(new CashMovement("bank", 1, "foreign", BigDecimal.ONE, "GBP", nowNs),
+                new Fill("oms", first.sequence(), "guarded", "hedge", "STK", 1, ONE, nowNs),
+                new FillCorrection("bank", 1, first, Quantity.of(2), ONE),
+                new ExecutionCorrection(report, "X0", "", Quantity.of(4), price(98), nowNs), new ExecutionBust(report, "X0"));
+        send(new Execution(report, "", "STK", Quantity.of(3), price(99), nowNs), new FillBust("desk", 9000, other));
+        Fill settled = new Fill("far", 5, "vertical", "", "STK", 1, price(100), nowNs);
+        send(new SettledRange("far", 0, 10), settled, new FillBust("desk", 9001, settled));
+        commit(new Comparisons(List.of(new FillCorrection("desk", 9002, settled, Quantity.of(2), ONE), settled),
+                List.of(Original.Missing.UNKNOWN, new Original.Saved(1, nowNs))));
+        nowNs += SECOND;
+        send(new Tick("LOW", price(marks.get("LOW") * 1.6), nowNs), new Tick("PENCE", price(marks.get("PENCE") * 0.55), nowNs),
+                new Tick("STK-M-P80", 0, nowNs), new Tick("GAS", price(-0.2), nowNs), new Tick("VOL", price(5), nowNs),
+                new PriceOverride("OTHER", price(350), "kim", "no quotes", nowNs));
+        send(fill("guarded", "LEV", 10, 30), listed.get("LEV").withMultiplier(Multiplier.of(2)));
+    }
+
+    static void corporateActions() {
+        long beforeNs = nowNs;
+        nowNs += 18 * HOUR;
+        send(new Split("actions", 9000, "ODD", 3, 2, nowNs + SECOND, nowNs), new Split("actions", 9001, "BERG", 2, 1, nowNs + SECOND, nowNs),
+                new Dividend("actions", 9002, "STK", price(0.8), nowNs + SECOND), new Alias("STK", "US0000000001"));
+        nowNs += 2 * SECOND;
+        marks.compute("ODD", (_, mark) -> mark * 2 / 3);
+        marks.compute("BERG", (_, mark) -> mark / 2);
+        marks.compute("BERG-M-C200", (_, mark) -> mark / 2);
+        epoch("ODD", "BERG", "STK");
+        send(new Fill("oms", ++sequence, "adjusted", "", "ODD", 101, price(60), beforeNs),
+                new Fill("oms", ++sequence, "collar", "", "US0000000001", 7, price(100), beforeNs),
+                new SymbolChange("PENNY", "DIME"), new AccountChange("condor", Method.PORTFOLIO, null, 2 * ONE));
+        send(listed.get("ODD"), listed.get("ODD-M-C60"), listed.get("BERG-M-C200"), new Alias("FUND", "UNLISTED"));
+        send(new Split("actions", 9003, "THIN", 1, 4, beforeNs - HOUR, nowNs), new Dividend("actions", 9004, "LOW", price(0.1), SECOND));
+    }
+
+    static void statements() {
+        send(new CutOff("trader", nowNs, true), new CutOff("futures", nowNs, false));
+        long comparedAt = send(new Fill("oms", ++sequence, "trader", "", "STK", 4, price(100), nowNs - HOUR)).tag().position();
+        send(new StatementAdjustment("trader", nowNs, comparedAt, 1, 0, true,
+                        List.of(new StatementAdjustment.OfPosition("", "STK", Quantity.of(-5), 0)),
+                        List.of(new StatementAdjustment.OfCash("CHF", BigDecimal.TEN)), "kim", "Monday's statement"),
+                new StatementAdjustment("futures", nowNs, comparedAt, 2, 0, false,
+                        List.of(new StatementAdjustment.OfPosition("", "OIL1", Quantity.of(1), price(68))), List.of(), "kim", "Monday's statement"));
+    }
+
+    static void expiries() {
+        send(new FillBust("desk", 9003, new Fill("oms", sequence, "trader", "", "STK", 4, price(100), nowNs - HOUR)));
+        nowNs += 25 * HOUR;
+        epoch("STK");
+        send(new Delivery("clearer", 1, "calendar", "", "STK-W-P100", Quantity.of(-1), nowNs),
+                new Delivery("clearer", 2, "long-options", "hedge", "STK-W-P100", Quantity.of(3), nowNs));
+        send(new Expiry("STK-W-P100", 0), new Expiry("STK-W-C90", price(9)), new Expiry("GAS", price(0.9)),
+                new Expiry("VOL", price(6)));
+        List.of("STK-W-P100", "STK-W-C90", "GAS", "VOL").forEach(marks::remove);
+        List.of("STK-W-P100", "STK-W-C90", "GAS", "VOL").forEach(listed::remove);
+    }
+
+    static void endDoubts() {
+        send(new PriceConfirmation("LOW", "kim", "it was right", nowNs), new PriceRelease("OTHER", "kim", "quotes are back"),
+                new Dismissal("trader", conflictAt, "kim", "checked"), new TermsDismissal("ORPHAN", false, "kim", "a mistake"),
+                new Execution(new ExecutionId("copy", MONDAY, "X2", "straddle", Side.SELL), "", "STK", Quantity.of(1), price(99), nowNs));
+        send(new ExecutionCorrection(new ExecutionId("copy", MONDAY, "X3", "trader", Side.BUY), "X1", "", Quantity.of(4), price(98), nowNs),
+                new CloseSource("far"));
+        nowNs += 40 * 24 * HOUR;
+        epoch("STK");
+        trade(4, 0.002);
+    }
+
+    static void otherShards() {
+        long stamp = commit(new StampRequest(nowNs)).number();
+        commit(new Records(1, stamp + 1, true, List.of(InstrumentChange.ofRates("STK", RatesChange.of(price(0.4), null)))));
+        commit(new Records(2, stamp, true, List.of(InstrumentChange.ofRates("STK", RatesChange.of(price(0.3), null)))));
+        commit(new Carried(2, 1, 0, Version.V2, List.of(new PriceOverride("NOTE", price(90), "kim", "no quotes", nowNs))));
+        commit(new Carried(2, 2, 1, Version.V2, List.of(new Split("actions", 9005, "ODD", 2, 1, SECOND, nowNs),
+                new Split("actions", 9006, "LOW", 2, 1, SECOND, nowNs), new Dividend("actions", 9007, "LEV", price(0.1), SECOND))));
+        commit(new Fork(2, 1, List.of(2), IntStream.range(0, Slots.COUNT).mapToObj(slot -> slot % 4 == 0 ? 2 : 1).toList()));
+        trade(3, 0.002);
+    }
+
+    static void listOption(String name) {
+        String[] parts = name.split("-");
+        Instrument on = listed.get(parts[0]);
+        boolean isCall = parts[2].startsWith("C");
+        double strike = Double.parseDouble(parts[2].substring(1));
+        double spot = marks.get(parts[0]);
+        double deviation = 0.3 * spot * Math.sqrt((EXPIRIES.get(parts[1]).toEpochDay() - MONDAY.toEpochDay()) / 365.0);
+        double mark = Math.max(0, isCall ? spot - strike : strike - spot) + 0.02 + 0.4 * deviation * Math.exp(-1.5 * Math.abs(spot - strike) / deviation);
+        list(new Instrument(name, isCall ? Kind.CALL : Kind.PUT, price(mark), on.kind() == Kind.FUTURE ? on.multiplier() : 100, parts[0],
+                price(strike), EXPIRIES.get(parts[1]), 0, Rates.DEFAULT, Instrument.ALWAYS_LIQUID, on.currency(), "main"));
+    }
+
+    static Instrument plain(String name, Kind kind, double mark, String multiplier, Rates rates, long liquid, String currency) {
+        return new Instrument(name, kind, price(mark), Multiplier.parse(multiplier), null, 0, null, 0, rates, liquid, currency, "main", null);
+    }
+
+    static void list(Instrument terms) {
+        listed.put(terms.instrument(), terms);
+        marks.put(terms.instrument(), (double) terms.price() / ONE);
+    }
+
+    static Fill fill(String account, String instrument, long quantity, double price) {
+        return new Fill("oms", ++sequence, account, "", instrument, quantity, price(price), nowNs);
+    }
+
+    static void epoch(String... names) {
+        Marks.Builder moved = new Marks.Builder(names.length + 1);
+        Arrays.stream(names).sorted(Comparator.comparing(TradingDays::id)).forEach(name -> moved.add(id(name), price(marks.get(name)), nowNs));
+        commit(Epoch.of(nowNs, moved.build()));
+    }
+
+    static Applied send(Input... inputs) {
+        commit(new EntryTime(nowNs));
+        Applied applied = commit(new Timed(nowNs, new Records(random.nextLong(), List.of(inputs))));
+        applied.reasons().forEach((at, reason) -> System.out.println(inputs[at].getClass().getSimpleName() + ": " + reason));
+        return applied;
+    }
+
+    static Applied commit(Body body) {
+        files.commit(body);
+        Applied applied = rig.apply(body);
+        if ((body instanceof Timed timed ? timed.body() : body) instanceof Records records) {
+            IntStream.range(0, records.inputCount()).filter(at -> applied.outcomes().get(at) == Outcome.SAVED)
+                    .forEach(at -> unsaved.remove(InputKind.of(records.inputs().get(at))));
+        }
+        census().forEach(it -> it.margin().reasons().forEach(reason -> raised.add(reason.cause())));
+        return applied;
+    }
+
+    static List<TaggedValuation> census() {
+        return rig.<Census>await(rig.ledger::census).accounts();
+    }
+
+    static int id(String name) {
+        return rig.ledger.names().instruments().id(name);
+    }
+
+    static long price(double value) {
+        return Math.round(value * 10_000) * (ONE / 10_000);
+    }
+}
