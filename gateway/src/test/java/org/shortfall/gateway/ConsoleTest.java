@@ -43,9 +43,10 @@ class ConsoleTest {
         post(
                 "instruments",
                 "{'instrument':'ACME','kind':'stock','price':'40'}",
+                "{'instrument':'LIFTED','kind':'stock','price':'40'}",
                 "{'instrument':'MOVER','kind':'stock','price':'100'}",
                 "{'instrument':'DESK','kind':'stock','price':'50'}");
-        feed = new HttpFeed(cluster, Map.of("ACME", "40", "MOVER", "100", "DESK", "50"));
+        feed = new HttpFeed(cluster, Map.of("ACME", "40", "LIFTED", "40", "MOVER", "100", "DESK", "50"));
     }
 
     @AfterAll
@@ -275,6 +276,36 @@ class ConsoleTest {
     }
 
     @Test
+    void accountsThatAMisprintLiftsOutOfShortfallStayListedUntilTheDoubtEnds() throws Exception {
+        account("lifted-short", "-4000", "LIFTED", 100);
+        account("lifted-sound", "-1000", "LIFTED", 100);
+        debtor("lifted-debtor", "-1");
+        watch("lifted-");
+        browser.sees(NAMES, "lifted-short", "lifted-debtor");
+
+        feed.tick("LIFTED", "4000");
+        try {
+            // The first pass hears of the doubt by leave and flag events, and the second from a new page's list.
+            for (int pass = 0; pass < 2; pass++) {
+                browser.sees(
+                        ROWS,
+                        "1 lifted-debtor 1.00 −1.00 0.00",
+                        "2 lifted-short INCOMPLETE in doubt 396,000.00 100,000.00",
+                        "3 lifted-sound INCOMPLETE in doubt 399,000.00 100,000.00");
+                browser.seesPart("#shortfalls-title", " in shortfall, 2 more in doubt");
+                browser.seesPart("#list-doubts", "A doubt can hide a shortfall");
+                HttpCluster.await(
+                        () -> String.valueOf(browser.driver.getTitle()).contains(" + 2 in doubt"));
+                watch("lifted-");
+            }
+        } finally {
+            feed.tick("LIFTED", "40");
+        }
+        browser.sees(ROWS + " .who", "lifted-short", "lifted-debtor");
+        browser.sees("#list-doubts");
+    }
+
+    @Test
     void aDeadFeedMarksThePageAndTheAnswersThatDependOnIt() throws Exception {
         account("feed-holder", "-4000", "ACME", 100);
         debtor("feed-cash-only", "-1");
@@ -473,8 +504,8 @@ class ConsoleTest {
                 const watchlist = new (await import("./watchlist.js")).Watchlist();
                 const answer = (account, shortfall, position) => ({ account, shortfall, position, shard: 1 });
                 watchlist.replaceShard(1, [answer("eased", "90", 1), answer("worst", "80", 1)], null);
-                watchlist.enter(answer("new", "70", 3), null);
-                watchlist.applyRanking({ accounts: [answer("worst", "50", 2)], tags: [{ shard: 1, position: 2 }] }, null);
+                watchlist.place(answer("new", "70", 3), null);
+                watchlist.applyRanking({ accounts: [answer("worst", "50", 2)], doubtful: [], tags: [{ shard: 1, position: 2 }] }, null);
                 return watchlist.ranked("").map((entry) => entry.answer.account).join();""");
         assertThat(order).isEqualTo("new,worst,eased");
     }

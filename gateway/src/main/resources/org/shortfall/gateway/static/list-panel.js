@@ -1,4 +1,4 @@
-// The accounts in shortfall, worst first: their order, the filter, and choosing one.
+// The accounts in shortfall or in doubt, worst first: their order, the filter, and choosing one.
 
 import { grouped } from "./decimal.js";
 import { nameShards } from "./diagnosis.js";
@@ -12,6 +12,7 @@ import { secondsSince } from "./time.js";
 const SPARE_ROWS = 10;
 /** Far down a long list, neighbours differ by cents: each fresh figure would send its row out of view. */
 const HELD_BELOW_ROW = 50;
+const DOUBTS_HIDE = "A doubt can hide a shortfall. Those in doubt are listed last, least excess first.";
 
 export class ListPanel {
   #watchlist;
@@ -53,9 +54,12 @@ export class ListPanel {
     this.#inView = this.#inView.filter(({ answer }) => !downShards.includes(answer.shard));
     this.#rows.draw(this.#entries, this.#selection.account, connected);
     const gaps = this.#watchlist.rankedAt ? describeGaps(missingShards, downShards) : "";
-    const count = `${gaps ? "At least " : ""}${grouped(this.#watchlist.size)}`;
+    const { shortCount, doubtfulCount } = this.#watchlist;
+    const count = `${gaps ? "At least " : ""}${grouped(shortCount)}`;
     setText(byId("shortfall-count"), this.#watchlist.rankedAt ? count : "Accounts");
+    setText(byId("doubtful-count"), doubtfulCount > 0 ? `, ${grouped(doubtfulCount)} more in doubt` : "");
     setText(byId("list-gaps"), gaps);
+    setText(byId("list-doubts"), doubtfulCount > 0 ? DOUBTS_HIDE : "");
     setText(byId("list-empty"), this.#entries.length > 0 ? "" : this.#whyEmpty(connected && !gaps));
     setText(byId("list-order"), this.#rankProblem || this.#describeOrder(held));
   }

@@ -3,6 +3,7 @@
 import { grouped, money } from "./decimal.js";
 import { byId, element, fill, setText } from "./dom.js";
 import { asShown, showFlags } from "./flags.js";
+import { isShort } from "./watchlist.js";
 
 export class ListRows {
   #list = byId("list");
@@ -61,7 +62,7 @@ function drawRow(row, answer, rank) {
   setText(place, grouped(rank));
   setText(name, answer.account);
   showFlags(flags, answer);
-  setText(shortfall, money(answer.shortfall));
+  setText(shortfall, answer.incomplete && !isShort(answer) ? "in doubt" : money(answer.shortfall));
   setText(equity, money(answer.equity));
   setText(requirement, money(answer.requirement));
 }

@@ -7,6 +7,7 @@ import { isOutdated, showFlags } from "./flags.js";
 import { zonedTime } from "./moment.js";
 import { afterCostlyCall, afterSweep, Poll } from "./poll.js";
 import { now, secondsSince } from "./time.js";
+import { isShort } from "./watchlist.js";
 
 const MOST_SHOWN = 200;
 /** How far the node's count of accounts in shortfall may be from the stream's, as they are of different moments. */
@@ -50,10 +51,10 @@ export class NearShortfall {
   /** The node lists them after the accounts in shortfall, so the page that is asked for starts just before those end. */
   async #read() {
     const within = percentAsShare(fromTyped("The share", byId("near").elements.within.value, "%"));
-    const offset = Math.max(0, this.#watchlist.size - SLACK);
+    const offset = Math.max(0, this.#watchlist.shortCount - SLACK);
     const askedAt = now();
     const page = await this.#api.read("v1/shortfalls", { within, offset, limit: 2 * SLACK + MOST_SHOWN });
-    const near = page.accounts.filter(({ shortfall }) => !/[1-9]/.test(shortfall));
+    const near = page.accounts.filter((answer) => !isShort(answer));
     const short = page.accounts.length - near.length;
     if ((short === 0 && offset > 0) || (near.length === 0 && page.next_offset)) {
       throw new Error("Many accounts are crossing. Reading again.");

@@ -110,12 +110,11 @@ export class Stream {
   #apply({ id, event, data }) {
     if (event === "error") throw new Error(data.error);
     if (event === "heartbeat") this.#beat(data);
-    if (event === "enter") this.#watchlist.enter(data, this.#heardAt);
+    if (["enter", "leave", "flag"].includes(event)) this.#watchlist.place(data, this.#heardAt);
     if (event === "update") this.#watchlist.update(data, this.#heardAt);
-    if (event === "leave") this.#watchlist.leave(data, this.#heardAt);
     if (event === "gap") this.#shardsAwaitingList.add(data.shard);
     if (event === "list") {
-      this.#watchlist.replaceShard(data.shard, data.accounts, this.#heardAt);
+      this.#watchlist.replaceShard(data.shard, [...data.accounts, ...data.doubtful], this.#heardAt);
       this.#shardsAwaitingList.delete(data.shard);
       this.#shardsListed.add(data.shard);
     }

@@ -11,7 +11,9 @@ export function drawTopBar(health, { nodes, ownNode: own }, watchlist, doubtCoun
   setText(byId("health"), health.word);
   setText(byId("health-reason"), health.reason);
   setText(byId("own-node"), own ? `Node ${own.name}, site ${own.site}` : location.host);
-  setText(document.querySelector("title"), `${live ? grouped(watchlist.size) : health.word.toUpperCase()} · Shortfall`);
+  const { shortCount, doubtfulCount } = watchlist;
+  const counts = `${grouped(shortCount)}${doubtfulCount > 0 ? ` + ${grouped(doubtfulCount)} in doubt` : ""}`;
+  setText(document.querySelector("title"), `${live ? counts : health.word.toUpperCase()} · Shortfall`);
   const ailing = nodes.filter(({ shards: [replica] }) => !replica?.serving).length;
   setText(byId("node-trouble"), live && ailing ? `▲ ${ailing} of ${nodes.length} nodes not serving` : "");
   drawOtherNodes(health.offers);
