@@ -77,6 +77,15 @@ On a local cluster with 24 million fills, a node with an empty disk served after
 gave the right verdicts at once through its peers, and had them all 12 s later. Another time the node replayed all 24
 million from the journal, and served after 7.7 s.
 
+## Ready only with the copy
+
+A node used to be ready while it still copied the index, since its peers answer for its gaps. Three nodes that were replaced in
+turn, each once the last was ready, lost the index for good: 18 of 20 new fills under old numbers came back `duplicate`.
+
+Waiting for a whole index would keep every node unready for ever once all three share a gap. Giving up after some silent
+tries would take a busy peer for an empty one. So a peer now says that it lacks a span, and a node is ready once both have, or
+its partner has. Java clients do not wait for this, as the answers are right meanwhile.
+
 ## What it does not do
 
 Shards don't wait for each other, so two senders can save one number in two shards at the same moment. Both fills are

@@ -89,7 +89,7 @@ final class Metrics {
         node.gauge(
                 "leader", "1 if this node leads its shard", it -> flag(it.role().equals("leader")));
         node.gauge("serving", "1 if it has caught up and is in touch with a leader", it -> flag(it.serving()));
-        node.gauge("verified", "1 if its vote and disk count toward a majority", it -> flag(it.verified()));
+        node.gauge("verified", "1 if it could stand in for a peer", it -> flag(it.verified()));
         node.gauge("term", "The election term", NodeStatus::term);
         node.gauge("position", "Inputs applied", NodeStatus::position);
         node.gauge("epoch", "Price epochs applied", NodeStatus::epoch);

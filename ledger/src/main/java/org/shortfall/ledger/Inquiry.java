@@ -18,8 +18,8 @@ import org.shortfall.protocol.service.AccountRefs;
 
 /**
  * Completes a receipt that has {@link Question}s, before its sender hears of it. A true repeat changes nothing, so the
- * index's word is enough. A conflict, a bust or a correction changes the state, so it is journaled again with its
- * original. If the node dies in between, nothing was acknowledged, and nothing waits for it.
+ * index's word is enough. Anything else changes the state or raises a doubt, so it is journaled again with what
+ * was found. If the node dies in between, nothing was acknowledged, and nothing waits for it.
  */
 public final class Inquiry {
     private final Applied first;
@@ -48,7 +48,7 @@ public final class Inquiry {
             boolean isRepeat = !(question.input() instanceof Amendment);
             if (isRepeat && original instanceof Original.Saved saved && saved.fingerprint() == question.fingerprint()) {
                 reasons.remove(row);
-            } else if (!isRepeat || !original.equals(Original.Missing.UNKNOWN)) {
+            } else {
                 journaledRows.add(row);
                 inputs.add(question.input());
                 originals.add(original);

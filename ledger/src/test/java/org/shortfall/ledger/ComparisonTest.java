@@ -174,11 +174,22 @@ class ComparisonTest {
         assertThat(receipt.outcomes()).containsExactly(DUPLICATE, REFUSED);
         assertThat(receipt.reasons().values()).hasSize(2).allMatch(reason -> reason.contains("could not compare"));
         assertThat(rig.margin("A").equity()).isEqualByComparingTo("100");
-        assertThat(rig.margin("A").reasons()).map(Reason::cause).containsExactly(Reason.Cause.UNCHECKED_BUST);
+        assertThat(rig.margin("A").reasons())
+                .map(Reason::cause)
+                .containsExactlyInAnyOrder(Reason.Cause.UNCHECKED_REPEAT, Reason.Cause.UNCHECKED_BUST);
 
         indexIsLost = false;
         assertThat(send(bust(1, FILL)).outcomes()).containsExactly(SAVED);
         assertThat(rig.margin("A").equity()).isZero();
+        assertThat(rig.margin("A").reasons()).map(Reason::cause).containsExactly(Reason.Cause.UNCHECKED_REPEAT);
+    }
+
+    @Test
+    void versionTwoFlagsNoRepeatThatItCouldNotCompare() {
+        start(Version.V2, FILL);
+        age();
+        indexIsLost = true;
+        assertThat(send(fill(1, "A", "ACME", 99, 49)).outcomes()).containsExactly(DUPLICATE);
         assertThat(rig.margin("A").incomplete()).isFalse();
     }
 

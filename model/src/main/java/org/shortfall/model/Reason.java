@@ -68,7 +68,9 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
         NO_MODEL_PRICE(
                 Flag.INCOMPLETE,
                 false,
-                "the short option is stressed at its intrinsic value, as no model can price it");
+                "the short option is stressed at its intrinsic value, as no model can price it"),
+        UNCHECKED_REPEAT(
+                Flag.INCOMPLETE, true, "a report was not booked, as its number is taken and could not be checked");
 
         private final Flag flag;
         private final boolean dismissible;

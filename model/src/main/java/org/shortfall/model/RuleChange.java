@@ -12,6 +12,7 @@ public enum RuleChange {
     CODED_REASONS(V3, "The state holds a reason as its cause and arguments, and not as a sentence."),
 
     // Fills and the index of fills.
+    UNCHECKED_REPEATS_FLAGGED(V3, "A repeat that can't be compared with its original flags its account."),
 
     // Drop copies.
 

@@ -80,7 +80,8 @@ final class StatusReport {
 
     /** What this replica is doing or waiting for, in plain words. */
     String explanation() {
-        String waitingFor = sequencer.status().waitingFor();
+        Status core = sequencer.status();
+        String waitingFor = core.waitingFor();
         if (hashes.verdict() != StateHashes.Verdict.TRUSTED) {
             return "its state differs from a peer's, so it answers nothing until the third replica says which is right";
         } else if (waitingFor != null) {
@@ -99,13 +100,24 @@ final class StatusReport {
         if (!progress.isServing(clock.monotonicNs())) {
             return "behind, or out of touch with the leader";
         }
-        return room.shortage().isEmpty() ? "serving" : "serving, but " + room.shortage();
+        if (!room.shortage().isEmpty()) {
+            return "serving, but " + room.shortage();
+        }
+        return isCopyingIndex(core)
+                ? "serving, but still copying the fill index: replace no other node yet"
+                : "serving";
+    }
+
+    /** One of a pair does not wait for the dark site, which keeps what it has. */
+    private boolean isCopyingIndex(Status core) {
+        return index.mayStillCopyFrom(peer -> core.partner() == Sequencer.NOBODY || core.partner() == peer);
     }
 
     /** Completes on another stage. */
     void status(Consumer<NodeStatus> done) {
         Status core = sequencer.status();
         String explanation = explanation();
+        boolean verified = core.verified() && !isCopyingIndex(core);
         List<NodeStatus.Peer> peers =
                 core.peers().stream().map(peer -> describe(peer, core)).toList();
         Map<String, Long> totals = new TreeMap<>(counters);
@@ -142,7 +154,7 @@ final class StatusReport {
                     core.leader() == Sequencer.NOBODY
                             ? null
                             : settings.members().get(core.leader()),
-                    core.verified(),
+                    verified,
                     progress.isServing(clock.monotonicNs()),
                     explanation,
                     counts.tag().position(),

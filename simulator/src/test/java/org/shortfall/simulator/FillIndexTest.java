@@ -72,7 +72,30 @@ class FillIndexTest {
             Receipt receipt = send(played.a, old(nextOld, 2), new FillBust("busts", nextOld, old(nextOld, 1)));
             assertThat(receipt.outcomes()).containsExactly(DUPLICATE, REFUSED);
             assertThat(receipt.reasons().values()).hasSize(2).allMatch(reason -> reason.contains("could not compare"));
+            // Nobody has anything to give, so nobody waits.
+            played.simulation.machines.forEach(this::awaitReady);
         });
+    }
+
+    @Test
+    void nodesThatAreReplacedInTurnAsSoonAsEachIsReadyKeepTheIndex() {
+        Scenario.play(1, played -> {
+            scenario = played;
+            saveFillsUntilTheFirstLeaveMemory();
+            played.simulation.machines.forEach(machine -> played.awaitSnapshots(machine, 2));
+            for (Machine machine : played.simulation.machines) {
+                played.restart(machine, machine.disk::wipe);
+                awaitReady(machine);
+                assertThat(played.simulation.status(machine).gauges()).containsEntry("unindexed_fills", 0L);
+            }
+            expectRightVerdicts(played.a);
+        });
+    }
+
+    private void awaitReady(Machine machine) {
+        scenario.simulation.await(
+                "a ready node",
+                () -> machine.isServing() && scenario.simulation.status(machine).verified());
     }
 
     private static Fill old(long number, long quantity) {

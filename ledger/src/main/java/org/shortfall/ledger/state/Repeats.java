@@ -13,6 +13,7 @@ import org.shortfall.model.Outcome;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Reason;
 import org.shortfall.model.ReportId;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.Trade;
 import org.shortfall.model.Version;
 
@@ -36,7 +37,7 @@ public final class Repeats {
             case DIFFERENT -> conflict(id, input);
             case ELSEWHERE -> state.versions.has(Version.V2) ? conflict(id, input) : Verdict.DUPLICATE;
             case INDEXED -> new Verdict(Outcome.DUPLICATE, NOT_COMPARED, question(id, fingerprint, input));
-            case UNKNOWN -> new Verdict(Outcome.DUPLICATE, NOT_COMPARED, null);
+            case UNKNOWN -> unchecked(id, input);
             case CLOSED -> Verdict.closed(id.source());
         };
     }
@@ -58,6 +59,14 @@ public final class Repeats {
         Reason reason = reason(Reason.Cause.UNCHECKED_BUST, amendment.id(), amendment);
         state.doubts.raiseUntilBooked(accountOf(amendment), reason, amendment.id());
         return Verdict.refused(NOT_COMPARED + ", so nothing was undone: book the difference as a new fill");
+    }
+
+    /** It may be a new trade under an old number. */
+    private Verdict unchecked(NumberedId id, Input.ForAccount input) {
+        if (state.versions.has(RuleChange.UNCHECKED_REPEATS_FLAGGED)) {
+            state.doubts.raise(accountOf(input), reason(Reason.Cause.UNCHECKED_REPEAT, id, input));
+        }
+        return new Verdict(Outcome.DUPLICATE, NOT_COMPARED);
     }
 
     private int accountOf(Input.ForAccount input) {

@@ -10,7 +10,7 @@ import org.shortfall.model.FeedStatus;
  *
  * @param role {@code leader}, {@code follower} or {@code candidate}
  * @param leader the node that it follows
- * @param verified whether its vote and its disk count towards a majority
+ * @param verified whether its vote and its disk count towards a majority, and it has copied what it lacked of the fill index
  * @param explanation what it is doing or waiting for, in plain words
  * @param counters totals since the process started, by name, such as {@code leader_changes}
  * @param gauges present values, by name, such as {@code resident_bytes}

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.identity.Lookup;
 import org.shortfall.ledger.identity.OriginalBlock;
@@ -24,6 +25,9 @@ public final class FillIndex implements OriginalSink {
 
     private final Executor executor;
     private final AtomicInteger waitingBlocks = new AtomicInteger();
+    private final AtomicInteger unreviewedSkips = new AtomicInteger();
+    private volatile long addedTo;
+    private volatile List<Integer> possibleSources = List.of();
     private @Nullable Parts parts;
     private volatile Map<String, Long> gauges = gauges(0, 0, 0);
 
@@ -38,13 +42,22 @@ public final class FillIndex implements OriginalSink {
 
     @Override
     public void require(Span span) {
+        // A ledger that starts from a snapshot may have opened a gap, and only the executor can tell.
+        boolean skips = span.to() > addedTo;
+        if (skips) {
+            unreviewedSkips.incrementAndGet();
+        }
         runAndReview(index -> index.local.require(span));
+        if (skips) {
+            executor.execute(unreviewedSkips::decrementAndGet);
+        }
     }
 
     @Override
     public void add(OriginalBlock block) {
         if (waitingBlocks.get() < MOST_WAITING_BLOCKS) {
             waitingBlocks.incrementAndGet();
+            addedTo = block.span().to();
             executor.execute(() -> {
                 waitingBlocks.decrementAndGet();
                 Objects.requireNonNull(parts).local.add(block);
@@ -73,8 +86,14 @@ public final class FillIndex implements OriginalSink {
                 case IndexMessage.Tell tell -> index.searches.onTell(peer, tell);
                 case IndexMessage.Fetch fetch -> index.refill.onFetch(peer, fetch);
                 case IndexMessage.Piece piece -> index.refill.onPiece(piece);
+                case IndexMessage.Lacks lacks -> index.refill.onLacks(peer, lacks.span());
             }
         });
+    }
+
+    /** Whether one of these peers may have originals that this index lacks. Its disk must then not be replaced. */
+    public boolean mayStillCopyFrom(IntPredicate peers) {
+        return unreviewedSkips.get() > 0 || possibleSources.stream().anyMatch(peers::test);
     }
 
     public Map<String, Long> gauges() {
@@ -97,6 +116,7 @@ public final class FillIndex implements OriginalSink {
             if (missing > 0) {
                 index.refill.start();
             }
+            possibleSources = index.refill.possibleSources();
             gauges = gauges(index.local.required().size() - missing, missing, index.local.sizeBytes());
         });
     }

@@ -22,6 +22,9 @@ sealed interface IndexMessage {
     @SuppressWarnings("ArrayRecordComponent")
     record Piece(Span span, long fileBytes, long offset, byte[] bytes) implements IndexMessage {}
 
+    /** The answer to a {@link Fetch} at offset 0, if no file overlaps its span. */
+    record Lacks(Span span) implements IndexMessage {}
+
     default byte[] encode() {
         ByteWriter out = new ByteWriter();
         switch (this) {
@@ -41,6 +44,7 @@ sealed interface IndexMessage {
                         .varint(piece.fileBytes)
                         .varint(piece.offset)
                         .bytes(piece.bytes);
+            case Lacks lacks -> lacks.span.writeTo(out.u8(4));
         }
         return out.toArray();
     }
@@ -53,6 +57,7 @@ sealed interface IndexMessage {
             case 1 -> new Tell(in.i64(), list(in, () -> Original.read(in)));
             case 2 -> new Fetch(Span.read(in), in.varint());
             case 3 -> new Piece(Span.read(in), in.varint(), in.varint(), in.bytes());
+            case 4 -> new Lacks(Span.read(in));
             default -> throw new InvalidInputException("a message about the fill index has the unknown code " + code);
         };
     }

@@ -1,8 +1,10 @@
 package org.shortfall.replica.index;
 
 import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.identity.Span;
@@ -10,7 +12,7 @@ import org.shortfall.storage.PendingFile;
 
 /**
  * Closes the index's gaps with its peers' files, newest first, and serves theirs. One piece is under way at a time, so
- * the journal keeps its link. A peer that can't help stays silent, and the next try goes to another peer or gap.
+ * the journal keeps its link. After a refusal or a silence, the next try goes to another peer or gap.
  */
 final class Refill {
     private static final int PIECE_BYTES = 256 << 10;
@@ -22,6 +24,9 @@ final class Refill {
 
     private record Incoming(IndexFormat format, PendingFile file) {}
 
+    private record Refusal(int peer, Span gap) {}
+
+    private final Set<Refusal> refusals = new HashSet<>();
     private final LocalIndex local;
     private final IndexHost host;
     private @Nullable Incoming incoming;
@@ -46,6 +51,14 @@ final class Refill {
         }
     }
 
+    /** The peers that have yet to say that they lack some gap too. */
+    List<Integer> possibleSources() {
+        List<Span> gaps = local.gaps();
+        return host.peers().stream()
+                .filter(peer -> gaps.stream().anyMatch(gap -> !refusals.contains(new Refusal(peer, gap))))
+                .toList();
+    }
+
     void onFetch(int peer, IndexMessage.Fetch fetch) {
         boolean begins = fetch.offset() == 0;
         if (begins && local.files.all().stream().noneMatch(file -> file.span().overlaps(fetch.span()))) {
@@ -56,14 +69,24 @@ final class Refill {
                         ? file.span().overlaps(fetch.span())
                         : file.span().equals(fetch.span()))
                 .findFirst()
-                .flatMap(file -> piece(file, fetch.offset()))
-                .ifPresent(piece -> host.send(peer, piece.encode()));
+                .map(file -> piece(file, fetch.offset()))
+                .orElse(begins ? Optional.of(new IndexMessage.Lacks(fetch.span())) : Optional.empty())
+                .ifPresent(answer -> host.send(peer, answer.encode()));
+    }
+
+    /** Only news hurries the next try, so that a gap which all three share is asked for just once a second. */
+    void onLacks(int peer, Span gap) {
+        if (awaitsPiece && incoming == null && refusals.add(new Refusal(peer, gap))) {
+            tryElsewhere();
+        }
     }
 
     void onPiece(IndexMessage.Piece piece) {
         if (awaitsPiece && incoming == null && piece.offset() == 0) {
             IndexFormat format = new IndexFormat(piece.span());
             incoming = new Incoming(format, local.files.create(format));
+            // A peer has gained files since it refused, or had never refused.
+            refusals.clear();
         }
         Incoming next = incoming;
         if (!awaitsPiece
@@ -108,6 +131,7 @@ final class Refill {
         List<Span> gaps = local.gaps().reversed();
         if (gaps.isEmpty()) {
             dropIncoming();
+            refusals.clear();
             running = false;
             host.log("has a whole fill index again");
         } else if (host.isCaughtUp()) {
