@@ -85,6 +85,7 @@ final class FuzzValues {
             case "feed" -> odd ? any(any(ODD_NAMES), "feed" + random.nextInt(100)) : any("main", "main", "manual");
             case "exec_id", "ref_exec_id" -> odd ? any(ODD_NAMES) : "E" + random.nextInt(60);
             case "kind" -> any("stock", "bond", "future", "call", "put", "fx", "index");
+            case "settles" -> any("am", "pm");
             case "method" -> any("rules", "portfolio");
             case "side" -> any("buy", "sell");
             case "sequence", "fill_sequence", "position" -> odd ? any(ODD_WHOLES) : "" + random.nextInt(3000);

@@ -92,6 +92,7 @@ final class InputViews {
         putIfStated(fields, "volatility", risk.volatility());
         putIfStated(fields, "interest_rate", risk.interestRate());
         putIfStated(fields, "yield", risk.dividendYield());
+        putIfStated(fields, "settles", risk.settles());
         return fields;
     }
 

@@ -164,8 +164,27 @@ class MarginTermsTest {
         desk.restart();
 
         assertThat(desk.listing("FUND").terms().risk())
-                .isEqualTo(new RiskProfile(id("SPX"), "BROAD", 90_000_000, 0, 20_000_000, -500_000, 1_300_000, 0, 0));
+                .isEqualTo(new RiskProfile(
+                        id("SPX"), "BROAD", 90_000_000, 0, 20_000_000, -500_000, 1_300_000, 0, 0, false));
         assertThat(desk.send(terms("FUND class=SPX spread_margin=0"))).isEqualTo(Outcome.DUPLICATE);
+    }
+
+    @Test
+    void aLongThatSettlesInTheMorningDoesNotCoverAShortThatLastsToTheClose() {
+        String call = " kind=call price=100 underlying=SPX strike=5000 expiry=2099-03-20";
+        hold("MORNING" + call, 1);
+        hold("EVENING" + call, -1);
+
+        desk.send(terms("MORNING settles=am"));
+        desk.send(terms("MORNING volatility=0"));
+        desk.restart();
+        // The short needs 15% of 500,000, and the long is paid for.
+ assertRequirement("85000");
+
+        desk.send(terms("MORNING settles=pm"));
+        desk.restart();
+        assertThat(desk.send(terms("MORNING settles=PM"))).isEqualTo(Outcome.DUPLICATE);
+        assertRequirement("0");
     }
 
     @Test

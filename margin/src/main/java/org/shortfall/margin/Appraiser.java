@@ -43,7 +43,7 @@ public final class Appraiser {
     private final class Appraisal {
         private final AccountState account;
         private final PricedMarket.Order order;
-        private final NettedLegs legs = new NettedLegs(market.today());
+        private final NettedLegs legs = new NettedLegs(market.today(), market.version());
         private final List<Sums> sums = new ArrayList<>(2);
         private final List<Lot> leftOver = new ArrayList<>();
         /** Each lot's rank in the order, above its index in {@link #quantities}. */

@@ -108,7 +108,7 @@ final class Ladder {
         if (!sold.hasExpiry()) {
             return null;
         }
-        int lastDay = inItsOwnExpiry ? sold.expiry : Integer.MAX_VALUE;
+        long lastDay = inItsOwnExpiry ? sold.expiry : Long.MAX_VALUE;
         int firstCheaper = firstLongAbove(sold.rung);
         for (int at = firstCheaper - 1; at >= 0; at--) {
             if (longs.get(at).isFreeBetween(sold.expiry, lastDay)) {

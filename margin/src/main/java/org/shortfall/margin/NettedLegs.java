@@ -12,6 +12,7 @@ import org.shortfall.model.Decimals;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Scenarios;
+import org.shortfall.model.Version;
 
 /**
  * The positions of one account that are charged together, in whole units, and their value and charge in hundred-millionths.
@@ -19,6 +20,7 @@ import org.shortfall.model.Scenarios;
  */
 final class NettedLegs {
     private final int today;
+    private final Version version;
     private final int loanHorizon;
     private final long[] classGains = new long[FuturesScan.SCENARIOS];
     private final long[] groupResults = new long[Scenarios.POINTS];
@@ -27,7 +29,8 @@ final class NettedLegs {
     private long[] units = new long[16];
     private int count;
 
-    NettedLegs(int today) {
+    NettedLegs(int today, Version version) {
+        this.version = version;
         this.today = today;
         loanHorizon = Maintenance.loanHorizon(today);
     }
@@ -112,7 +115,7 @@ final class NettedLegs {
             }
         }
         long maintenance = 0;
-        for (Strategy strategy : Pairing.of(stock < 0 ? 0 : units[stock], options, today)) {
+        for (Strategy strategy : Pairing.of(stock < 0 ? 0 : units[stock], options, today, version)) {
             maintenance = addExact(
                     maintenance,
                     switch (strategy) {

@@ -7,14 +7,16 @@ import org.shortfall.model.Kind;
 final class OpenLeg {
     /** By strike, and then the later expiry first, as that option is worth more at any price. */
     static final Comparator<OpenLeg> DEAREST_FIRST = (one, other) ->
-            one.rung != other.rung ? Long.compare(one.rung, other.rung) : Integer.compare(other.expiry, one.expiry);
+            one.rung != other.rung ? Long.compare(one.rung, other.rung) : Long.compare(other.expiry, one.expiry);
 
     final int index;
     final Terms terms;
     final boolean isCall;
     final boolean isLong;
     final long strike;
-    final int expiry;
+
+    /** See {@link Terms#expiryOrder}. */
+    final long expiry;
 
     /** A call's strike, or the negative of a put's, so that for both kinds the lower is the dearer option. */
     final long rung;
@@ -28,20 +30,20 @@ final class OpenLeg {
         isCall = terms.kind() == Kind.CALL;
         isLong = units > 0;
         strike = terms.strike();
-        expiry = terms.expiryDay();
+        expiry = terms.expiryOrder();
         rung = isCall ? strike : -strike;
         left = Math.abs(units);
     }
 
     boolean hasExpiry() {
-        return expiry != Terms.NO_EXPIRY;
+        return terms.expiryDay() != Terms.NO_EXPIRY;
     }
 
     boolean hasExpired(int today) {
-        return hasExpiry() && expiry < today;
+        return hasExpiry() && terms.expiryDay() < today;
     }
 
-    boolean isFreeBetween(int firstExpiry, int lastExpiry) {
+    boolean isFreeBetween(long firstExpiry, long lastExpiry) {
         return left > 0 && expiry >= firstExpiry && expiry <= lastExpiry;
     }
 

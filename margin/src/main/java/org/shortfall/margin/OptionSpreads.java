@@ -7,7 +7,7 @@ import org.shortfall.margin.Ladder.Match;
 
 /** Gathers the matches of a {@link Pairing} into spreads, and finds where each loses most. */
 final class OptionSpreads {
-    private static final Comparator<Match> BY_EXPIRY = Comparator.comparingInt(match -> match.sold.expiry);
+    private static final Comparator<Match> BY_EXPIRY = Comparator.comparingLong(match -> match.sold.expiry);
     private static final Comparator<Kink> BY_STRIKE = Comparator.comparingLong(Kink::strike);
 
     /** A strike, above which a spread loses so many more units for each step up in the price. */
@@ -22,7 +22,7 @@ final class OptionSpreads {
         all.removeIf(match -> match.units == 0);
         all.sort(BY_EXPIRY);
         for (int from = 0, to = 0; from < all.size(); from = to) {
-            for (int lastDay = Integer.MAX_VALUE; to < all.size() && all.get(to).sold.expiry <= lastDay; to++) {
+            for (long lastDay = Long.MAX_VALUE; to < all.size() && all.get(to).sold.expiry <= lastDay; to++) {
                 lastDay = Math.min(lastDay, all.get(to).bought.expiry);
             }
             strategies.add(spread(all.subList(from, to)));

@@ -42,7 +42,9 @@ final class PairedLegs {
     }
 
     void pair(long shares, Instruments instruments) {
-        strategies = instruments.isV2() ? Pairing.of(shares, options, instruments.today()) : List.of();
+        strategies = instruments.isV2()
+                ? Pairing.of(shares, options, instruments.today(), instruments.version())
+                : List.of();
         for (int option = 0; option < count; option++) {
             lone[option] = options.get(option).units();
         }

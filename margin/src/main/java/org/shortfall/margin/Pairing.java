@@ -11,6 +11,8 @@ import org.shortfall.margin.Strategy.Shape;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Multiplier;
+import org.shortfall.model.RuleChange;
+import org.shortfall.model.Version;
 
 /**
  * Chooses the strategies among one underlying's legs, in the order that docs/margin-rules.md gives. It reads holdings,
@@ -28,24 +30,26 @@ final class Pairing {
 
     private final List<Strategy> strategies = new ArrayList<>();
     private final int today;
+    private final Version version;
 
     /** The units of stock that are not yet paired. */
     private long shares;
 
-    private Pairing(long shares, int today) {
+    private Pairing(long shares, int today, Version version) {
         this.shares = Math.clamp(shares, -MOST_UNITS, MOST_UNITS);
         this.today = today;
+        this.version = version;
     }
 
     /**
      * @param shares the whole units held of the underlying, if it is a stock in the options' currency; otherwise zero
      * @param options those on one underlying in one currency, in the order of their instruments' ids
      */
-    static List<Strategy> of(long shares, List<HeldOption> options, int today) {
+    static List<Strategy> of(long shares, List<HeldOption> options, int today, Version version) {
         if (options.size() + Math.abs(Long.signum(shares)) < 2) {
             return List.of();
         }
-        Pairing pairing = new Pairing(shares, today);
+        Pairing pairing = new Pairing(shares, today, version);
         List<OpenLeg> standard = new ArrayList<>(options.size());
         SortedMap<BigDecimal, List<OpenLeg>> adjusted = new TreeMap<>();
         for (int index = 0; index < options.size(); index++) {
@@ -134,8 +138,10 @@ final class Pairing {
         combineWithStock(sold.isCall ? Shape.COVERED_CALL : Shape.COVERED_PUT, sold.left - toLeave, sold, null);
     }
 
-    private static @Nullable Shape shapeWithStock(OpenLeg sold, OpenLeg bought) {
-        if (bought.expiry < sold.expiry) {
+    private @Nullable Shape shapeWithStock(OpenLeg sold, OpenLeg bought) {
+        if (version.has(RuleChange.COLLARS_EXPIRE_TOGETHER)
+                ? bought.expiry != sold.expiry
+                : bought.expiry < sold.expiry) {
             return null;
         } else if (bought.strike == sold.strike) {
             return sold.isCall ? Shape.CONVERSION : Shape.REVERSE_CONVERSION;

@@ -8,6 +8,7 @@ import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Multiplier;
 import org.shortfall.model.RiskTerms;
+import org.shortfall.model.SettlementTime;
 
 /**
  * The terms that few instruments have, with their defaults filled in. See {@link RiskTerms}.
@@ -26,9 +27,10 @@ public record RiskProfile(
         long interestRate,
         long dividendYield,
         long leastLongCharge,
-        long leastShortCharge) {
+        long leastShortCharge,
+        boolean settlesInTheMorning) {
     public static final int NO_CLASS = -1;
-    public static final RiskProfile NONE = new RiskProfile(NO_CLASS, null, 0, 0, 0, 0, 0, 0, 0);
+    public static final RiskProfile NONE = new RiskProfile(NO_CLASS, null, 0, 0, 0, 0, 0, 0, 0, false);
 
     /** A bond with this multiplier is held by face value, and a unit is 100 of face. */
     private static final Multiplier BY_FACE = Multiplier.parse("0.01");
@@ -48,6 +50,7 @@ public record RiskProfile(
                 requireNonNullElse(stated.interestRate(), 0L),
                 requireNonNullElse(stated.dividendYield(), 0L),
                 isByFace && !instrument.rates().statesLongRate() ? SEVEN_PERCENT_OF_FACE : 0,
-                isByFace && !instrument.rates().statesShortRate() ? SEVEN_PERCENT_OF_FACE : 0);
+                isByFace && !instrument.rates().statesShortRate() ? SEVEN_PERCENT_OF_FACE : 0,
+                stated.settles() == SettlementTime.AM);
     }
 }

@@ -67,7 +67,7 @@ final class Strategies {
         List<Pairing.HeldOption> whole = options.stream()
                 .map(leg -> new Pairing.HeldOption(leg.listing().terms(), wholeUnits(leg)))
                 .toList();
-        return Pairing.of(stock == null ? 0 : wholeUnits(stock), whole, market.today()).stream()
+        return Pairing.of(stock == null ? 0 : wholeUnits(stock), whole, market.today(), market.version()).stream()
                 .map(strategy -> switch (strategy) {
                     case Strategy.Combination combination -> charge(key, combination, stock, options);
                     case Strategy.Spread spread -> charge(key, spread, options);

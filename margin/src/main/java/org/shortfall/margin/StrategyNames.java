@@ -69,7 +69,7 @@ final class StrategyNames {
     static String ofSpread(List<Portion> legs) {
         boolean oneKind = distinct(legs, Terms::kind) == 1;
         String kind = oneKind ? lowerCase(terms(legs.getFirst()).kind()) + " " : "";
-        if (distinct(legs, Terms::expiryDay) > 1) {
+        if (distinct(legs, Terms::expiryOrder) > 1) {
             return kind + (distinct(legs, Terms::strike) == 1 ? "calendar spread" : "diagonal spread");
         } else if (legs.size() == 2) {
             return kind + "vertical spread";

@@ -111,6 +111,11 @@ public record Terms(
                 newRisk);
     }
 
+    /** Orders options by when they expire. One that settles in the morning comes before the others of its day. */
+    long expiryOrder() {
+        return 2L * expiryDay + (risk.settlesInTheMorning() && expiryDay != NO_EXPIRY ? 0 : 1);
+    }
+
     /** The multiplier, or zero if it is not whole. */
     long wholeMultiplier() {
         return multiplier.isWhole() ? multiplier.hundredMillionths() / Decimals.ONE : 0;

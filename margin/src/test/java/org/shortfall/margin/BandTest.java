@@ -145,7 +145,7 @@ class BandTest {
     }
 
     private static RiskProfile risk(long volatility, long rate, long dividends) {
-        return new RiskProfile(RiskProfile.NO_CLASS, null, 0, 0, volatility, rate, dividends, 0, 0);
+        return new RiskProfile(RiskProfile.NO_CLASS, null, 0, 0, volatility, rate, dividends, 0, 0, false);
     }
 
     private static long inCents(double amount) {

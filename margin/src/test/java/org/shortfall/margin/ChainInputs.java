@@ -46,7 +46,8 @@ final class ChainInputs extends RandomInputs {
                 0,
                 0,
                 0,
-                0);
+                0,
+                false);
         return terms(
                         isStock ? Kind.STOCK : Kind.FUTURE,
                         Multiplier.of(isStock ? 1 : 100),

@@ -140,7 +140,7 @@ final class CheapestPairing {
             return Math.min(protection, alone(shares));
         } else if (bought == null) {
             return sold.inTheMoney(stock) + (shares.isLong ? 0.25 * Math.min(stock, sold.strike) : alone(shares));
-        } else if (bought.expiry < sold.expiry) {
+        } else if (bought.expiry != sold.expiry) {
             return NO_STRATEGY;
         } else if (bought.strike == sold.strike) {
             return 0.1 * sold.strike + sold.inTheMoney(stock);

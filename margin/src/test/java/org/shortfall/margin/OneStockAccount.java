@@ -19,14 +19,16 @@ import org.shortfall.model.Version;
 
 /**
  * An account under the rules, with no cash, that holds one stock and options on it. Its legs are written as {@code +100 S,
- * -2 C105/30 @1.5}: shares, and calls at 105 with 30 days to run, marked at 1.50. An option may leave out its days, and
+ * -2 C105/30 @1.5}: shares, and calls at 105 with 30 days to run, marked at 1.50. An option may leave out its days, or follow them with {@code am}, and
  * may add a multiplier ({@code x10}) and a deliverable ({@code >150}).
  */
 final class OneStockAccount implements Market {
     static final LocalDate TODAY = LocalDate.of(2027, 2, 19);
 
     private static final Pattern OPTION =
-            Pattern.compile("(\\S+) ([CP])([\\d.]+)(?:/(-?\\d+))? @(\\S+)(?: x(\\S+))?(?: >(\\S+))?");
+            Pattern.compile("(\\S+) ([CP])([\\d.]+)(?:/(-?\\d+)(?:am)?)? @(\\S+)(?: x(\\S+))?(?: >(\\S+))?");
+
+    private static final RiskProfile MORNING = new RiskProfile(RiskProfile.NO_CLASS, null, 0, 0, 0, 0, 0, 0, 0, true);
 
     private final List<MarkedTerms> listings = new ArrayList<>();
     private final List<Lot> lots = new ArrayList<>();
@@ -65,7 +67,7 @@ final class OneStockAccount implements Market {
                 0,
                 option.group(7) == null ? null : Multiplier.parse(option.group(7)),
                 option.group(4) == null ? Terms.NO_EXPIRY : today + Integer.parseInt(option.group(4)),
-                RiskProfile.NONE);
+                option.group().contains("am") ? MORNING : RiskProfile.NONE);
     }
 
     OneStockAccount on(int day) {

@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.shortfall.model.Kind;
+import org.shortfall.model.Version;
 
 /** Prints how far {@link Pairing} is from the cheapest pairing, and how long it takes. See journal/pairing.md. */
 final class PairingBench {
@@ -85,7 +86,11 @@ final class PairingBench {
         for (int round = 0; round < 3; round++) {
             long startNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
             for (int call = 0; call < calls; call++) {
-                found += Pairing.of(call % 2 * (long) (100 * legs), accounts.get(call % accounts.size()), 0)
+                found += Pairing.of(
+                                call % 2 * (long) (100 * legs),
+                                accounts.get(call % accounts.size()),
+                                0,
+                                Version.CURRENT)
                         .size();
             }
             tookNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNs;

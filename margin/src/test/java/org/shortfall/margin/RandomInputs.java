@@ -98,7 +98,8 @@ class RandomInputs {
                 0,
                 0,
                 random.nextInt(2) * 7L * ONE,
-                random.nextInt(2) * 7L * ONE);
+                random.nextInt(2) * 7L * ONE,
+                false);
     }
 
     long houseMultiplier() {

@@ -66,6 +66,18 @@ class StrategiesTest {
             +100 S, +1 P95/10 @1, -1 C110/30 @1 | covered call, long put | 2500
             +100 S, +1 P105/30 @6, -1 C105/30 @1 | conversion | 1050
             -100 S, -1 P105/30 @6, +1 C105/30 @1 | reverse conversion | 1550
+            # A collar's or a conversion's options expire together.
+            +100 S, +1 P98/120 @3, -1 C105/30 @1 | covered call, long put | 2500
+            +100 S, +1 P105/120 @6, -1 C105/30 @1 | covered call, long put | 2500
+            -100 S, -1 P105/30 @6, +1 C105/120 @1 | covered put, long call | 3500
+            +100 S, +1 P98/120 @3, +1 P95/30 @1, -1 C105/30 @1 | collar, long put | 1450
+            # An option that settles in the morning expires before the others of its day, and after those of the day before.
+            +1 C100/30am @3, -1 C100/30 @3 | long call, short call | 2300
+            -1 C100/30am @3, +1 C100/30 @3 | call calendar spread | 0
+            -1 C100/30am @3, +1 C105/30am @1 | call vertical spread | 500
+            -1 C100/29 @3, +1 C105/30am @1 | call diagonal spread | 500
+            +100 S, +1 P95/30am @1, -1 C105/30 @1 | covered call, long put | 2500
+            +1 P90/30am @1, -1 P95/30am @2, -1 C105/30 @2, +1 C110/30 @1 | put vertical spread, call vertical spread | 1000
             +100 S, -1 P95/30 @2 | long stock, short put | 4200
             # Stock covers whole contracts.
             +95 S, -1 C110/30 @1 | long stock, short call | 3475
@@ -94,6 +106,14 @@ class StrategiesTest {
 
         assertThat(String.join(", ", account.names())).isEqualTo(names);
         assertThat(account.maintenance()).isEqualByComparingTo(maintenance);
+    }
+
+    @Test
+    void versionTwoLetsACollarsPutExpireLater() {
+        OneStockAccount account = new OneStockAccount("100", "+100 S, +1 P98/120 @3, -1 C105/30 @1").under(Version.V2);
+
+        assertThat(account.names()).containsExactly("collar");
+        assertThat(account.maintenance()).isEqualByComparingTo("1180");
     }
 
     @ParameterizedTest

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param volatility an option's, for a year; zero for the one that its mark implies
  * @param interestRate an underlying's, for a year
  * @param dividendYield an underlying's, for a year
+ * @param settles an option's
  */
 public record RiskTerms(
         @Nullable String riskClass,
@@ -24,7 +25,8 @@ public record RiskTerms(
         @Nullable Long spreadMargin,
         @Nullable Long volatility,
         @Nullable Long interestRate,
-        @Nullable Long dividendYield) {
+        @Nullable Long dividendYield,
+        @Added @Nullable SettlementTime settles) {
     public static final RiskTerms NONE = new RiskTerms(null, null, null, null, null, null, null);
 
     public RiskTerms {
@@ -35,6 +37,22 @@ public record RiskTerms(
         Limits.rate("volatility", requireNonNullElse(volatility, 0L));
         Limits.decimal("interest_rate", requireNonNullElse(interestRate, 0L), -Decimals.ONE, Decimals.ONE);
         Limits.decimal("yield", requireNonNullElse(dividendYield, 0L), -Decimals.ONE, Decimals.ONE);
+    }
+
+    /** Terms that do not say when an option settles. */
+    public RiskTerms(
+            @Nullable String riskClass,
+            @Nullable String group,
+            @Nullable Long offset,
+            @Nullable Long spreadMargin,
+            @Nullable Long volatility,
+            @Nullable Long interestRate,
+            @Nullable Long dividendYield) {
+        this(riskClass, group, offset, spreadMargin, volatility, interestRate, dividendYield, null);
+    }
+
+    public static RiskTerms ofSettlement(SettlementTime settles) {
+        return new RiskTerms(null, null, null, null, null, null, null, settles);
     }
 
     public static RiskTerms ofClass(String riskClass) {
@@ -50,7 +68,8 @@ public record RiskTerms(
                 either(later.spreadMargin, spreadMargin),
                 either(later.volatility, volatility),
                 either(later.interestRate, interestRate),
-                either(later.dividendYield, dividendYield));
+                either(later.dividendYield, dividendYield),
+                either(later.settles, settles));
     }
 
     /** As it is stored, so that an instrument that states none of these keeps the bytes that it always had. */

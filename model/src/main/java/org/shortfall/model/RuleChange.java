@@ -33,8 +33,14 @@ public enum RuleChange {
     CHECKED_DELIVERIES(V3, "A lapse in the money awaits a delivery, and no more is delivered than was held."),
 
     // Corporate actions and adjusted contracts.
+    STATED_ADJUSTMENTS(
+            V3, "An option whose terms a corporate action may have changed is doubted until they are stated."),
+    RENAMED_BY_SPLITS(V3, "A whole split gives each option with an OSI symbol the symbol of its new strike."),
+    STOCK_MERGERS(V3, "A stock can be merged into one that has had splits or dividends."),
 
     // Strategies.
+    COLLARS_EXPIRE_TOGETHER(V3, "The two options of a collar or a conversion have one expiry."),
+    MORNING_SETTLEMENT(V3, "An option may state that it settles in the morning, before the others of its day."),
 
     // Portfolio margin.
     FUNDS_MOVE_WITH_THEIR_CLASS(V3, "A leveraged fund moves at least as far as its class does, times its leverage."),

@@ -1266,6 +1266,7 @@ components:
         volatility: {$ref: "#/components/schemas/Decimal"}
         interest_rate: {$ref: "#/components/schemas/Decimal"}
         yield: {$ref: "#/components/schemas/Decimal"}
+        settles: {type: string, enum: [am, pm]}
         currency: {$ref: "#/components/schemas/Name"}
         feed: {$ref: "#/components/schemas/Name"}
     Result:

@@ -14,6 +14,7 @@ import org.shortfall.model.Kind;
 import org.shortfall.model.Multiplier;
 import org.shortfall.model.Rates;
 import org.shortfall.model.RiskTerms;
+import org.shortfall.model.SettlementTime;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
@@ -46,6 +47,11 @@ record Definition(
 
     /** Added to the form of the rates if the terms that version 2 brought follow them. */
     private static final int LATER_TERMS = 16;
+
+    /** Added to the form of the rates, with {@link #LATER_TERMS}, if the option states when it settles. */
+    private static final int SETTLES_AM = 32;
+
+    private static final int SETTLES_PM = 64;
 
     /** A whole multiplier is stored alone. Anything else follows a zero, which no multiplier is. */
     private record Size(Multiplier multiplier, @Nullable Multiplier deliverable) {
@@ -172,8 +178,8 @@ record Definition(
         LocalDate expiry = in.bool() ? LocalDate.ofEpochDay(in.signed()) : null;
         long contractMargin = in.varint();
         int form = in.u8();
-        Rates rates = readRates(form, in);
-        RiskTerms risk = (form & LATER_TERMS) == 0 ? null : readRisk(in, instruments);
+        Rates rates = readRates(form & ~(SETTLES_AM | SETTLES_PM), in);
+        RiskTerms risk = (form & LATER_TERMS) == 0 ? null : readRisk(form, in, instruments);
         Instrument given = new Instrument(
                 instruments.name(id),
                 kind,
@@ -205,7 +211,9 @@ record Definition(
         Long maxMove = rates.ownMaxMove();
         int form = rates.equals(Rates.DEFAULT) ? DEFAULT_RATES : maxMove == null ? SIX_RATES : RATES_AND_MAX_MOVE;
         boolean hasLaterTerms = risk != null || rates.ownLeverage() != null || rates.statedDefaults() != 0;
-        out.u8(hasLaterTerms ? form + LATER_TERMS : form);
+        RiskTerms stated = Objects.requireNonNullElse(risk, RiskTerms.NONE);
+        int settles = stated.settles() == null ? 0 : stated.settles() == SettlementTime.AM ? SETTLES_AM : SETTLES_PM;
+        out.u8(hasLaterTerms ? form + LATER_TERMS + settles : form);
         if (form != DEFAULT_RATES) {
             out.varint(rates.longRate()).varint(rates.shortRate()).varint(rates.optionRate());
             out.varint(rates.moveDown()).varint(rates.moveUp()).varint(rates.addonRate());
@@ -214,7 +222,6 @@ record Definition(
             out.varint(maxMove);
         }
         if (hasLaterTerms) {
-            RiskTerms stated = Objects.requireNonNullElse(risk, RiskTerms.NONE);
             writeOptional(rates.ownLeverage(), out);
             out.u8(rates.statedDefaults()).signed(terms.risk().riskClass());
             out.string(Objects.requireNonNullElse(stated.group(), ""));
@@ -244,7 +251,7 @@ record Definition(
                 hasLaterTerms ? in.u8() : 0);
     }
 
-    private static RiskTerms readRisk(ByteReader in, Names instruments) {
+    private static RiskTerms readRisk(int form, ByteReader in, Names instruments) {
         String riskClass = readName(in, instruments).orElse(null);
         String group = in.string();
         return new RiskTerms(
@@ -254,7 +261,8 @@ record Definition(
                 readOptional(in),
                 readOptional(in),
                 readOptional(in),
-                readOptional(in));
+                readOptional(in),
+                (form & SETTLES_AM) != 0 ? SettlementTime.AM : (form & SETTLES_PM) != 0 ? SettlementTime.PM : null);
     }
 
     private static void writeOptional(@Nullable Long value, ByteWriter out) {

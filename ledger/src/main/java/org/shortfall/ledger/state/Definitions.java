@@ -10,6 +10,7 @@ import org.shortfall.model.Instrument;
 import org.shortfall.model.InstrumentChange;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Limits;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.Scenarios;
 import org.shortfall.model.Validator;
 import org.shortfall.model.Version;
@@ -178,6 +179,10 @@ final class Definitions {
         String name = given.instrument();
         boolean isFx = given.kind() == Kind.FX;
         Validator.terms(given, old == null ? null : old.terms().kind());
+        if (given.risk().settles() != null && !state.versions.has(RuleChange.MORNING_SETTLEMENT)) {
+            return Verdict.refused(
+                    "settles needs version 3, which takes effect once all three nodes of the shard have it");
+        }
         Verdict forgotten = old == null ? state.expired.refusalOfNew(given) : null;
         if (forgotten != null) {
             return forgotten;

@@ -16,6 +16,7 @@ import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.RatesChange;
 import org.shortfall.model.RiskTerms;
 import org.shortfall.model.Scenarios;
+import org.shortfall.model.SettlementTime;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Times;
 
@@ -58,7 +59,8 @@ final class Inputs {
                         stated(row, "spread_margin", money),
                         stated(row, "volatility", rate),
                         stated(row, "interest_rate", rate),
-                        stated(row, "yield", rate)));
+                        stated(row, "yield", rate),
+                        stated(row, "settles", column -> row.choice(column, SettlementTime.values()))));
     }
 
     static Scenarios scenarios(Fields row) {
