@@ -25,8 +25,9 @@ import org.shortfall.protocol.Watermark;
 /** The parts of a {@link PriceDesk}, and what each event does to them. Confined to the desk's executor. */
 final class DeskState {
     /**
-     * A replica that is out of touch stops relaying once this many relayed ticks are unconfirmed. It can't tell which
-     * marks the leader has, so it would send them all, and with many instruments that load makes other sites stale.
+     * A replica that is rejoining its shard stops relaying once this many relayed ticks are unconfirmed. It can't tell
+     * which marks the leader has, so it would send them all, and with many instruments that load makes other sites stale.
+     * One that has merely fallen behind never stops, since the others may have been relying on its ticks.
      */
     static final int MOST_SENT_BLINDLY = 4 * Marks.MAX_SIZE;
 
@@ -55,6 +56,7 @@ final class DeskState {
     private long sealedAtNs;
     private long epochNeededAtNs = Long.MAX_VALUE;
     private long relayedMarks;
+    private boolean rejoining = true;
     private boolean withholding;
     private boolean mayHoldForgottenTicks;
 
@@ -72,10 +74,11 @@ final class DeskState {
         time = new Timekeeper(options, clock, output);
         journaled = new Watermarks(catalogue.assignments, time);
         fromPeers = new Watermarks(catalogue.assignments, time);
-        freshness = new Freshness(clock, time);
+        FlaggedTicks flags = new FlaggedTicks(output);
+        freshness = new Freshness(clock, time, flags);
         intake = new FeedIntake(catalogue, this::arrived, mentions, time);
         backlog = new UnjournaledMarks(options.bootId(), table, catalogue.assignments, mentions);
-        lateTicks = new LateTicks(this, backlog, marks -> sendToLeader(new LateRelay(marks), marks));
+        lateTicks = new LateTicks(this, backlog, flags, marks -> sendToLeader(new LateRelay(marks), marks));
         inboxes = new RelayInbox[options.members()];
         Arrays.setAll(inboxes, peer -> new RelayInbox());
         sealedAtNs = clock.monotonicNs();
@@ -204,7 +207,7 @@ final class DeskState {
             }
         }
         List<Watermark> watermarks = journaled.all();
-        MissingTicks missing = lateTicks.committed(watermarks, appliedAtNs, nowNs);
+        MissingTicks missing = lateTicks.committed(number, watermarks, appliedAtNs, nowNs);
         freshness.record(number, appliedAtNs, table.latestTimeNs(), watermarks, missing);
         lateTicks.resumeWaiters(nowNs);
     }
@@ -316,7 +319,8 @@ final class DeskState {
 
     private void relayToLeader(long nowNs) {
         boolean wasWithholding = withholding;
-        withholding = output.isOutOfTouch() && (withholding || backlog.unjournaledSent() > MOST_SENT_BLINDLY);
+        rejoining = output.isOutOfTouch() && (rejoining || leader == PriceDesk.NO_LEADER);
+        withholding = rejoining && (withholding || backlog.unjournaledSent() > MOST_SENT_BLINDLY);
         if (wasWithholding && !withholding) {
             backlog.sendAllAgain();
         }

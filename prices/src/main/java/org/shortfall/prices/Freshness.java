@@ -1,9 +1,7 @@
 package org.shortfall.prices;
 
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Clock;
@@ -11,7 +9,6 @@ import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Tick;
-import org.shortfall.prices.MissingTicks.Since;
 import org.shortfall.protocol.Watermark;
 
 /** Bounds the age of the prices behind an answer. Any thread may call it; a reader takes no lock and keeps no garbage. */
@@ -29,6 +26,9 @@ public final class Freshness {
         final @Nullable Watermark[] byFeed;
         volatile MissingTicks missing;
 
+        /** Of the flagged ticks that this epoch lacks, including those that came when it was no longer the latest. */
+        volatile OldestLate flagged = OldestLate.NONE;
+
         AsOf(long epoch, long appliedAtNs, long latestMarkNs, List<Watermark> watermarks, MissingTicks missing) {
             this.missing = missing;
             this.appliedAtNs = appliedAtNs;
@@ -42,6 +42,7 @@ public final class Freshness {
 
     private final Clock clock;
     private final Timekeeper time;
+    private final FlaggedTicks flags;
     private final FeedAssignments assignments = new FeedAssignments();
     private final AtomicReferenceArray<AsOf> recent = new AtomicReferenceArray<>(EPOCHS_KEPT);
     private volatile AsOf latest = new AsOf(-1, 0, 0, List.of(), MissingTicks.none(0));
@@ -49,11 +50,11 @@ public final class Freshness {
     // What the ledger has applied. It is set before any answer can reflect it, so the desk may not have heard yet.
     private volatile long manualFeed;
     private volatile long namedFeeds;
-    private volatile boolean anyUnmentioned;
     private volatile long appliedEpoch = -1;
     private volatile long epochOfLastMention = -1;
 
-    Freshness(Clock clock, Timekeeper time) {
+    Freshness(Clock clock, Timekeeper time, FlaggedTicks flags) {
+        this.flags = flags;
         this.clock = clock;
         this.time = time;
     }
@@ -112,36 +113,14 @@ public final class Freshness {
      * none. Ticks that were first noticed after {@code noticedByNs}, on the monotonic clock, do not count.
      */
     public int lateTickAgeMs(long epoch, int instrument, long noticedByNs) {
-        return worstSince(epoch, flagged -> ageMs(flagged.get(instrument), noticedByNs));
+        long timeNs = flags.oldestNs(instrument, epoch, noticedByNs);
+        return flags.knowsAllAt(epoch) ? tickAgeMs(timeNs) : worstLateTickAgeMs(epoch, noticedByNs);
     }
 
-    /** An upper bound on the age that any one instrument can have beyond its feed's, counting late ticks as above. */
-    public int worstOwnAgeMs(long epoch, long noticedByNs) {
-        return anyUnmentioned
-                ? Answer.UNKNOWN_AGE
-                : worstSince(
-                        epoch,
-                        flagged -> flagged.values().stream()
-                                .mapToInt(since -> ageMs(since, noticedByNs))
-                                .max()
-                                .orElse(0));
-    }
-
-    /**
-     * Returns the worst age over this epoch and all later ones. A late tick is recorded only at the latest epoch, but
-     * the workers may still be at an earlier one, which lacks that tick too.
-     */
-    private int worstSince(long epoch, ToIntFunction<Map<Integer, Since>> ageAmong) {
-        long last = latest.epoch;
-        int worstMs = 0;
-        for (long each = Math.min(epoch, last); each <= last; each++) {
-            AsOf asOf = asOf(each);
-            if (asOf == null) {
-                return Answer.UNKNOWN_AGE;
-            }
-            worstMs = Math.max(worstMs, ageAmong.applyAsInt(asOf.missing.flagged()));
-        }
-        return worstMs;
+    /** An upper bound on {@link #lateTickAgeMs} for every instrument. */
+    public int worstLateTickAgeMs(long epoch, long noticedByNs) {
+        AsOf asOf = asOf(epoch);
+        return asOf == null ? Answer.UNKNOWN_AGE : tickAgeMs(asOf.flagged.timeNs(noticedByNs));
     }
 
     /** Refuses a tick that is dated in the future, which would block its instrument's later ticks. */
@@ -162,10 +141,6 @@ public final class Freshness {
         manualFeed = feedName.equals(Instrument.MANUAL_FEED) ? 1L << feed : manualFeed & ~(1L << feed);
     }
 
-    void setAnyUnmentioned(boolean any) {
-        anyUnmentioned = any;
-    }
-
     /** Returns whether a snapshot came before this epoch, in which any instrument may have been mentioned. */
     synchronized boolean applied(long epoch, boolean hasMentions) {
         boolean followsSnapshot = epoch != appliedEpoch + 1;
@@ -176,14 +151,31 @@ public final class Freshness {
         return followsSnapshot;
     }
 
-    /** Replaces the latest epoch's missing ticks. */
+    /** Replaces the latest epoch's missing ticks. Earlier epochs, at which the workers may still be, lack them too. */
     void amend(MissingTicks missing) {
-        latest.missing = missing;
+        AsOf asOf = latest;
+        asOf.missing = missing;
+        while ((asOf = asOf(asOf.epoch - 1)) != null && asOf.missing.omits(missing, asOf.byFeed)) {
+            asOf.missing = asOf.missing.with(missing);
+        }
+    }
+
+    /** Counts newly flagged ticks toward the latest epoch and the earlier ones, at which the workers may still be. */
+    void flagged(OldestLate ticks) {
+        for (AsOf asOf = latest; asOf != null; asOf = asOf(asOf.epoch - 1)) {
+            OldestLate both = asOf.flagged.and(ticks);
+            if (both.equals(asOf.flagged)) {
+                // Every earlier epoch lacks all that this one does.
+                return;
+            }
+            asOf.flagged = both;
+        }
     }
 
     /** The watermarks are in order of feed, with local stamps. */
     void record(long epoch, long appliedAtNs, long latestMarkNs, List<Watermark> watermarks, MissingTicks missing) {
         AsOf asOf = new AsOf(epoch, appliedAtNs, latestMarkNs, watermarks, missing);
+        asOf.flagged = flags.oldestOpen();
         recent.set(slot(epoch), asOf);
         latest = asOf;
     }
@@ -194,10 +186,8 @@ public final class Freshness {
                 : roundUpToMs(time.bounds().ageNs(watermark, clock.monotonicNs(), clock.wallNs()));
     }
 
-    private int ageMs(@Nullable Since since, long noticedByNs) {
-        return since == null || (!since.grewOld() && since.flaggedAtNs() - noticedByNs > 0)
-                ? 0
-                : ageMs(new Watermark(0, since.timeNs(), since.flaggedAtNs(), 0));
+    private int tickAgeMs(long timeNs) {
+        return timeNs == Long.MAX_VALUE ? 0 : ageMs(new Watermark(0, timeNs, clock.monotonicNs(), 0));
     }
 
     /** The ledger may be an epoch ahead of the desk. An earlier epoch's watermarks hold for it too. */

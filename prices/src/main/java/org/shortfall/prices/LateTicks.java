@@ -1,15 +1,11 @@
 package org.shortfall.prices;
 
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.shortfall.model.Limits;
-import org.shortfall.prices.MissingTicks.Since;
 import org.shortfall.protocol.FeedMessage.Ticks;
 import org.shortfall.protocol.Marks;
 import org.shortfall.protocol.Watermark;
@@ -18,7 +14,7 @@ import org.shortfall.protocol.Watermark;
  * Follows this site's ticks that the journal lacks, although its watermarks claim to cover them, and relays them at
  * once. Thousands a second are normal, since the leader's site loses and delays ticks too. While they are young they
  * count toward their whole feed's age, which costs the workers nothing. One that comes late or grows old has its
- * holders flagged instead.
+ * holders flagged instead, as far as {@link FlaggedTicks} has room.
  */
 final class LateTicks {
     /**
@@ -42,23 +38,24 @@ final class LateTicks {
     /** Long enough for the far site to relay a tick and hear of its commit while a metro site is dark. */
     static final long LONGEST_WAIT_NS = 120 * Durations.MS;
 
-    private record LateTick(int id, long price, long timeNs) {}
-
     private record Waiter(long flaggedByNs, long deadlineNs, Runnable resume) {}
 
     private final DeskState desk;
     private final MarkTable table;
     private final FeedAssignments assignments;
     private final UnjournaledMarks backlog;
+    private final FlaggedTicks flags;
     private final Consumer<Marks> relay;
     private final long[] watermarksNs = new long[Limits.MAX_FEEDS];
     private final BitSet unrelayed = new BitSet();
-    private final List<Waiter> waiters = new ArrayList<>();
+    private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
     private long latestWatermarkNs = Long.MIN_VALUE;
-    private Map<LateTick, Since> known = new HashMap<>();
+    private long epoch;
+    private int missingCount;
     private MissingTicks missing;
 
-    LateTicks(DeskState desk, UnjournaledMarks backlog, Consumer<Marks> relay) {
+    LateTicks(DeskState desk, UnjournaledMarks backlog, FlaggedTicks flags, Consumer<Marks> relay) {
+        this.flags = flags;
         this.desk = desk;
         table = desk.table;
         assignments = desk.catalogue.assignments;
@@ -69,7 +66,8 @@ final class LateTicks {
     }
 
     /** Returns what a new epoch lacks. The ledger applied it at {@code atNs}, and the workers no earlier. */
-    MissingTicks committed(List<Watermark> watermarks, long atNs, long nowNs) {
+    MissingTicks committed(long number, List<Watermark> watermarks, long atNs, long nowNs) {
+        epoch = number;
         // Looking behind watermarks that are stale anyway would slow a replica that is catching up.
         Arrays.fill(watermarksNs, Long.MIN_VALUE);
         for (Watermark each : watermarks) {
@@ -96,7 +94,7 @@ final class LateTicks {
     void tick(long nowNs) {
         long oldNs = oldBeforeNs(nowNs);
         for (long timeNs : missing.oldestNs()) {
-            if (timeNs < oldNs) {
+            if (timeNs < oldNs && roomForGrown(nowNs) > 0) {
                 desk.freshness.amend(reviewBacklog(missing.oldestEverNs().clone(), nowNs));
                 break;
             }
@@ -106,33 +104,45 @@ final class LateTicks {
 
     /** Runs {@code resume} once the journal has every tick that was flagged by then, or the wait has been too long. */
     void whenJournaled(long flaggedByNs, Runnable resume, long nowNs) {
-        waiters.add(new Waiter(flaggedByNs, nowNs + LONGEST_WAIT_NS, resume));
-        resumeWaiters(nowNs);
+        if (flags.hasOpenFlaggedBy(flaggedByNs)) {
+            waiters.add(new Waiter(flaggedByNs, nowNs + LONGEST_WAIT_NS, resume));
+        } else {
+            resume.run();
+        }
     }
 
     void resumeWaiters(long nowNs) {
-        if (waiters.isEmpty()) {
-            return;
-        }
-        long longestFlaggedNs = missing.flagged().values().stream()
-                .mapToLong(since -> nowNs - since.flaggedAtNs())
-                .max()
-                .orElse(Long.MIN_VALUE);
-        List<Runnable> due = new ArrayList<>();
-        for (Iterator<Waiter> each = waiters.iterator(); each.hasNext(); ) {
-            Waiter waiter = each.next();
-            if (nowNs - waiter.flaggedByNs > longestFlaggedNs || nowNs - waiter.deadlineNs >= 0) {
-                each.remove();
-                due.add(waiter.resume);
+        for (Waiter first = waiters.peek(); first != null; first = waiters.peek()) {
+            if (flags.hasOpenFlaggedBy(first.flaggedByNs) && nowNs - first.deadlineNs < 0) {
+                return;
             }
+            waiters.remove().resume.run();
         }
-        due.forEach(Runnable::run);
     }
 
     private MissingTicks reviewBacklog(long[] oldestEverNs, long nowNs) {
-        Review review = new Review(MissingTicks.noTimes(), oldestEverNs, false, nowNs);
+        // A feed that is not looked at keeps the time of the oldest tick that was missing when it last was.
+        long[] oldestNs = missing.oldestNs().clone();
+        for (int feed = 0; feed < oldestNs.length; feed++) {
+            oldestNs[feed] = watermarksNs[feed] == Long.MIN_VALUE ? oldestNs[feed] : Long.MAX_VALUE;
+            oldestEverNs[feed] = Math.min(oldestEverNs[feed], oldestNs[feed]);
+        }
+        Review review = new Review(oldestNs, oldestEverNs, false, nowNs);
+        flags.beginReview();
         backlog.forEachUnjournaled(watermarksNs, review);
-        return review.finish();
+        missingCount = review.count;
+        MissingTicks found = review.finish();
+        flags.endReview(epoch, nowNs);
+        return found;
+    }
+
+    /**
+     * Ticks that grow old are flagged only while there is room for all that are missing. When a feed has lost many
+     * instruments at the leader's site, flags would come and go by the thousand, and slow the very workers whose delay
+     * made the ticks old.
+     */
+    private int roomForGrown(long nowNs) {
+        return flags.room(nowNs) - missingCount;
     }
 
     private long oldBeforeNs(long nowNs) {
@@ -146,8 +156,9 @@ final class LateTicks {
         private final boolean isOfArrival;
         private final long nowNs;
         private final long oldBeforeNs;
-        private final Map<LateTick, Since> found = new HashMap<>();
-        private boolean flagsGrownTick;
+        private int room;
+        private int count;
+        private OldestLate newlyFlagged = OldestLate.NONE;
 
         Review(long[] oldestNs, long[] oldestEverNs, boolean isOfArrival, long nowNs) {
             this.oldestNs = oldestNs;
@@ -155,6 +166,7 @@ final class LateTicks {
             this.isOfArrival = isOfArrival;
             this.nowNs = nowNs;
             oldBeforeNs = oldBeforeNs(nowNs);
+            room = isOfArrival ? flags.room(nowNs) : roomForGrown(nowNs);
         }
 
         @Override
@@ -178,41 +190,32 @@ final class LateTicks {
                 unrelayed.set(id);
             }
             table.hurry(id);
-            LateTick tick = new LateTick(id, price, timeNs);
-            Since since = known.isEmpty() ? null : known.get(tick);
-            boolean cameLate = isOfArrival && timeNs + FLAG_ON_ARRIVAL_NS <= watermarksNs[feed];
-            if (since == null && !cameLate && timeNs >= oldBeforeNs) {
-                oldestNs[feed] = Math.min(oldestNs[feed], timeNs);
-                oldestEverNs[feed] = Math.min(oldestEverNs[feed], timeNs);
+            if (flags.confirm(id, price, timeNs)) {
                 return;
             }
-            found.put(tick, since == null ? new Since(timeNs, nowNs, !isOfArrival) : since);
-            // A tick that is flagged only now has counted toward its feed's age so far, and must still count for values
-            // begun before the flag. One that was flagged on arrival never counted, so this does not apply to it.
-            if (!isOfArrival && since == null) {
+            count++;
+            boolean cameLate = isOfArrival && timeNs + FLAG_ON_ARRIVAL_NS <= watermarksNs[feed];
+            boolean isFlagged = room > 0 && (cameLate || timeNs < oldBeforeNs);
+            if (isFlagged) {
+                room--;
+                newlyFlagged = newlyFlagged.and(flags.add(id, price, timeNs, !isOfArrival, nowNs));
+            } else {
+                oldestNs[feed] = Math.min(oldestNs[feed], timeNs);
+            }
+            // A tick that grew old has counted toward its feed's age so far, and must still count for values that were
+            // begun before the flag. One that is flagged on arrival never counts there.
+            if (!isFlagged || !isOfArrival) {
                 oldestEverNs[feed] = Math.min(oldestEverNs[feed], timeNs);
-                flagsGrownTick = true;
             }
         }
 
         MissingTicks finish() {
-            Map<Integer, Since> flagged = missing.flagged();
-            if (!isOfArrival || !found.isEmpty()) {
-                Map<Integer, Since> byInstrument = new HashMap<>(isOfArrival ? flagged : Map.of());
-                found.forEach((tick, since) -> byInstrument.merge(tick.id, since, Since::earliest));
-                if (!byInstrument.keySet().equals(flagged.keySet())) {
-                    desk.output.lateInstruments(byInstrument.keySet());
-                }
-                flagged = byInstrument;
-            }
-            if (isOfArrival) {
-                known.putAll(found);
-            } else {
-                known = found;
-            }
             relayLatest();
-            long lastFlaggedAtNs = flagsGrownTick ? desk.monotonicNs() : missing.lastFlaggedAtNs();
-            missing = new MissingTicks(oldestNs, oldestEverNs, lastFlaggedAtNs, flagged);
+            desk.freshness.flagged(newlyFlagged);
+            flags.tellWorkers();
+            boolean flagsGrownTick = !isOfArrival && !newlyFlagged.equals(OldestLate.NONE);
+            missing = new MissingTicks(
+                    oldestNs, oldestEverNs, flagsGrownTick ? desk.monotonicNs() : missing.lastFlaggedAtNs());
             return missing;
         }
     }

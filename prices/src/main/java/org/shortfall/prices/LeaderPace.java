@@ -16,12 +16,6 @@ final class LeaderPace {
     static final long FEED_SKEW_NS = 25 * Durations.MS;
 
     /**
-     * The longest that a slow leader can add to the wait. It bounds the backlog, and by then this site's answers are
-     * stale anyway.
-     */
-    private static final long LONGEST_HOLD_NS = Durations.FRESH;
-
-    /**
      * How long relaying pauses for a new leader's first epoch. That epoch has every mark that the leader knows, and
      * usually comes within a few milliseconds of the election.
      */
@@ -78,7 +72,7 @@ final class LeaderPace {
      * elections can't stop relaying for ever.
      */
     boolean awaitsFirstEpoch(long nowNs) {
-        if (nowNs - firstEpochAwaitedUntilNs < 0 && nowNs - notAwaitedAtNs < LONGEST_HOLD_NS) {
+        if (nowNs - firstEpochAwaitedUntilNs < 0 && nowNs - notAwaitedAtNs < Durations.FRESH) {
             return true;
         }
         notAwaitedAtNs = nowNs;
@@ -88,9 +82,12 @@ final class LeaderPace {
     /** Returns a time such that any tick which arrived by then, and is still not journaled, should be relayed. */
     long dueNs(long intervalNs, long roundTripNs, long nowNs) {
         // Time for the leader to get a tick, cut it, commit it (through this site, at worst) and say so.
-        long byClockNs = nowNs - (FEED_SKEW_NS + intervalNs + Math.min(roundTripNs, Durations.FRESH) * 3 / 2);
-        return nowNs - ownFeedsAwaitedUntilNs < 0
-                ? Math.clamp(journaledUpToNs - FEED_SKEW_NS, byClockNs - LONGEST_HOLD_NS, byClockNs)
-                : byClockNs;
+        long tripNs = FEED_SKEW_NS + intervalNs + Math.min(roundTripNs, Durations.FRESH) * 3 / 2;
+        if (nowNs - ownFeedsAwaitedUntilNs >= 0) {
+            return nowNs - tripNs;
+        }
+        // However far behind this site's ledger is, a tick leaves in time for such a trip before it is too old.
+        long longestNs = Math.max(tripNs, Durations.FRESH - tripNs);
+        return Math.clamp(journaledUpToNs - FEED_SKEW_NS, nowNs - longestNs, nowNs - tripNs);
     }
 }

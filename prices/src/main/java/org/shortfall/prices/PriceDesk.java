@@ -1,7 +1,6 @@
 package org.shortfall.prices;
 
 import java.util.BitSet;
-import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -59,8 +58,11 @@ public final class PriceDesk {
         /** A peer's message could not be read, and was dropped. */
         default void unreadable(int peer, InvalidInputException problem) {}
 
-        /** The instruments that now have late ticks at this site. {@link Freshness#lateTickAgeMs} gives their ages. */
-        default void lateInstruments(Set<Integer> ids) {}
+        /** This site now has late ticks for these instruments. {@link Freshness#lateTickAgeMs} gives their ages. */
+        default void lateTicksBegan(int[] instruments) {}
+
+        /** The latest epoch lacks none of these instruments' late ticks. */
+        default void lateTicksEnded(int[] instruments) {}
 
         /** Whether this replica lacks much of the journal, and so can't tell which of its marks the leader has. */
         default boolean isOutOfTouch() {
@@ -147,7 +149,6 @@ public final class PriceDesk {
      * changes, in journal order, and before {@link #committed} for the epoch that changed it.
      */
     public void unmentioned(BitSet instruments) {
-        state.freshness.setAnyUnmentioned(!instruments.isEmpty());
         executor.execute(() -> state.mentions.await(instruments));
     }
 

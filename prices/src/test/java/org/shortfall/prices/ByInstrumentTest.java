@@ -7,9 +7,11 @@ import static org.shortfall.prices.FakeShard.B;
 import static org.shortfall.prices.FakeShard.C;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -125,6 +127,48 @@ class ByInstrumentTest {
         assertThat(far.holdersAgeMs(OTHER)).isGreaterThanOrEqualTo(140);
     }
 
+    @Test
+    void aLateTickCountsAtEveryEpochThatLacksItForOneReadingOfTheClock() {
+        FakeSite far = shard.site(C);
+        Freshness freshness = far.desk.freshness();
+        long earlier = far.epoch;
+        shard.time.runMs(100);
+        long beforeNs = far.monotonicNs() - 1;
+        tick(far, "main", "OTHER", 7, 4_000);
+        shard.time.runMs(100);
+
+        long nowNs = far.monotonicNs();
+        far.clockReads = 0;
+        assertThat(freshness.worstLateTickAgeMs(earlier, nowNs)).isBetween(4_100, 4_150);
+        assertThat(freshness.lateTickAgeMs(earlier, OTHER, nowNs)).isBetween(4_100, 4_150);
+        assertThat(far.clockReads).isLessThanOrEqualTo(4);
+        assertThat(freshness.lateTickAgeMs(earlier, HELD, nowNs)).isZero();
+        assertThat(freshness.lateTickAgeMs(earlier, OTHER, beforeNs)).isZero();
+        assertThat(freshness.worstLateTickAgeMs(far.epoch, nowNs)).isZero();
+
+        shard.time.runMs(500);
+        assertThat(freshness.lateTickAgeMs(earlier, OTHER, nowNs)).isBetween(4_600, 4_650);
+    }
+
+    @Test
+    void lateTicksBeyondTheRoomForFlagsAgeTheWholeFeedAtEveryEpochThatLacksThem() {
+        FakeSite far = shard.site(C);
+        int[] ids = IntStream.range(NEW, NEW + 2 * FlaggedTicks.MOST).toArray();
+        IntStream.of(ids).forEach(id -> shard.define(id, FakeFeed.stock("S" + id, "main"), 0));
+        shard.time.runMs(50);
+        publish(shard.site(A), "main", ticks(ids, 5, 5_000));
+        shard.time.runMs(300);
+        long earlier = far.epoch - 3;
+
+        publish(far, "main", ticks(ids, 7, 400));
+        assertThat(far.late).hasSize(FlaggedTicks.MOST);
+        assertThat(IntStream.of(ids).map(far::holdersAgeMs).min().orElseThrow()).isGreaterThanOrEqualTo(400);
+        assertThat(far.desk.freshness().ageMs(earlier, 1, far.monotonicNs())).isGreaterThanOrEqualTo(400);
+        shard.time.runMs(60);
+        assertThat(far.late).isEmpty();
+        assertThat(IntStream.of(ids).map(far::holdersAgeMs).max().orElseThrow()).isLessThan(55);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {A, B, C})
     void onlyItsOwnFeedsMentionAtAnySiteVouchesForAnInstrument(int at) {
@@ -197,6 +241,14 @@ class ByInstrumentTest {
     private FeedOutcome tick(FakeSite site, String feed, String instrument, long price, long ageMs) {
         long[] timesNs = {shard.time.nowNs - ageMs * MS};
         return publish(site, feed, new Ticks(new int[] {~0}, List.of(instrument), new long[] {price}, timesNs));
+    }
+
+    private Ticks ticks(int[] ids, long price, long ageMs) {
+        long[] prices = new long[ids.length];
+        long[] timesNs = new long[ids.length];
+        Arrays.fill(prices, price);
+        Arrays.fill(timesNs, shard.time.nowNs - ageMs * MS);
+        return new Ticks(ids, List.of(), prices, timesNs);
     }
 
     private FeedOutcome publish(FakeSite site, String feed, Ticks ticks) {

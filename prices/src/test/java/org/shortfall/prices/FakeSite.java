@@ -1,8 +1,11 @@
 package org.shortfall.prices;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,7 +31,9 @@ final class FakeSite implements Clock, PriceDesk.Output {
     final Map<Integer, Mark> marks = new HashMap<>();
     final Map<Integer, Integer> feedOf = new HashMap<>();
     final BitSet unmentioned = new BitSet();
-    Set<Integer> late = Set.of();
+    final Set<Integer> late = new HashSet<>();
+    long flagsRaised;
+    long clockReads;
     private final FakeShard shard;
     private long monotonicOriginNs;
     PriceDesk desk;
@@ -52,7 +57,7 @@ final class FakeSite implements Clock, PriceDesk.Output {
         marks.clear();
         feedOf.clear();
         unmentioned.clear();
-        late = Set.of();
+        late.clear();
         applied = 0;
         epoch = 0;
         desk = new PriceDesk(
@@ -65,6 +70,7 @@ final class FakeSite implements Clock, PriceDesk.Output {
 
     @Override
     public long monotonicNs() {
+        clockReads++;
         return shard.time.nowNs - monotonicOriginNs;
     }
 
@@ -89,8 +95,18 @@ final class FakeSite implements Clock, PriceDesk.Output {
     }
 
     @Override
-    public void lateInstruments(Set<Integer> ids) {
-        late = ids;
+    public void lateTicksBegan(int[] instruments) {
+        flagsRaised += instruments.length;
+        for (int id : instruments) {
+            assertThat(late.add(id)).isTrue();
+        }
+    }
+
+    @Override
+    public void lateTicksEnded(int[] instruments) {
+        for (int id : instruments) {
+            assertThat(late.remove(id)).isTrue();
+        }
     }
 
     /** What a holder of this instrument alone is told. */

@@ -199,6 +199,9 @@ class PriceDeskTest {
         FakeSite behind = shard.site(B);
         behind.outOfTouch = true;
         behind.dark = true;
+        behind.desk.leadership(1, PriceDesk.NO_LEADER);
+        shard.time.runMs(10);
+        behind.desk.leadership(1, A);
         imageOf(behind, count);
         shard.time.runMs(60);
         behind.dark = false;

@@ -51,7 +51,7 @@ final class Answers {
 
         private long epoch = -1;
         private long knownFeeds;
-        private int worstOwnAgeMs = -1;
+        private int worstLateTickAgeMs = -1;
         private final Map<Reason, Integer> doubtAgesMs = new HashMap<>();
 
         private final long valuedSinceNs;
@@ -160,7 +160,7 @@ final class Answers {
             if (ofEpoch != epoch) {
                 epoch = ofEpoch;
                 knownFeeds = 0;
-                worstOwnAgeMs = -1;
+                worstLateTickAgeMs = -1;
                 doubtAgesMs.clear();
                 reasonsByLateFeeds.clear();
             }
@@ -178,11 +178,11 @@ final class Answers {
 
         private int ageMs(List<Reason> doubts) {
             // A list of reasons at its size limit may have left out the oldest late tick, so assume the worst age of
-            // any instrument.
-            if (doubts.size() >= Reason.MOST_PER_FLAG && worstOwnAgeMs < 0) {
-                worstOwnAgeMs = freshness.worstOwnAgeMs(epoch, lateTicksNoticedByNs);
+            // any instrument. Late ticks come last in such a list, so they crowd out no other cause.
+            if (doubts.size() >= Reason.MOST_PER_FLAG && worstLateTickAgeMs < 0) {
+                worstLateTickAgeMs = freshness.worstLateTickAgeMs(epoch, lateTicksNoticedByNs);
             }
-            int ageMs = doubts.size() < Reason.MOST_PER_FLAG ? 0 : worstOwnAgeMs;
+            int ageMs = doubts.size() < Reason.MOST_PER_FLAG ? 0 : worstLateTickAgeMs;
             for (Reason doubt : doubts) {
                 ageMs = Math.max(ageMs, ageMs(doubt));
             }

@@ -1,7 +1,7 @@
 package org.shortfall.replica;
 
-import java.util.List;
-import java.util.Set;
+import java.util.BitSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.Ledger;
 import org.shortfall.ledger.state.Names;
@@ -12,7 +12,7 @@ import org.shortfall.model.Reason;
 /** Has the workers mark the holders of the instruments for which the price desk has late ticks. Safe on any thread. */
 final class LateTickDoubts {
     private volatile @Nullable Ledger ledger;
-    private Set<Integer> late = Set.of();
+    private final BitSet late = new BitSet();
 
     synchronized void dropLedger() {
         ledger = null;
@@ -21,20 +21,22 @@ final class LateTickDoubts {
     /** A new ledger starts with no doubts of this site's. */
     synchronized void follow(Ledger restored) {
         ledger = restored;
-        raise(restored, List.copyOf(late));
+        raise(restored, late.stream());
     }
 
-    synchronized void set(Set<Integer> instruments) {
-        Set<Integer> before = late;
-        late = instruments;
+    synchronized void began(int[] instruments) {
+        IntStream.of(instruments).forEach(late::set);
         Ledger books = ledger;
         if (books != null) {
-            raise(books, instruments.stream().filter(id -> !before.contains(id)).toList());
-            int[] ended = before.stream()
-                    .filter(id -> !instruments.contains(id))
-                    .mapToInt(id -> id)
-                    .toArray();
-            books.localDoubts().end(Reason.Cause.LATE_TICK, ended);
+            raise(books, IntStream.of(instruments));
+        }
+    }
+
+    synchronized void ended(int[] instruments) {
+        IntStream.of(instruments).forEach(late::clear);
+        Ledger books = ledger;
+        if (books != null) {
+            books.localDoubts().end(Reason.Cause.LATE_TICK, instruments);
         }
     }
 
@@ -44,9 +46,9 @@ final class LateTickDoubts {
         return books == null ? Names.UNKNOWN : books.names().instruments().id(doubt.instrument());
     }
 
-    private static void raise(Ledger books, List<Integer> ids) {
+    private static void raise(Ledger books, IntStream ids) {
         books.localDoubts()
-                .raise(ids.stream()
+                .raise(ids.boxed()
                         .<InstrumentReason>mapMulti((id, doubts) -> {
                             Instrument terms = books.terms(id);
                             if (terms != null) {

@@ -3,7 +3,6 @@ package org.shortfall.replica;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -501,8 +500,13 @@ public final class Replica {
         }
 
         @Override
-        public void lateInstruments(Set<Integer> ids) {
-            lateTicks.set(ids);
+        public void lateTicksBegan(int[] instruments) {
+            lateTicks.began(instruments);
+        }
+
+        @Override
+        public void lateTicksEnded(int[] instruments) {
+            lateTicks.ended(instruments);
         }
 
         @Override
