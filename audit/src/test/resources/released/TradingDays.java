@@ -46,6 +46,7 @@ public class TradingDays {
             adjusted     ODD 300 ODD-M-C60 -2 ODD-M-P60 -1
             foreign      BERG 100 BERG-M-C200 -1 PENCE -5000 CHF 20000 NOTE 50000 JUNK -10000
             futures      OIL1 3 OIL2 -2 OIL1-M-P65 -2 OIL1-M-C75 1
+            flat-future  OIL1 4 OIL1-M-C75 -4 OIL1-M-P75 4
             near-zero    GAS -1 GAS-M-P1 -2""";
 
     static final String PORTFOLIO = """
