@@ -194,7 +194,7 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
     }
 
     /** A snapshot must give text back as it was, which it can't do for half of a surrogate pair. */
-    private static String storable(String text) {
+    public static String storable(String text) {
         String cut = text.length() > MOST_CHARACTERS ? text.substring(0, MOST_CHARACTERS) : text;
         for (int i = 0; i < cut.length(); i++) {
             if (Character.isSurrogate(cut.charAt(i))) {

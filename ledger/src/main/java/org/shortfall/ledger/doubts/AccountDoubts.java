@@ -23,7 +23,6 @@ import org.shortfall.model.Reason;
 import org.shortfall.model.ReportId;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
-import org.shortfall.protocol.ReasonCodec;
 
 /** The open doubts on accounts, and those lately closed for good, which a resent report must not open again. */
 public final class AccountDoubts implements Section {
@@ -37,21 +36,25 @@ public final class AccountDoubts implements Section {
      */
     public static final int MOST_CLOSED = 100_000;
 
-    private static final Reason TOO_MANY = Reason.of(Reason.Cause.TOO_MANY_DOUBTS);
-    private static final Reason LEAST = Reason.of(Collections.min(List.of(Reason.Cause.values())));
+    private static final StoredReason TOO_MANY = StoredReason.of(Reason.Cause.TOO_MANY_DOUBTS);
+    private static final StoredReason LEAST = StoredReason.of(Collections.min(List.of(Reason.Cause.values())));
 
     /** A doubt, with the position of the input that raised it. */
     public record Open(
             int account,
-            Reason reason,
+            StoredReason stored,
             long position,
             @Nullable Awaited awaited) {
+        public Reason reason() {
+            return stored.worded();
+        }
+
         private Key key() {
-            return new Key(account, reason);
+            return new Key(account, stored);
         }
     }
 
-    private record Key(int account, Reason reason) implements Comparable<Key> {
+    private record Key(int account, StoredReason reason) implements Comparable<Key> {
         private static final Comparator<Key> ORDER =
                 Comparator.comparingInt(Key::account).thenComparing(Key::reason);
 
@@ -91,19 +94,18 @@ public final class AccountDoubts implements Section {
     }
 
     public Stream<Reason> reasons(int account) {
-        return first(of(account).keySet(), Reason.MOST_PER_FLAG).stream().map(Key::reason);
+        return first(of(account).keySet(), Reason.MOST_PER_FLAG).stream().map(key -> key.reason.worded());
     }
 
     /** Whether a doubt with this cause and input is open or closed for good, whatever else it says. */
-    public boolean knows(int account, Reason.Cause cause, String input) {
-        Key least = least(account, cause, input);
-        return Stream.of(open.ceilingKey(least), closed.ceiling(least))
-                .anyMatch(key -> key != null && key.isAbout(least));
+    public boolean knows(int account, Reason.Cause cause, Phrase input) {
+        return leastKeys(account, cause, input).stream()
+                .anyMatch(least -> Stream.of(open.ceilingKey(least), closed.ceiling(least))
+                        .anyMatch(key -> key != null && key.isAbout(least)));
     }
 
-    public boolean raise(int account, Reason reason, long position, @Nullable Awaited awaited) {
-        Key key = new Key(account, reason);
-        if (open.containsKey(key) || closed.contains(key)) {
+    public boolean raise(int account, StoredReason reason, long position, @Nullable Awaited awaited) {
+        if (keys(account, reason).stream().anyMatch(key -> open.containsKey(key) || closed.contains(key))) {
             return false;
         }
         if (open.size() < MOST_OPEN) {
@@ -117,15 +119,16 @@ public final class AccountDoubts implements Section {
         return true;
     }
 
-    public boolean end(int account, Reason.Cause cause, String input) {
-        if (open.isEmpty()) {
+    public boolean end(int account, Reason.Cause cause, Phrase input) {
+        if (!has(account)) {
             return false;
         }
-        Key least = least(account, cause, input);
         boolean any = false;
-        for (Key key = open.ceilingKey(least); key != null && key.isAbout(least); key = open.ceilingKey(least)) {
-            remove(key);
-            any = true;
+        for (Key least : leastKeys(account, cause, input)) {
+            for (Key key = open.ceilingKey(least); key != null && key.isAbout(least); key = open.ceilingKey(least)) {
+                remove(key);
+                any = true;
+            }
         }
         return any;
     }
@@ -151,7 +154,7 @@ public final class AccountDoubts implements Section {
     /** Ends a doubt. If it is about an input, the same one is not raised again. */
     public void close(Open doubt) {
         remove(doubt.key());
-        if (!doubt.reason.input().isEmpty()) {
+        if (!doubt.stored.input().equals(Phrase.NONE)) {
             remember(doubt.key());
         }
     }
@@ -177,8 +180,12 @@ public final class AccountDoubts implements Section {
         return first;
     }
 
-    private static Key least(int account, Reason.Cause cause, String input) {
-        return new Key(account, Reason.of(cause).withInput(input));
+    private static List<Key> leastKeys(int account, Reason.Cause cause, Phrase input) {
+        return keys(account, StoredReason.of(cause).withInput(input));
+    }
+
+    private static List<Key> keys(int account, StoredReason reason) {
+        return reason.forms().stream().map(form -> new Key(account, form)).toList();
     }
 
     private void file(Open doubt) {
@@ -228,12 +235,12 @@ public final class AccountDoubts implements Section {
     }
 
     private static ByteWriter write(Key key, ByteWriter out) {
-        return ReasonCodec.write(key.reason, out.varint(key.account));
+        return key.reason.writeTo(out.varint(key.account));
     }
 
     @Override
     public void restore(ByteReader item) {
-        Key key = new Key((int) item.varint(), ReasonCodec.read(item));
+        Key key = new Key((int) item.varint(), StoredReason.read(item));
         boolean isOpen = item.bool();
         long position = item.varint();
         if (isOpen) {

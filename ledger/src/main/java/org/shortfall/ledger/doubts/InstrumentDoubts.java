@@ -15,14 +15,15 @@ import org.shortfall.margin.Book;
 import org.shortfall.margin.InstrumentReason;
 import org.shortfall.model.Reason;
 import org.shortfall.protocol.ByteReader;
-import org.shortfall.protocol.ReasonCodec;
 
 /** The replicated doubts on instruments. Each instrument has at most one of each cause. */
 public final class InstrumentDoubts implements Section {
     /** A doubt, with the position of the input that first raised it. */
     public record Open(int instrument, Reason reason, long position) {}
 
-    private final Map<Integer, List<Open>> open = new TreeMap<>();
+    private record Entry(Open doubt, StoredReason stored) {}
+
+    private final Map<Integer, List<Entry>> open = new TreeMap<>();
     private final List<InstrumentReason> raised = new ArrayList<>();
     private final List<InstrumentReason> ended = new ArrayList<>();
     private @Nullable Map<Integer, List<Reason>> frozen;
@@ -41,12 +42,14 @@ public final class InstrumentDoubts implements Section {
     }
 
     public List<Open> all() {
-        return open.values().stream().flatMap(List::stream).toList();
+        return open.values().stream().flatMap(List::stream).map(Entry::doubt).toList();
     }
 
     public List<Reason> of(int instrument) {
-        List<Open> doubts = open.get(instrument);
-        return doubts == null ? List.of() : doubts.stream().map(Open::reason).toList();
+        List<Entry> doubts = open.get(instrument);
+        return doubts == null
+                ? List.of()
+                : doubts.stream().map(entry -> entry.doubt.reason).toList();
     }
 
     /** The reasons of every doubted instrument, in a map that never changes. */
@@ -59,10 +62,11 @@ public final class InstrumentDoubts implements Section {
         return frozen;
     }
 
-    public void raise(int instrument, Reason reason, long position) {
-        Open old = find(instrument, reason.cause());
-        if (old == null || !old.reason.equals(reason)) {
-            Open doubt = new Open(instrument, reason, old == null ? position : old.position);
+    public void raise(int instrument, StoredReason stored, long position) {
+        Entry old = find(instrument, stored.cause());
+        if (old == null || !stored.forms().contains(old.stored)) {
+            Reason reason = stored.worded();
+            Entry doubt = new Entry(new Open(instrument, reason, old == null ? position : old.doubt.position), stored);
             end(instrument, reason.cause());
             set(instrument, Stream.concat(others(instrument, reason.cause()), Stream.of(doubt)));
             incompleteCount += isCounted(reason.cause()) ? 1 : 0;
@@ -71,11 +75,11 @@ public final class InstrumentDoubts implements Section {
     }
 
     public boolean end(int instrument, Reason.Cause cause) {
-        Open old = find(instrument, cause);
+        Entry old = find(instrument, cause);
         if (old != null) {
             set(instrument, others(instrument, cause));
             incompleteCount -= isCounted(cause) ? 1 : 0;
-            ended.add(new InstrumentReason(instrument, old.reason));
+            ended.add(new InstrumentReason(instrument, old.doubt.reason));
         }
         return old != null;
     }
@@ -95,21 +99,21 @@ public final class InstrumentDoubts implements Section {
         };
     }
 
-    private @Nullable Open find(int instrument, Reason.Cause cause) {
-        for (Open doubt : open.getOrDefault(instrument, List.of())) {
-            if (doubt.reason.cause() == cause) {
+    private @Nullable Entry find(int instrument, Reason.Cause cause) {
+        for (Entry doubt : open.getOrDefault(instrument, List.of())) {
+            if (doubt.stored.cause() == cause) {
                 return doubt;
             }
         }
         return null;
     }
 
-    private Stream<Open> others(int instrument, Reason.Cause cause) {
-        return open.getOrDefault(instrument, List.of()).stream().filter(doubt -> doubt.reason.cause() != cause);
+    private Stream<Entry> others(int instrument, Reason.Cause cause) {
+        return open.getOrDefault(instrument, List.of()).stream().filter(doubt -> doubt.stored.cause() != cause);
     }
 
-    private void set(int instrument, Stream<Open> doubts) {
-        List<Open> sorted = doubts.sorted(Comparator.comparing(Open::reason)).toList();
+    private void set(int instrument, Stream<Entry> doubts) {
+        List<Entry> sorted = doubts.sorted(Comparator.comparing(Entry::stored)).toList();
         if (sorted.isEmpty()) {
             open.remove(instrument);
         } else {
@@ -122,13 +126,13 @@ public final class InstrumentDoubts implements Section {
     @Override
     public Items freeze() {
         return Items.of(
-                all(),
-                (doubt, out) -> ReasonCodec.write(doubt.reason, out.varint(doubt.instrument))
-                        .varint(doubt.position));
+                open.values().stream().flatMap(List::stream).toList(),
+                (entry, out) ->
+                        entry.stored.writeTo(out.varint(entry.doubt.instrument)).varint(entry.doubt.position));
     }
 
     @Override
     public void restore(ByteReader item) {
-        raise((int) item.varint(), ReasonCodec.read(item), item.varint());
+        raise((int) item.varint(), StoredReason.read(item), item.varint());
     }
 }

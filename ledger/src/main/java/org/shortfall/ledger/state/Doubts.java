@@ -8,9 +8,12 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.doubts.AccountDoubts;
 import org.shortfall.ledger.doubts.Awaited;
 import org.shortfall.ledger.doubts.InstrumentDoubts;
+import org.shortfall.ledger.doubts.Phrase;
+import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.margin.Book;
 import org.shortfall.model.Reason;
 import org.shortfall.model.ReportId;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.Version;
 
 /**
@@ -35,42 +38,59 @@ public final class Doubts {
      * Doubts an account, which need not be defined, until {@link #end} or a dismissal. Returns false if the same reason
      * is open, or was lately dismissed.
      */
-    boolean raise(int account, Reason reason) {
+    boolean raise(int account, StoredReason reason) {
         return raise(account, reason, (Awaited) null);
     }
 
     /** The same, but it also ends once a report with this identity is saved. */
-    boolean raiseUntilBooked(int account, Reason reason, ReportId report) {
+    boolean raiseUntilBooked(int account, StoredReason reason, ReportId report) {
         return raise(account, reason, Awaited.of(report));
     }
 
-    boolean raise(int account, Reason reason, @Nullable Awaited awaited) {
-        boolean isNew =
-                isInForce() && onAccounts.raise(account, replicated(reason), state.progress.position(), awaited);
+    boolean raise(int account, StoredReason reason, @Nullable Awaited awaited) {
+        boolean isNew = isInForce()
+                && onAccounts.raise(account, stored(replicated(reason)), state.progress.position(), awaited);
         if (isNew) {
             accountChanged(account);
         }
         return isNew;
     }
 
-    /** Ends the account's doubts with this cause and {@link Reason#input}, and says whether there were any. */
-    boolean end(int account, Reason.Cause cause, String input) {
+    /** Ends the account's doubts with this cause and input, and says whether there were any. */
+    boolean end(int account, Reason.Cause cause, Phrase input) {
         return changedIf(onAccounts.end(account, cause, input), account);
+    }
+
+    // The next four keep a reason's words in the state hash. Pass a StoredReason or a Phrase instead.
+    boolean raise(int account, Reason reason) {
+        return raise(account, StoredReason.verbatim(reason));
+    }
+
+    boolean raiseUntilBooked(int account, Reason reason, ReportId report) {
+        return raiseUntilBooked(account, StoredReason.verbatim(reason), report);
+    }
+
+    boolean end(int account, Reason.Cause cause, String input) {
+        return end(account, cause, Phrase.value(input));
+    }
+
+    void raiseOnInstrument(int instrument, Reason reason) {
+        raiseOnInstrument(instrument, StoredReason.verbatim(reason));
     }
 
     void endAllOf(int account) {
         List.copyOf(onAccounts.allOf(account))
                 .forEach(doubt ->
-                        end(account, doubt.reason().cause(), doubt.reason().input()));
+                        end(account, doubt.stored().cause(), doubt.stored().input()));
     }
 
     /**
      * Doubts every value that uses an instrument's mark. It replaces the instrument's doubt of the same cause. The cause may
      * be one of staleness, if the journal alone decides it.
      */
-    void raiseOnInstrument(int instrument, Reason reason) {
+    void raiseOnInstrument(int instrument, StoredReason reason) {
         if (isInForce()) {
-            onInstruments.raise(instrument, reason, state.progress.position());
+            onInstruments.raise(instrument, stored(reason), state.progress.position());
         }
     }
 
@@ -144,8 +164,12 @@ public final class Doubts {
         return !state.names.accounts().name(account).isEmpty();
     }
 
-    private static Reason replicated(Reason reason) {
-        if (reason.flag() != Reason.Flag.INCOMPLETE) {
+    private StoredReason stored(StoredReason reason) {
+        return state.versions.has(RuleChange.CODED_REASONS) ? reason : reason.asSentences();
+    }
+
+    private static StoredReason replicated(StoredReason reason) {
+        if (reason.cause().flag() != Reason.Flag.INCOMPLETE) {
             throw new IllegalArgumentException(reason.cause() + " is a site's own doubt");
         }
         return reason;

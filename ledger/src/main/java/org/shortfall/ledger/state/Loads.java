@@ -1,5 +1,8 @@
 package org.shortfall.ledger.state;
 
+import org.shortfall.ledger.doubts.Phrase;
+import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.model.LoadNotice;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Times;
@@ -8,8 +11,8 @@ import org.shortfall.model.Times;
 public final class Loads {
     /** An account's latest load. */
     public record Load(long startedNs, boolean ended) {
-        private String label() {
-            return "the load begun at " + Times.toInstant(startedNs);
+        private Phrase label() {
+            return Phrase.of(Wording.LOAD, Times.toInstant(startedNs));
         }
     }
 
@@ -36,9 +39,9 @@ public final class Loads {
         if (!load.ended) {
             state.doubts.raise(
                     account,
-                    Reason.of(Reason.Cause.HALF_LOADED)
+                    StoredReason.of(Reason.Cause.HALF_LOADED)
                             .withInput(load.label())
-                            .withDetail("if it was interrupted, run it again"));
+                            .withDetail(Wording.LOAD_AGAIN));
         }
         return Verdict.SAVED;
     }

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.margin.Terms;
@@ -19,8 +21,8 @@ import org.shortfall.protocol.ByteReader;
  * these that owes cash is more likely half loaded than short, however long the next file takes to come.
  */
 public final class NewAccounts implements Section {
-    private static final Reason DEBIT_ALONE = Reason.of(Reason.Cause.HALF_LOADED)
-            .withDetail("it opened with a debit; if it holds nothing, reconcile it or dismiss this");
+    private static final StoredReason DEBIT_ALONE =
+            StoredReason.of(Reason.Cause.HALF_LOADED).withDetail(Wording.OPENED_WITH_DEBIT);
 
     /**
      * @param dollars each amount at the rate of its own time

@@ -5,6 +5,8 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
 import org.shortfall.ledger.actions.RecentFills;
+import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.margin.Terms;
 import org.shortfall.model.Reason;
 
@@ -47,9 +49,9 @@ final class RedefinedHoldings {
             if (millionths != 0) {
                 state.doubts.raise(
                         holding.account,
-                        Reason.of(Reason.Cause.CHANGED_TERMS)
+                        StoredReason.of(Reason.Cause.CHANGED_TERMS)
                                 .withInstrument(state.names.instruments().name(holding.instrument))
-                                .withDetail("reconcile its cash, and dismiss this"));
+                                .withDetail(Wording.RECONCILE_CASH));
             }
         });
     }

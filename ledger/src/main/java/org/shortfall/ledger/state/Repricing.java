@@ -5,6 +5,8 @@ import java.util.BitSet;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.marks.AnchorTable;
 import org.shortfall.ledger.marks.IdSet;
 import org.shortfall.ledger.snapshot.Items;
@@ -173,9 +175,9 @@ final class Repricing implements Section {
             unpriced.set(id);
             state.doubts.raiseOnInstrument(
                     id,
-                    Reason.of(Reason.Cause.NO_MODEL_PRICE)
+                    StoredReason.of(Reason.Cause.NO_MODEL_PRICE)
                             .withInstrument(state.names.instruments().name(id))
-                            .withDetail("it needs a mark above zero, a volatility or a vector"));
+                            .withDetail(Wording.NEEDS_MODEL_INPUT));
         } else if (unpriced.get(id)) {
             unpriced.clear(id);
             state.doubts.endOnInstrument(id, Reason.Cause.NO_MODEL_PRICE);

@@ -1,6 +1,9 @@
 package org.shortfall.ledger.state;
 
 import org.shortfall.ledger.actions.Adjustment;
+import org.shortfall.ledger.doubts.Phrase;
+import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.marks.Plausibility;
 import org.shortfall.ledger.marks.TrustedMark;
 import org.shortfall.margin.Terms;
@@ -43,19 +46,21 @@ final class SuspectFills {
     }
 
     void raise(int account, ReportId id, int instrument, long price) {
-        String detail =
-                "at " + Decimals.format(price) + " with the mark at " + Decimals.format(markInForce(instrument));
+
         state.doubts.raise(
                 account,
-                Reason.of(Reason.Cause.SUSPECT_FILL)
-                        .withInput(id.toString())
+                StoredReason.of(Reason.Cause.SUSPECT_FILL)
+                        .withInput(id)
                         .withInstrument(state.names.instruments().name(instrument))
-                        .withDetail(detail));
+                        .withDetail(
+                                Wording.FILL_AND_MARK,
+                                Decimals.format(price),
+                                Decimals.format(markInForce(instrument))));
     }
 
     /** The fill was busted, or is about to be booked again as corrected. */
     void reversed(int account, ReportId id) {
-        state.doubts.end(account, Reason.Cause.SUSPECT_FILL, id.toString());
+        state.doubts.end(account, Reason.Cause.SUSPECT_FILL, Phrase.of(id));
     }
 
     private long markInForce(int instrument) {

@@ -7,6 +7,8 @@ import org.shortfall.ledger.actions.Adjustment;
 import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.actions.Ratio;
 import org.shortfall.ledger.actions.SplitHistory;
+import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.marks.Plausibility;
 import org.shortfall.ledger.marks.TrustTable;
 import org.shortfall.ledger.marks.TrustedMark;
@@ -180,12 +182,15 @@ final class SuspectMarks {
     private void flag(int id) {
         if (table.get(id) instanceof TrustedMark.Suspect suspect
                 && state.adjustments.of(id).override() == null) {
-            String detail = "from " + Decimals.format(suspect.reference()) + " to " + Decimals.format(suspect.level());
+
             state.doubts.raiseOnInstrument(
                     id,
-                    Reason.of(Reason.Cause.SUSPECT_MARK)
+                    StoredReason.of(Reason.Cause.SUSPECT_MARK)
                             .withInstrument(state.names.instruments().name(id))
-                            .withDetail(detail));
+                            .withDetail(
+                                    Wording.MOVE,
+                                    Decimals.format(suspect.reference()),
+                                    Decimals.format(suspect.level())));
         } else {
             state.doubts.endOnInstrument(id, Reason.Cause.SUSPECT_MARK);
         }

@@ -4,6 +4,8 @@ import java.time.LocalDate;
 import java.util.List;
 import org.shortfall.ledger.doubts.AccountDoubts;
 import org.shortfall.ledger.doubts.Awaited;
+import org.shortfall.ledger.doubts.Phrase;
+import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.reports.Kept;
 import org.shortfall.ledger.reports.Rank;
 import org.shortfall.model.Dismissal;
@@ -31,7 +33,10 @@ final class Unbooked {
     Verdict report(UnbookedReport report) {
         state.names.sources().intern(report.source());
         int account = state.names.accounts().intern(report.account());
-        Reason reason = report.reason();
+        StoredReason reason = StoredReason.of(Reason.Cause.REJECTED_REPORT)
+                .withInstrument(report.instrument())
+                .withInput(Phrase.ofExecution(report.source(), report.execId(), report.side(), report.tradeDate()))
+                .withDetail(Phrase.value(report.cause()));
         Awaited awaited = null;
         if (!report.execId().isEmpty()) {
             if (isBooked(report) || doubts.knows(account, reason.cause(), reason.input())) {
@@ -65,7 +70,7 @@ final class Unbooked {
         for (AccountDoubts.Open doubt : doubts.awaiting(report.id())) {
             String account = state.names.accounts().name(doubt.account());
             boolean isBooked = outcome == Outcome.SAVED
-                    || (outcome == Outcome.DUPLICATE && doubt.reason().cause() == Reason.Cause.REJECTED_REPORT);
+                    || (outcome == Outcome.DUPLICATE && doubt.stored().cause() == Reason.Cause.REJECTED_REPORT);
             if (isBooked
                     && doubt.position() < state.progress.position()
                     && (account.isEmpty() || account.equals(report.account()))) {
@@ -85,7 +90,7 @@ final class Unbooked {
         }
         List<AccountDoubts.Open> ended = doubts.raisedAt(dismissal.position()).stream()
                 .filter(doubt ->
-                        doubt.account() == account && doubt.reason().cause().isDismissible())
+                        doubt.account() == account && doubt.stored().cause().isDismissible())
                 .toList();
         ended.forEach(this::close);
         Input dropped = state.suspense.drop(account, dismissal.position());

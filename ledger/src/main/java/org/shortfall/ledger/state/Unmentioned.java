@@ -2,6 +2,7 @@ package org.shortfall.ledger.state;
 
 import java.util.BitSet;
 import java.util.List;
+import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Reason;
 import org.shortfall.protocol.Mentions;
@@ -35,7 +36,7 @@ final class Unmentioned {
         untold = true;
         state.doubts.raiseOnInstrument(
                 id,
-                Reason.of(Reason.Cause.NEVER_PRICED)
+                StoredReason.of(Reason.Cause.NEVER_PRICED)
                         .withInstrument(state.names.instruments().name(id))
                         .withFeed(feed));
     }

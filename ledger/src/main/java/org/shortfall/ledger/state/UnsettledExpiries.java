@@ -2,6 +2,9 @@ package org.shortfall.ledger.state;
 
 import java.time.LocalDate;
 import java.util.concurrent.TimeUnit;
+import org.shortfall.ledger.doubts.Phrase;
+import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Reason;
 
@@ -45,9 +48,12 @@ final class UnsettledExpiries {
                 && state.adjustments.of(id).settlement() == null) {
             state.doubts.raiseOnInstrument(
                     id,
-                    Reason.of(Reason.Cause.UNSETTLED_EXPIRY)
+                    StoredReason.of(Reason.Cause.UNSETTLED_EXPIRY)
                             .withInstrument(state.names.instruments().name(id))
-                            .withDetail(hasPassed ? "it expired on " + expiry : "its underlying has been settled"));
+                            .withDetail(
+                                    hasPassed
+                                            ? Phrase.of(Wording.EXPIRED_ON, String.valueOf(expiry))
+                                            : Phrase.of(Wording.UNDERLYING_SETTLED)));
         } else {
             state.doubts.endOnInstrument(id, Reason.Cause.UNSETTLED_EXPIRY);
         }

@@ -1,0 +1,109 @@
+package org.shortfall.ledger.doubts;
+
+import java.util.Comparator;
+import java.util.List;
+import org.shortfall.model.Reason;
+import org.shortfall.model.ReportId;
+import org.shortfall.protocol.ByteReader;
+import org.shortfall.protocol.ByteWriter;
+
+/**
+ * A {@link Reason} as the replicated state holds it. It has no words of ours, so rewording a message changes no state
+ * hash, and no doubt's identity.
+ */
+public record StoredReason(Reason.Cause cause, String instrument, String feed, Phrase input, Phrase detail)
+        implements Comparable<StoredReason> {
+    private static final Comparator<StoredReason> ORDER = Comparator.comparing(StoredReason::cause)
+            .thenComparing(StoredReason::input)
+            .thenComparing(StoredReason::instrument)
+            .thenComparing(StoredReason::feed)
+            .thenComparing(StoredReason::detail);
+
+    /** Comes before the cause of a reason that has a {@link Wording}. One that has none is stored as in version 2. */
+    private static final String CODED = "";
+
+    public static StoredReason of(Reason.Cause cause) {
+        return new StoredReason(cause, "", "", Phrase.NONE, Phrase.NONE);
+    }
+
+    /** Keeps the reason's words as they are. */
+    public static StoredReason verbatim(Reason reason) {
+        return new StoredReason(
+                reason.cause(),
+                reason.instrument(),
+                reason.feed(),
+                Phrase.value(reason.input()),
+                Phrase.value(reason.detail()));
+    }
+
+    public StoredReason withInstrument(String name) {
+        return new StoredReason(cause, name, feed, input, detail);
+    }
+
+    public StoredReason withFeed(String name) {
+        return new StoredReason(cause, instrument, name, input, detail);
+    }
+
+    public StoredReason withInput(ReportId id) {
+        return withInput(Phrase.of(id));
+    }
+
+    public StoredReason withInput(Phrase phrase) {
+        return new StoredReason(cause, instrument, feed, phrase, detail);
+    }
+
+    /** See {@link Phrase#of(Wording, Object...)}. */
+    public StoredReason withDetail(Wording wording, Object... arguments) {
+        return withDetail(Phrase.of(wording, arguments));
+    }
+
+    public StoredReason withDetail(Phrase phrase) {
+        return new StoredReason(cause, instrument, feed, input, phrase);
+    }
+
+    public Reason worded() {
+        return new Reason(cause, instrument, feed, input.worded(), detail.worded());
+    }
+
+    /** As version 2 stored it. */
+    public StoredReason asSentences() {
+        return new StoredReason(cause, instrument, feed, input.asSentence(), detail.asSentence());
+    }
+
+    /** The forms in which the state may hold it, since a doubt that version 2 raised keeps its sentences. */
+    List<StoredReason> forms() {
+        return List.of(this, asSentences());
+    }
+
+    @Override
+    public int compareTo(StoredReason other) {
+        return ORDER.compare(this, other);
+    }
+
+    ByteWriter writeTo(ByteWriter out) {
+        if (input.wording() == null && detail.wording() == null) {
+            return writeNames(out).string(input.value()).string(detail.value());
+        }
+        writeNames(out.string(CODED));
+        input.writeTo(out);
+        detail.writeTo(out);
+        return out;
+    }
+
+    private ByteWriter writeNames(ByteWriter out) {
+        return out.string(cause.label()).string(instrument).string(feed);
+    }
+
+    static StoredReason read(ByteReader in) {
+        String first = in.string();
+        return first.equals(CODED)
+                ? new StoredReason(
+                        Reason.Cause.named(in.string()), in.string(), in.string(), Phrase.read(in), Phrase.read(in))
+                : new StoredReason(
+                        Reason.Cause.named(first),
+                        in.string(),
+                        in.string(),
+                        Phrase.value(in.string()),
+                        Phrase.value(in.string()));
+    }
+}

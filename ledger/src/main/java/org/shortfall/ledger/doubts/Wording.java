@@ -1,0 +1,53 @@
+package org.shortfall.ledger.doubts;
+
+/**
+ * What a stored reason can say. The state holds a constant's name and its arguments, so the words may change in any
+ * release, but a name and the meaning of its arguments may not.
+ */
+public enum Wording {
+    // Which input is in doubt.
+    NUMBERED_INPUT("number %s of source %s"),
+    EXECUTION("execution %s of source %s"),
+    UNNAMED_REPORT("a report of source %s"),
+    WITH_SIDE_AND_DATE("%s (%s)"),
+    LOAD("the load begun at %s"),
+    ADJUSTMENTS("a statement's adjustments"),
+
+    // What a report said.
+    TRADE("%s at %s"),
+    TRADE_IN_BOOK("%s at %s in book %s"),
+    CASH("cash of %s %s"),
+    CORRECTION("corrects %s to %s at %s"),
+    BUST("busts %s"),
+
+    // Openings and statements.
+    LOAD_AGAIN("if it was interrupted, run it again"),
+    RECONCILE_AGAIN("if reconcile was interrupted, run it again"),
+    MAY_BE_IN_STATEMENT("%s, and the account's statement may allow for that: reconcile it, and dismiss this"),
+    OPENED_WITH_DEBIT("it opened with a debit; if it holds nothing, reconcile it or dismiss this"),
+
+    // Prices.
+    FILL_AND_MARK("at %s with the mark at %s"),
+    MOVE("from %s to %s"),
+    NEEDS_MODEL_INPUT("it needs a mark above zero, a volatility or a vector"),
+
+    // Expiry.
+    EXPIRED_ON("it expired on %s"),
+    UNDERLYING_SETTLED("its underlying has been settled"),
+
+    // Corporate actions and terms.
+    LATER_SPLIT_FIRST("a later split took effect here first: reconcile its holders, then confirm it"),
+    FILLS_IN_OLD_SHARES(
+            "fills from %s to %s were converted as if they were in the old shares: reconcile its holders, then confirm it"),
+    RECONCILE_CASH("reconcile its cash, and dismiss this");
+
+    private final String template;
+
+    Wording(String template) {
+        this.template = template;
+    }
+
+    String template() {
+        return template;
+    }
+}
