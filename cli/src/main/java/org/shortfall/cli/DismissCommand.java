@@ -9,6 +9,8 @@ import org.shortfall.client.Consistency;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.commands.Subcommand;
 import org.shortfall.model.Dismissal;
+import org.shortfall.model.GapDismissal;
+import org.shortfall.model.Input;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.TermsDismissal;
@@ -39,6 +41,9 @@ final class DismissCommand extends Subcommand {
     @Option(names = "--scenarios", paramLabel = "INSTRUMENT", description = "Instead, an option's scenarios that wait.")
     private @Nullable String scenarios;
 
+    @Option(names = "--gap", paramLabel = "NAME", description = "Instead, a drop copy's gap, for all its accounts.")
+    private @Nullable String gap;
+
     @Mixin
     private Signature signature;
 
@@ -47,20 +52,33 @@ final class DismissCommand extends Subcommand {
 
     @Override
     protected void run() {
-        if (Stream.of(all, !positions.isEmpty(), terms != null, scenarios != null)
+        if (Stream.of(all, !positions.isEmpty(), terms != null, scenarios != null, gap != null)
                         .filter(given -> given)
                         .count()
                 != 1) {
             throw new InvalidInputException(
-                    "give one of --position, --all, --terms and --scenarios; 'shortfall doubts' shows what is open");
+                    "give one of --position, --all, --terms, --scenarios and --gap; 'shortfall doubts' shows what is open");
         }
         String instrument = terms != null ? terms : scenarios;
-        if (instrument != null && !account.isEmpty()) {
-            throw new InvalidInputException("terms and scenarios belong to no account");
+        if ((instrument != null || gap != null) && !account.isEmpty()) {
+            throw new InvalidInputException("terms, scenarios and gaps belong to no account");
         }
         try (ShortfallClient cluster = client.connect()) {
             if (instrument != null) {
-                dismissTerms(cluster, instrument);
+                String subject = (terms != null ? "terms of " : "scenarios of ") + instrument;
+                dismiss(
+                        cluster,
+                        new TermsDismissal(instrument, terms == null, signature.operator(), signature.reason()),
+                        subject,
+                        " are in suspense");
+                return;
+            }
+            if (gap != null) {
+                dismiss(
+                        cluster,
+                        new GapDismissal(gap, signature.operator(), signature.reason()),
+                        "gap " + gap,
+                        " is open");
                 return;
             }
             List<DoubtList.Item> chosen = choose(cluster);
@@ -78,14 +96,11 @@ final class DismissCommand extends Subcommand {
         }
     }
 
-    private void dismissTerms(ShortfallClient cluster, String instrument) {
-        String subject = (terms != null ? "terms of " : "scenarios of ") + instrument;
-        Ack ack = cluster.submit(
-                        new TermsDismissal(instrument, terms == null, signature.operator(), signature.reason()))
-                .join();
+    private void dismiss(ShortfallClient cluster, Input dismissal, String subject, String state) {
+        Ack ack = cluster.submit(dismissal).join();
         if (ack.outcome() != Outcome.SAVED) {
             throw new InvalidInputException(
-                    ack.outcome() == Outcome.DUPLICATE ? "no " + subject + " are in suspense" : ack.reason());
+                    ack.outcome() == Outcome.DUPLICATE ? "no " + subject + state : ack.reason());
         }
         out().println(TextTable.printable("Dismissed the " + subject));
     }

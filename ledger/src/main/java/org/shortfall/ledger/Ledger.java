@@ -2,6 +2,7 @@ package org.shortfall.ledger;
 
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -402,6 +403,12 @@ public final class Ledger {
 
     public void sightings(List<ExecutionId> ids, Consumer<List<Sighting>> done) {
         applyThread.execute(() -> done.accept(state.sections.reports.sightings(ids)));
+    }
+
+    /** The saved reports with these ExecIDs, in any account. */
+    public void sightings(
+            String source, @Nullable LocalDate date, List<String> execIds, Consumer<List<Sighting>> done) {
+        applyThread.execute(() -> done.accept(state.sections.reports.sightings(source, date, execIds)));
     }
 
     public void market(Consumer<FrozenMarket> done) {

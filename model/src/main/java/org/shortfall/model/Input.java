@@ -16,6 +16,8 @@ public sealed interface Input {
                     StatementAdjustment,
                     Dismissal,
                     UnbookedReport,
+                    ExecutionAlias,
+                    StatedCurrency,
                     OpeningPosition,
                     Report {
         String account();
@@ -38,6 +40,8 @@ public sealed interface Input {
                     SettledRange,
                     Split,
                     TermsDismissal,
+                    SourceGap,
+                    GapDismissal,
                     SymbolChange,
                     Tick {}
 }

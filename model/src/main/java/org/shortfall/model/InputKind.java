@@ -18,12 +18,14 @@ public enum InputKind {
     DELIVERY("delivery", Delivery.class, Version.V2, Role.FILLS),
     DIVIDEND("dividend", Dividend.class, Version.V2, Role.ADMIN),
     EXECUTION("Execution", Execution.class, V1, Role.FILLS),
+    EXECUTION_ALIAS("execution-alias", ExecutionAlias.class, Version.V3, Role.FILLS),
     EXECUTION_BUST("ExecutionBust", ExecutionBust.class, V1, Role.FILLS),
     EXECUTION_CORRECTION("ExecutionCorrection", ExecutionCorrection.class, V1, Role.FILLS),
     EXPIRY("Expiry", Expiry.class, V1, Role.ADMIN),
     FILL("Fill", Fill.class, V1, Role.FILLS),
     FILL_BUST("FillBust", FillBust.class, V1, Role.FILLS),
     FILL_CORRECTION("FillCorrection", FillCorrection.class, V1, Role.FILLS),
+    GAP_DISMISSAL("gap-dismissal", GapDismissal.class, Version.V3, Role.ADMIN),
     INSTRUMENT("Instrument", Instrument.class, V1, Role.ADMIN),
     INSTRUMENT_CHANGE("instrument-change", InstrumentChange.class, Version.V2, Role.ADMIN),
     ISSUE_TOKEN("IssueToken", IssueToken.class, V1, Role.ADMIN),
@@ -35,7 +37,9 @@ public enum InputKind {
     REVOKE_TOKEN("RevokeToken", RevokeToken.class, V1, Role.ADMIN),
     SCENARIOS("Scenarios", Scenarios.class, V1, Role.ADMIN),
     SETTLED_RANGE("SettledRange", SettledRange.class, V1, Role.FILLS),
+    SOURCE_GAP("source-gap", SourceGap.class, Version.V3, Role.FILLS),
     SPLIT("Split", Split.class, V1, Role.ADMIN),
+    STATED_CURRENCY("stated-currency", StatedCurrency.class, Version.V3, Role.FILLS),
     STATEMENT_ADJUSTMENT("StatementAdjustment", StatementAdjustment.class, V2, Role.ADMIN),
     SYMBOL_CHANGE("symbol-change", SymbolChange.class, Version.V2, Role.ADMIN),
     TERMS_DISMISSAL("TermsDismissal", TermsDismissal.class, V2, Role.ADMIN),
@@ -66,12 +70,14 @@ public enum InputKind {
             case Delivery _ -> DELIVERY;
             case Dividend _ -> DIVIDEND;
             case Execution _ -> EXECUTION;
+            case ExecutionAlias _ -> EXECUTION_ALIAS;
             case ExecutionBust _ -> EXECUTION_BUST;
             case ExecutionCorrection _ -> EXECUTION_CORRECTION;
             case Expiry _ -> EXPIRY;
             case Fill _ -> FILL;
             case FillBust _ -> FILL_BUST;
             case FillCorrection _ -> FILL_CORRECTION;
+            case GapDismissal _ -> GAP_DISMISSAL;
             case Instrument _ -> INSTRUMENT;
             case InstrumentChange _ -> INSTRUMENT_CHANGE;
             case IssueToken _ -> ISSUE_TOKEN;
@@ -83,7 +89,9 @@ public enum InputKind {
             case RevokeToken _ -> REVOKE_TOKEN;
             case Scenarios _ -> SCENARIOS;
             case SettledRange _ -> SETTLED_RANGE;
+            case SourceGap _ -> SOURCE_GAP;
             case Split _ -> SPLIT;
+            case StatedCurrency _ -> STATED_CURRENCY;
             case StatementAdjustment _ -> STATEMENT_ADJUSTMENT;
             case SymbolChange _ -> SYMBOL_CHANGE;
             case TermsDismissal _ -> TERMS_DISMISSAL;

@@ -137,6 +137,8 @@ final class Queries {
                 });
             case Query.Actions _ -> ledger.actions(call.then(list -> list));
             case Query.Reported reported -> ledger.sightings(reported.ids(), call.then(SightingList::new));
+            case Query.ReportedForAnyone any ->
+                ledger.sightings(any.source(), any.tradeDate(), any.execIds(), call.then(SightingList::new));
             case Query.Instruments _ ->
                 ledger.market(
                         call.then(market -> catalogue(market, ledger.names().instruments())));

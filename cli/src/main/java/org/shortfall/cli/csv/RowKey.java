@@ -12,6 +12,7 @@ import org.shortfall.model.ExecutionCorrection;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Expiry;
 import org.shortfall.model.Fill;
+import org.shortfall.model.GapDismissal;
 import org.shortfall.model.Input;
 import org.shortfall.model.InstrumentChange;
 import org.shortfall.model.OpeningPosition;
@@ -57,6 +58,7 @@ record RowKey(String columns, String first, String second, String third, long nu
             case UnbookedReport row ->
                 new RowKey("source, exec_id, account and cause", row.reason().input(), row.account(), row.cause(), 0);
             case Dismissal row -> new RowKey("account and position", row.account(), "", "", row.position());
+            case GapDismissal row -> new RowKey("gap", row.gap(), "", "", 0);
             case TermsDismissal row ->
                 new RowKey("instrument", row.instrument(), row.ofScenarios() ? "scenarios" : "terms", "", 0);
             case Tick row -> new RowKey("instrument and time", row.instrument(), "", "", row.timeNs());

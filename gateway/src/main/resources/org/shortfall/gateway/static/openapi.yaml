@@ -1040,13 +1040,14 @@ components:
     Dismissal:
       type: object
       additionalProperties: false
-      description: Either account and position, as /v1/doubts gives them, or the instrument whose terms or scenarios wait
+      description: Either account and position, as /v1/doubts gives them, or the instrument whose terms or scenarios wait, or a drop copy's gap
       required: [operator, reason]
       properties:
         account: {$ref: "#/components/schemas/Name"}
         position: {type: integer, format: int64}
         terms: {$ref: "#/components/schemas/Name"}
         scenarios: {$ref: "#/components/schemas/Name"}
+        gap: {$ref: "#/components/schemas/Name"}
         operator: {$ref: "#/components/schemas/Name"}
         reason: {$ref: "#/components/schemas/Name"}
     Release:

@@ -135,11 +135,14 @@ public final class AccountDoubts implements Section {
 
     /** The open doubts that this report's booking would end, in any account. */
     public List<Open> awaiting(ReportId id) {
-        if (byAwaited.isEmpty()) {
+        return byAwaited.isEmpty() ? List.of() : awaiting(Awaited.of(id));
+    }
+
+    public List<Open> awaiting(Awaited report) {
+        if (!byAwaited.containsKey(report.name())) {
             return List.of();
         }
-        Awaited report = Awaited.of(id);
-        return byAwaited.getOrDefault(report.name(), Set.of()).stream()
+        return byAwaited.get(report.name()).stream()
                 .map(open::get)
                 .filter(doubt -> doubt.awaited != null && doubt.awaited.isMetBy(report))
                 .toList();

@@ -26,6 +26,16 @@ public record Awaited(
         return new Awaited(new Name(source, execId, 0), tradeDate, side);
     }
 
+    /** What a source's open gaps are filed under. No report has this sequence. */
+    public static Awaited gapsOf(String source) {
+        return new Awaited(new Name(source, "", Long.MAX_VALUE), null, null);
+    }
+
+    /** The definition of an instrument as priced in this currency. */
+    public static Awaited pricedIn(String currency, String instrument) {
+        return new Awaited(new Name(currency, instrument, Long.MAX_VALUE), null, null);
+    }
+
     /** The report has this name. */
     boolean isMetBy(Awaited report) {
         return (tradeDate == null || tradeDate.equals(report.tradeDate)) && (side == null || side == report.side);

@@ -2,8 +2,12 @@ package org.shortfall.ledger.reports;
 
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.snapshot.Items;
@@ -14,6 +18,7 @@ import org.shortfall.model.ExecutionId;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.NumberedId;
 import org.shortfall.model.ReportId;
+import org.shortfall.model.Side;
 import org.shortfall.model.Sighting;
 import org.shortfall.protocol.ByteReader;
 
@@ -30,6 +35,9 @@ public final class KeptReports implements Section {
     private final NavigableMap<Long, KeyedLog> logs = new TreeMap<>();
 
     private final NavigableMap<Long, KeyedLog> dates = logs.tailMap(0L, true);
+
+    /** The accounts in each trade date's log, by source. They are no part of the state, and are rebuilt from the keys. */
+    private final Map<Long, Map<Integer, BitSet>> accounts = new HashMap<>();
 
     public KeptReports(NameTables names, Spill spill) {
         this.names = names;
@@ -58,6 +66,43 @@ public final class KeptReports implements Section {
         return found;
     }
 
+    /** Those kept under these ExecIDs, whatever their account and side. With no date, on any that is kept. */
+    public List<Sighting> sightings(String source, @Nullable LocalDate date, List<String> execIds) {
+        List<ExecutionId> ids = new ArrayList<>();
+        for (long key : date == null ? dates.keySet() : Set.of(date.toEpochDay())) {
+            for (int account : accountsOf(source, key).stream().toArray()) {
+                for (Side side : Side.values()) {
+                    String name = names.accounts().name(account);
+                    execIds.forEach(
+                            execId -> ids.add(new ExecutionId(source, LocalDate.ofEpochDay(key), execId, name, side)));
+                }
+            }
+        }
+        return sightings(ids);
+    }
+
+    /** The accounts that have a kept report from this source. */
+    public BitSet accountsOf(String source) {
+        BitSet all = new BitSet();
+        dates.keySet().forEach(key -> all.or(accountsOf(source, key)));
+        return all;
+    }
+
+    private BitSet accountsOf(String source, long logKey) {
+        return accounts.getOrDefault(logKey, Map.of())
+                .getOrDefault(names.sources().id(source), new BitSet());
+    }
+
+    /** A text identity's key begins with its source and its account. */
+    private void noteAccount(long logKey, byte[] key) {
+        if (logKey >= 0) {
+            ByteReader in = new ByteReader(key);
+            accounts.computeIfAbsent(logKey, _ -> new HashMap<>())
+                    .computeIfAbsent((int) in.varint(), _ -> new BitSet())
+                    .set((int) in.varint());
+        }
+    }
+
     /** Refuses a new identity that can't be kept. A date that was dropped is older than all that remain. */
     public void requireRoom(ReportId id) {
         KeyedLog log = logs.get(logKey(id));
@@ -73,7 +118,9 @@ public final class KeptReports implements Section {
     }
 
     public void put(ReportId id, Kept kept) {
-        open(logKey(id)).put(codec.key(id), codec.encode(kept));
+        byte[] key = codec.key(id);
+        open(logKey(id)).put(key, codec.encode(kept));
+        noteAccount(logKey(id), key);
     }
 
     /** Drops the oldest trade date if there is one too many, and returns it. */
@@ -83,6 +130,7 @@ public final class KeptReports implements Section {
         }
         var oldest = dates.pollFirstEntry();
         oldest.getValue().release();
+        accounts.remove(oldest.getKey());
         return LocalDate.ofEpochDay(oldest.getKey());
     }
 
@@ -130,6 +178,7 @@ public final class KeptReports implements Section {
 
     @Override
     public void restore(ByteReader item) {
-        open(item.signed()).restore(item);
+        long logKey = item.signed();
+        open(logKey).restore(item, key -> noteAccount(logKey, key));
     }
 }

@@ -3,6 +3,7 @@ package org.shortfall.ledger.reports;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.snapshot.Hashes;
@@ -94,13 +95,14 @@ final class KeyedLog {
                 (int) Math.ceilDiv(end, PAGE_BYTES), (out, page) -> writePage(page, frozenEnd, out), this::release);
     }
 
-    void restore(ByteReader item) {
+    void restore(ByteReader item, Consumer<byte[]> onKey) {
         ByteBuffer page = ByteBuffer.wrap(item.bytes());
         while (page.remaining() >= HEADER_BYTES && page.getChar(page.position()) != 0) {
             byte[] key = new byte[page.getChar()];
             byte[] value = new byte[page.getChar()];
             page.get(key).get(value);
             put(key, value);
+            onKey.accept(key);
         }
     }
 

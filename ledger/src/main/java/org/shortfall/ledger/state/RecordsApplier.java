@@ -15,8 +15,10 @@ import org.shortfall.model.Delivery;
 import org.shortfall.model.Dismissal;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Execution;
+import org.shortfall.model.ExecutionAlias;
 import org.shortfall.model.Expiry;
 import org.shortfall.model.Fill;
+import org.shortfall.model.GapDismissal;
 import org.shortfall.model.Input;
 import org.shortfall.model.InputKind;
 import org.shortfall.model.Instrument;
@@ -33,7 +35,9 @@ import org.shortfall.model.Report;
 import org.shortfall.model.RevokeToken;
 import org.shortfall.model.Scenarios;
 import org.shortfall.model.SettledRange;
+import org.shortfall.model.SourceGap;
 import org.shortfall.model.Split;
+import org.shortfall.model.StatedCurrency;
 import org.shortfall.model.StatementAdjustment;
 import org.shortfall.model.Subject;
 import org.shortfall.model.SymbolChange;
@@ -58,6 +62,8 @@ final class RecordsApplier {
     private final Deliveries deliveries;
     private final Renamings renamings;
     private final Unbooked unbooked;
+    private final Gaps gaps;
+    private final StatedCurrencies currencies;
 
     RecordsApplier(Sections state, Ticks ticks, Actions actions, Bookings bookings, Reports reports, Effects effects) {
         this.reports = reports;
@@ -70,6 +76,8 @@ final class RecordsApplier {
         renamings = new Renamings(state, ticks, effects);
         definitions = new Definitions(state, met::add);
         unbooked = new Unbooked(state);
+        gaps = new Gaps(state);
+        currencies = new StatedCurrencies(state);
     }
 
     void apply(Records records, Verdicts verdicts) {
@@ -111,7 +119,12 @@ final class RecordsApplier {
 
     private void conclude(int i, Input input, Verdict verdict, Verdicts verdicts) {
         if (input instanceof Report report) {
-            unbooked.judged(report, verdict.outcome());
+            unbooked.judged(report.id(), report.account(), verdict.outcome());
+        } else if (input instanceof ExecutionAlias alias) {
+            unbooked.judged(alias.id(), alias.account(), verdict.outcome());
+        }
+        if (input instanceof Execution execution && verdict.outcome() == Outcome.SAVED) {
+            gaps.afterSaved(execution);
         }
         retryReleased();
         verdicts.set(i, verdict, accountOf(input));
@@ -188,6 +201,10 @@ final class RecordsApplier {
                 case StatementAdjustment adjustment -> state.statements.adjust(adjustment);
                 case CashMovement cash -> bookings.cash(cash);
                 case SettledRange range -> settle(range);
+                case ExecutionAlias alias -> reports.alias(alias);
+                case StatedCurrency stated -> currencies.take(stated);
+                case SourceGap gap -> gaps.open(gap);
+                case GapDismissal dismissal -> gaps.dismiss(dismissal);
                 case UnbookedReport report -> unbooked.report(report);
                 case TermsDismissal dismissal -> unbooked.dismiss(dismissal);
                 case Dismissal dismissal -> unbooked.dismiss(dismissal);
@@ -202,7 +219,10 @@ final class RecordsApplier {
         for (Need need = met.poll(); need != null; need = met.poll()) {
             for (Suspense.Waiting waiting : state.suspense.release(need)) {
                 switch (waiting.input()) {
-                    case Trade trade -> bookings.place(waiting.position(), trade);
+                    case Trade trade -> {
+                        bookings.place(waiting.position(), trade);
+                        currencies.compare(trade.instrument());
+                    }
                     case OpeningPosition opening -> state.openings.place(waiting.position(), opening);
                     case CashMovement cash -> bookings.place(waiting.position(), cash);
                     case Instrument instrument -> definitions.place(waiting.position(), instrument);

@@ -4,12 +4,15 @@ import static org.shortfall.ledger.snapshot.Hashes.mix;
 
 import java.time.LocalDate;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.identity.Identities;
 import org.shortfall.ledger.identity.Sight;
 import org.shortfall.ledger.reports.Kept;
 import org.shortfall.ledger.reports.KeptReports;
+import org.shortfall.ledger.reports.Rank;
 import org.shortfall.model.Amendment;
 import org.shortfall.model.Execution;
+import org.shortfall.model.ExecutionAlias;
 import org.shortfall.model.ExecutionBust;
 import org.shortfall.model.ExecutionCorrection;
 import org.shortfall.model.ExecutionId;
@@ -94,6 +97,35 @@ final class Reports {
         }
         dropSurplusDate();
         return verdict;
+    }
+
+    /** An alias is kept as an amendment that changed nothing, so that whatever names it finds the trade. */
+    Verdict alias(ExecutionAlias alias) {
+        names.sources().intern(alias.id().source());
+        names.accounts().intern(alias.account());
+        Kept.Link link = linkTo(alias.target());
+        if (link == null) {
+            return Verdict.refused(alias.target() + " is not booked");
+        }
+        if (kept.get(alias.id()) != null) {
+            Kept.Link before = linkTo(alias.id());
+            return before != null && before.root().equals(link.root())
+                    ? Verdict.DUPLICATE
+                    : repeats.conflict(alias.id(), alias);
+        }
+        kept.requireRoom(alias.id());
+        kept.put(alias.id(), link);
+        amendments.applyThoseWaitingFor(alias.id());
+        return Verdict.SAVED;
+    }
+
+    private Kept.@Nullable Link linkTo(ExecutionId id) {
+        return switch (kept.get(id)) {
+            case Kept.Root _ -> new Kept.Link(0, 0, id, Rank.ORIGINAL);
+            case Kept.Link link -> link;
+            case Kept.Orphan _ -> null;
+            case null -> null;
+        };
     }
 
     /** Follows each numbered fill that is saved. This is on the hot path, and mostly stops at one comparison. */

@@ -14,7 +14,7 @@ import org.shortfall.model.Input;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Reason;
-import org.shortfall.model.Report;
+import org.shortfall.model.ReportId;
 import org.shortfall.model.Side;
 import org.shortfall.model.TermsDismissal;
 import org.shortfall.model.Trade;
@@ -65,15 +65,15 @@ final class Unbooked {
         }
     }
 
-    /** Follows each report that comes as a record. */
-    void judged(Report report, Outcome outcome) {
-        for (AccountDoubts.Open doubt : doubts.awaiting(report.id())) {
+    /** Follows each report or alias that comes as a record. */
+    void judged(ReportId id, String owner, Outcome outcome) {
+        for (AccountDoubts.Open doubt : doubts.awaiting(id)) {
             String account = state.names.accounts().name(doubt.account());
             boolean isBooked = outcome == Outcome.SAVED
                     || (outcome == Outcome.DUPLICATE && doubt.stored().cause() == Reason.Cause.REJECTED_REPORT);
             if (isBooked
                     && doubt.position() < state.progress.position()
-                    && (account.isEmpty() || account.equals(report.account()))) {
+                    && (account.isEmpty() || account.equals(owner))) {
                 close(doubt);
             }
         }

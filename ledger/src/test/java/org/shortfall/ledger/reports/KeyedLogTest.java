@@ -57,7 +57,7 @@ class KeyedLogTest {
         for (int page = 0; page < frozen.count(); page++) {
             ByteWriter item = new ByteWriter();
             frozen.writer().accept(item, page);
-            restored.restore(new ByteReader(item.toArray()));
+            restored.restore(new ByteReader(item.toArray()), _ -> {});
         }
         frozen.release().run();
         assertThat(spilledBytes).isZero();

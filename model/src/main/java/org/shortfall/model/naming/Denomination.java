@@ -25,9 +25,17 @@ public record Denomination(String currency, boolean inHundredths) {
         return new Denomination(whole == null ? upper : whole, whole != null);
     }
 
+    /** What an instrument is marked in. A stock with a multiplier of 0.01 is marked in hundredths. */
+    public static Denomination of(Instrument defined) {
+        Denomination stated = of(defined.currency());
+        return defined.kind() == Kind.STOCK
+                        && defined.exactMultiplier().toBigDecimal().compareTo(HUNDREDTH) == 0
+                ? new Denomination(stated.currency, true)
+                : stated;
+    }
+
     /**
-     * The price in the units in which the instrument is marked. A stock with a multiplier of 0.01 is marked in
-     * hundredths.
+     * The price in the units in which the instrument is marked.
      *
      * @param defined null if the instrument is not defined yet
      * @throws InvalidInputException if that would take a rate of exchange, or a guess
@@ -43,15 +51,11 @@ public record Denomination(String currency, boolean inHundredths) {
         if (defined.kind() == Kind.FX && equals(of(name))) {
             return price;
         }
-        Denomination marked = of(defined.currency());
-        boolean isStock = defined.kind() == Kind.STOCK;
-        if (isStock && defined.exactMultiplier().toBigDecimal().compareTo(HUNDREDTH) == 0) {
-            marked = new Denomination(marked.currency, true);
-        }
+        Denomination marked = of(defined);
         if (equals(marked)) {
             return price;
         }
-        if (!isStock || !currency.equals(marked.currency)) {
+        if (defined.kind() != Kind.STOCK || !currency.equals(marked.currency)) {
             throw new InvalidInputException("the price is in %s, but %s is priced in %s".formatted(this, name, marked));
         }
         return price.scaleByPowerOfTen(inHundredths ? -2 : 2);

@@ -2,6 +2,7 @@ package org.shortfall.model.rows;
 
 import java.util.stream.Stream;
 import org.shortfall.model.Dismissal;
+import org.shortfall.model.GapDismissal;
 import org.shortfall.model.Input;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Side;
@@ -24,14 +25,17 @@ final class DoubtRows {
     }
 
     static Input dismissal(Fields row) {
-        if (Stream.of("position", "terms", "scenarios").filter(row::has).count() != 1
+        if (Stream.of("position", "terms", "scenarios", "gap").filter(row::has).count() != 1
                 || (row.has("account") && !row.has("position"))) {
             throw new InvalidInputException(
-                    "a dismissal names either an account and a position, or terms, or scenarios");
+                    "a dismissal names either an account and a position, or terms, or scenarios, or a gap");
         }
         if (row.has("position")) {
             return new Dismissal(
                     row.name("account", ""), row.whole("position"), row.name("operator"), row.name("reason"));
+        }
+        if (row.has("gap")) {
+            return new GapDismissal(row.name("gap"), row.name("operator"), row.name("reason"));
         }
         boolean ofScenarios = row.has("scenarios");
         return new TermsDismissal(

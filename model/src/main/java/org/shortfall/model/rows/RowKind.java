@@ -33,7 +33,7 @@ public enum RowKind implements Layout {
     OVERRIDES("instrument price operator reason", ""),
     RELEASES("instrument operator reason", ""),
     UNBOOKED_REPORTS("source cause", "trade_date exec_id account side instrument"),
-    DISMISSALS("operator reason", "account position terms scenarios"),
+    DISMISSALS("operator reason", "account position terms scenarios gap"),
     CONFIRMATIONS("instrument operator reason", ""),
     PRICES("instrument price", "time");
 

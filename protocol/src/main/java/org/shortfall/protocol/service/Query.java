@@ -1,5 +1,6 @@
 package org.shortfall.protocol.service;
 
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -205,6 +206,19 @@ public sealed interface Query<R> {
         @Override
         public Class<ActionList> resultType() {
             return ActionList.class;
+        }
+    }
+
+    /** The saved reports with these ExecIDs, in any account. With no date, those of every date that is kept. */
+    record ReportedForAnyone(String source, @Nullable LocalDate tradeDate, List<String> execIds)
+            implements Query<SightingList> {
+        public ReportedForAnyone {
+            execIds.forEach(execId -> Limits.name("exec_id", execId));
+        }
+
+        @Override
+        public Class<SightingList> resultType() {
+            return SightingList.class;
         }
     }
 

@@ -6,6 +6,7 @@ import org.shortfall.model.AccountChange;
 import org.shortfall.model.CloseSource;
 import org.shortfall.model.Dismissal;
 import org.shortfall.model.Expiry;
+import org.shortfall.model.GapDismissal;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InstrumentChange;
@@ -49,7 +50,7 @@ final class Essentials {
     private static boolean include(Input input, NameIds known) {
         return switch (input) {
             case Tick _, PriceOverride _, PriceRelease _, PriceConfirmation _, Expiry _ -> true;
-            case Dismissal _, TermsDismissal _, IssueToken _, RevokeToken _ -> true;
+            case Dismissal _, TermsDismissal _, GapDismissal _, IssueToken _, RevokeToken _ -> true;
             case CloseSource close -> has(known, NameSpace.SOURCE, close.source());
             case SettledRange range -> has(known, NameSpace.SOURCE, range.source());
             // These change what is there, or let what waits for them out of suspense.

@@ -1,0 +1,54 @@
+package org.shortfall.ledger.state;
+
+import java.util.List;
+import org.shortfall.ledger.doubts.AccountDoubts;
+import org.shortfall.ledger.doubts.Awaited;
+import org.shortfall.model.Execution;
+import org.shortfall.model.GapDismissal;
+import org.shortfall.model.Reason;
+import org.shortfall.model.SourceGap;
+
+/**
+ * Doubts the accounts that trade on a source while some of its reports are missing. Each gap also has a doubt under the
+ * empty name, from which an account that first trades later takes its own.
+ */
+final class Gaps {
+    private static final Reason.Cause CAUSE = Reason.Cause.REJECTED_REPORT;
+
+    private final Sections state;
+
+    Gaps(Sections state) {
+        this.state = state;
+    }
+
+    Verdict open(SourceGap gap) {
+        Reason reason = Reason.of(CAUSE).withInput(input(gap.gap())).withDetail(gap.cause());
+        if (!state.doubts.raise(state.names.accounts().intern(""), reason, Awaited.gapsOf(gap.source()))) {
+            return Verdict.DUPLICATE;
+        }
+        state.reports.accountsOf(gap.source()).stream()
+                .filter(account -> state.ownership.owns(state.names.accounts().name(account)))
+                .forEach(account -> state.doubts.raise(account, reason));
+        return Verdict.SAVED;
+    }
+
+    void afterSaved(Execution execution) {
+        for (AccountDoubts.Open gap :
+                state.doubts.onAccounts.awaiting(Awaited.gapsOf(execution.id().source()))) {
+            state.doubts.raise(state.names.accounts().id(execution.account()), gap.reason());
+        }
+    }
+
+    Verdict dismiss(GapDismissal dismissal) {
+        String input = input(dismissal.gap());
+        List<AccountDoubts.Open> open = state.doubts.onAccounts.all().stream()
+                .filter(doubt -> doubt.reason().input().equals(input))
+                .toList();
+        open.forEach(doubt -> state.doubts.end(doubt.account(), CAUSE, input));
+        return open.isEmpty() ? Verdict.DUPLICATE : Verdict.SAVED;
+    }
+
+    private static String input(String gap) {
+        return "gap " + gap;
+    }
+}

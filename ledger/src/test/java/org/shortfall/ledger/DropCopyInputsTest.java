@@ -1,0 +1,88 @@
+package org.shortfall.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.model.Decimals.ONE;
+
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.shortfall.model.Account;
+import org.shortfall.model.Execution;
+import org.shortfall.model.ExecutionAlias;
+import org.shortfall.model.ExecutionBust;
+import org.shortfall.model.ExecutionId;
+import org.shortfall.model.GapDismissal;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.Method;
+import org.shortfall.model.Outcome;
+import org.shortfall.model.Side;
+import org.shortfall.model.SourceGap;
+import org.shortfall.model.StatedCurrency;
+
+class DropCopyInputsTest {
+    private final Desk desk = new Desk(Instrument.stock("ACME", 10 * ONE), account("A"), account("B"), account("C"));
+
+    private static Account account(String name) {
+        return new Account(name, Method.RULES, BigDecimal.TEN);
+    }
+
+    private static ExecutionId id(String source, String execId, String account) {
+        return new ExecutionId(source, LocalDate.of(2026, 3, 2), execId, account, Side.BUY);
+    }
+
+    private void buy(ExecutionId id, String instrument) {
+        assertThat(desk.send(new Execution(id, "", instrument, 5, 10 * ONE, 0))).isEqualTo(Outcome.SAVED);
+    }
+
+    private List<String> flagged() {
+        return Stream.of("A", "B", "C")
+                .filter(name -> desk.rig.margin(name).incomplete())
+                .toList();
+    }
+
+    @Test
+    void aGapFlagsWhoeverTradesOnItsSourceBeforeOrAfterUntilItIsDismissed() {
+        buy(id("drop", "1", "A"), "ACME");
+        buy(id("other", "1", "B"), "ACME");
+        desk.restart();
+        for (int round = 0; round < 2; round++) {
+            desk.send(new SourceGap("drop", "G", "message 3 is missing"));
+            assertThat(flagged()).contains("A").doesNotContain("B");
+            desk.restart();
+            buy(id("drop", "later" + round, "C"), "ACME");
+            assertThat(flagged()).containsExactly("A", "C");
+            assertThat(desk.send(new GapDismissal("G", "ann", "loaded"))).isEqualTo(Outcome.SAVED);
+            assertThat(flagged()).isEmpty();
+        }
+    }
+
+    @Test
+    void aBustFindsItsTradeByAnAliasThatComesLater() {
+        desk.send(new ExecutionBust(id("drop", "bust", "A"), "alias"));
+        buy(id("drop", "1", "A"), "ACME");
+        buy(id("drop", "2", "A"), "ACME");
+        ExecutionAlias alias = new ExecutionAlias(id("drop", "alias", "A"), "1");
+        assertThat(desk.send(alias)).isEqualTo(Outcome.SAVED);
+        desk.restart();
+        assertThat(desk.send(alias)).isEqualTo(Outcome.DUPLICATE);
+        assertThat(desk.quantity("A", "ACME")).isEqualTo(5);
+        assertThat(flagged()).isEmpty();
+        assertThat(desk.send(new ExecutionAlias(alias.id(), "2"))).isEqualTo(Outcome.CONFLICT);
+        assertThat(flagged()).containsExactly("A");
+    }
+
+    @Test
+    void aFillThatWaitedStaysInDoubtOnlyIfItsInstrumentHasAnotherCurrency() {
+        buy(id("drop", "1", "A"), "NEW");
+        desk.send(new StatedCurrency(id("drop", "1", "A"), "NEW", "USD"));
+        buy(id("drop", "2", "B"), "NEW");
+        desk.send(new StatedCurrency(id("drop", "2", "B"), "NEW", "JPY"));
+        buy(id("drop", "3", "C"), "NEW");
+        desk.restart();
+        desk.send(Instrument.stock("NEW", 10 * ONE));
+        desk.send(new StatedCurrency(id("drop", "3", "C"), "NEW", "USD"));
+        assertThat(flagged()).containsExactly("B");
+    }
+}

@@ -1,0 +1,10 @@
+package org.shortfall.model;
+
+/** Ends a {@link SourceGap} for all of its accounts. */
+public record GapDismissal(String gap, String operator, String reason) implements Input.ForEveryShard {
+    public GapDismissal {
+        Limits.name("gap", gap);
+        Limits.name("operator", operator);
+        Limits.name("reason", reason);
+    }
+}
