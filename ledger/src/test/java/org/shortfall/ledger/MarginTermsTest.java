@@ -179,7 +179,7 @@ class MarginTermsTest {
         desk.send(terms("MORNING volatility=0"));
         desk.restart();
         // The short needs 15% of 500,000, and the long is paid for.
- assertRequirement("85000");
+        assertRequirement("85000");
 
         desk.send(terms("MORNING settles=pm"));
         desk.restart();

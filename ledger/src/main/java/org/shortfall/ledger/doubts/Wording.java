@@ -19,6 +19,8 @@ public enum Wording {
     CASH("cash of %s %s"),
     CORRECTION("corrects %s to %s at %s"),
     BUST("busts %s"),
+    GAP("gap %s"),
+    STATED_CURRENCY("unless it is defined as priced in %s"),
 
     // Openings and statements.
     LOAD_AGAIN("if it was interrupted, run it again"),

@@ -3,6 +3,9 @@ package org.shortfall.ledger.state;
 import java.util.List;
 import org.shortfall.ledger.doubts.AccountDoubts;
 import org.shortfall.ledger.doubts.Awaited;
+import org.shortfall.ledger.doubts.Phrase;
+import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.model.Execution;
 import org.shortfall.model.GapDismissal;
 import org.shortfall.model.Reason;
@@ -22,7 +25,9 @@ final class Gaps {
     }
 
     Verdict open(SourceGap gap) {
-        Reason reason = Reason.of(CAUSE).withInput(input(gap.gap())).withDetail(gap.cause());
+        StoredReason reason = StoredReason.of(CAUSE)
+                .withInput(Phrase.of(Wording.GAP, gap.gap()))
+                .withDetail(Phrase.value(gap.cause()));
         if (!state.doubts.raise(state.names.accounts().intern(""), reason, Awaited.gapsOf(gap.source()))) {
             return Verdict.DUPLICATE;
         }
@@ -35,20 +40,16 @@ final class Gaps {
     void afterSaved(Execution execution) {
         for (AccountDoubts.Open gap :
                 state.doubts.onAccounts.awaiting(Awaited.gapsOf(execution.id().source()))) {
-            state.doubts.raise(state.names.accounts().id(execution.account()), gap.reason());
+            state.doubts.raise(state.names.accounts().id(execution.account()), gap.stored());
         }
     }
 
     Verdict dismiss(GapDismissal dismissal) {
-        String input = input(dismissal.gap());
+        Phrase input = Phrase.of(Wording.GAP, dismissal.gap());
         List<AccountDoubts.Open> open = state.doubts.onAccounts.all().stream()
-                .filter(doubt -> doubt.reason().input().equals(input))
+                .filter(doubt -> doubt.stored().input().equals(input))
                 .toList();
         open.forEach(doubt -> state.doubts.end(doubt.account(), CAUSE, input));
         return open.isEmpty() ? Verdict.DUPLICATE : Verdict.SAVED;
-    }
-
-    private static String input(String gap) {
-        return "gap " + gap;
     }
 }

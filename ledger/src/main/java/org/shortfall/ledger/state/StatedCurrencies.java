@@ -2,6 +2,8 @@ package org.shortfall.ledger.state;
 
 import org.shortfall.ledger.doubts.AccountDoubts;
 import org.shortfall.ledger.doubts.Awaited;
+import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Reason;
@@ -11,8 +13,9 @@ import org.shortfall.model.naming.Denomination;
 /** Compares the currency of a fill that waited in suspense with the definition that lets it out. */
 record StatedCurrencies(Sections state) {
     Verdict take(StatedCurrency stated) {
-        Reason reason = Reason.of(Reason.Cause.CHANGED_TERMS)
-                .withInput(stated.id() + " in " + stated.currency())
+        StoredReason reason = StoredReason.of(Reason.Cause.CHANGED_TERMS)
+                .withInput(stated.id())
+                .withDetail(Wording.STATED_CURRENCY, stated.currency())
                 .withInstrument(stated.instrument());
         boolean isNew = state.doubts.raise(
                 state.names.accounts().intern(stated.account()),
@@ -33,7 +36,7 @@ record StatedCurrencies(Sections state) {
             Awaited met = Awaited.pricedIn(Denomination.of(terms).toString(), instrument);
             for (AccountDoubts.Open doubt : state.doubts.onAccounts.awaiting(met)) {
                 state.doubts.end(
-                        doubt.account(), doubt.reason().cause(), doubt.reason().input());
+                        doubt.account(), doubt.stored().cause(), doubt.stored().input());
             }
         }
     }
