@@ -101,7 +101,7 @@ I blamed the timeout first. A harmless pause of 70 ms grew it from 82 to 105 ms,
 warm-up. It now grows only for a pause that it did not cover. That was worth fixing, but the second run came after the fix.
 
 Its timeline showed the first epoch committed about 50 ms later than in the other losses. A follower has never run the leader's code.
-`Rehearsal` now plays thirty failovers between two price desks as a node starts. To compare, I restarted all nodes, ran peak for
+I tried a rehearsal, which played thirty failovers between two price desks as a node started. To compare, I restarted all nodes, ran peak for
 15 s and froze the leader, three times each in turn:
 
 | | Stale answers | Longest fill to answer at B | Longest tick to shortfall at B |
@@ -112,7 +112,8 @@ Its timeline showed the first epoch committed about 50 ms later than in the othe
 A botched round, in which B mostly had no feed of its own, gave 74,000 and 6,400 stale answers without it and 1,500 with.
 So the gain is about 10 ms for fills and none for ticks, where I expected 50, and three pairs prove little. A warm failover takes about
 130 ms from tick to shortfall. The rest is probably compiled code being thrown away as the sequencer and ledger take new branches,
-which only a rehearsal of the whole replica would prevent. That was not built.
+which only a rehearsal of the whole replica would prevent. That was not built, and the price desks' rehearsal was removed:
+its gain could not be told from noise, and it took half a second of a core just when a node was catching up.
 
 ## Reads with no token
 

@@ -64,7 +64,7 @@ public final class Ledger {
 
     public Ledger(int shard, Executor applyThread, List<Executor> partitions, LedgerListener listener, Spill spill) {
         this.applyThread = applyThread;
-        this.partitions = new Partitions(applyThread, partitions, new Tag(shard, 0, 0));
+        this.partitions = new Partitions(applyThread, partitions, new Tag(shard, 0, 0), listener::monotonicNs);
         dispatcher = new PartitionEffects(this.partitions, listener, () -> applyThread.execute(this::uncountShortfall));
         state = new ShardState(shard, dispatcher, spill);
         stream = new Sweeps(applyThread, this.partitions, state.names().accounts(), listener);
@@ -129,6 +129,7 @@ public final class Ledger {
         }
         if (Body.isEpoch(body)) {
             partitions.handOver();
+            return stream.epochWork.time(() -> state.judge(body));
         }
         return state.judge(body);
     }

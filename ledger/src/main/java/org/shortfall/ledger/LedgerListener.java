@@ -28,6 +28,14 @@ public interface LedgerListener {
     /** An epoch's sweep has ended. Called for every epoch that was valued, also when nothing crossed. */
     default void swept(Crossings crossings) {}
 
+    /** Comes with {@link #swept}: how long the busiest thread has worked on epochs since the last, without its waits. */
+    default void epochTook(long workNs) {}
+
+    /** The clock by which that work is timed. Any of the ledger's threads may ask. */
+    default long monotonicNs() {
+        return 0;
+    }
+
     /** Epochs went by without valuation, so every subscriber must take the list again. */
     default void streamBroken() {}
 

@@ -38,6 +38,9 @@ final class Partition {
     /** Trades decide no input's outcome. */
     private static final Verdicts NO_VERDICTS = new Verdicts(0);
 
+    /** Times each slice of the work that an epoch causes. The leader paces epochs by it. */
+    final Stopwatch epochWork;
+
     private final Executor executor;
     private final int index;
     private final int partitionCount;
@@ -63,7 +66,8 @@ final class Partition {
     private @Nullable Tag beforeTrades;
 
     /** @param onFirstHeld must see to a later call of {@link #handOver} */
-    Partition(Executor executor, int index, int partitionCount, Tag start, Runnable onFirstHeld) {
+    Partition(Executor executor, int index, int partitionCount, Tag start, Runnable onFirstHeld, Stopwatch epochWork) {
+        this.epochWork = epochWork;
         this.onFirstHeld = onFirstHeld;
         heldUpTo = start;
         this.executor = executor;
@@ -92,7 +96,7 @@ final class Partition {
      * at the tag before it go between its slices.
      */
     void reprice(Tag before, Tag after, Predicate<Book> slice) {
-        submit(after, new Step(before, true, () -> slice.test(book)));
+        submit(after, new Step(before, true, () -> epochWork.time(() -> slice.test(book))));
     }
 
     /**
@@ -229,7 +233,8 @@ final class Partition {
     private void slice() {
         Job job = nextJob();
         jobs.remove(job);
-        if (job.pass.advance(Pass.SLICE)) {
+        // The next epoch waits for a pass that uses the marks, so that is part of an epoch's cost.
+        if (job.pass.usesMarks() ? epochWork.time(() -> job.pass.advance(Pass.SLICE)) : job.pass.advance(Pass.SLICE)) {
             feedsInUse = book.feedsInUse();
             job.done.run();
         } else {

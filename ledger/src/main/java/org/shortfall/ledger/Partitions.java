@@ -5,6 +5,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.shortfall.ledger.state.Names;
 import org.shortfall.margin.Book;
@@ -34,7 +35,7 @@ final class Partitions {
     private Tag reached;
     private volatile Tag sent;
 
-    Partitions(Executor applyThread, List<Executor> executors, Tag start) {
+    Partitions(Executor applyThread, List<Executor> executors, Tag start, LongSupplier monotonicNs) {
         this.applyThread = applyThread;
         count = executors.size();
         if (count == 0) {
@@ -43,7 +44,8 @@ final class Partitions {
         reached = start;
         sent = start;
         all = IntStream.range(0, count)
-                .mapToObj(index -> new Partition(executors.get(index), index, count, start, this::handOverSoon))
+                .mapToObj(index -> new Partition(
+                        executors.get(index), index, count, start, this::handOverSoon, new Stopwatch(monotonicNs)))
                 .toList();
         scheduledHandOver = () -> {
             handOverScheduled = false;

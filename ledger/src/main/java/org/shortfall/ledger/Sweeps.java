@@ -30,6 +30,9 @@ final class Sweeps {
         Runnable delivery;
     }
 
+    /** Times the apply thread's own work on epochs. */
+    final Stopwatch epochWork;
+
     private final Executor applyThread;
     private final Partitions partitions;
     private final Names accounts;
@@ -48,6 +51,7 @@ final class Sweeps {
         this.partitions = partitions;
         this.accounts = accounts;
         this.listener = listener;
+        epochWork = new Stopwatch(listener::monotonicNs);
     }
 
     /** May be called from any thread. */
@@ -145,6 +149,11 @@ final class Sweeps {
         staleMarksInUse = crossed.staleMarksInUse();
         listener.staleMarksInUse(staleMarksInUse);
         listener.swept(crossings);
+        long workNs = epochWork.takeNs();
+        for (Partition partition : partitions.all()) {
+            workNs = Math.max(workNs, partition.epochWork.takeNs());
+        }
+        listener.epochTook(workNs);
     }
 
     private void remember(Crossings crossings) {

@@ -3,7 +3,6 @@ package org.shortfall.node;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -15,7 +14,6 @@ import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.model.Build;
 import org.shortfall.model.Input;
-import org.shortfall.prices.Rehearsal;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,12 +35,6 @@ public final class Node implements AutoCloseable {
         this.config = config;
         this.running = startReplica();
         LOG.info("{} runs Shortfall {}", config.name(), Build.VERSION);
-        if (Sizing.of(cluster.config(), config).hasCoreToSpare()) {
-            Thread.ofPlatform()
-                    .name(config.name() + "-rehearsal")
-                    .daemon()
-                    .start(() -> Rehearsal.run(new SplittableRandom(1)));
-        }
     }
 
     /** Makes the data folder of a node of a new cluster. Only such folders can found one. */

@@ -4,7 +4,7 @@ import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.NodeConfig;
 
 /** How many threads a node gives to the stages that can have several. */
-record Sizing(int partitions, int clientLoops, boolean hasCoreToSpare) {
+record Sizing(int partitions, int clientLoops) {
     private static final int MOST_PARTITIONS = 8;
 
     /** Nodes on one host share its cores. The property {@code shortfall.partitions} sets the count outright. */
@@ -14,6 +14,6 @@ record Sizing(int partitions, int clientLoops, boolean hasCoreToSpare) {
                 .count();
         long cores = Runtime.getRuntime().availableProcessors() / neighbours;
         int partitions = Integer.getInteger("shortfall.partitions", Math.clamp(cores * 5 / 8, 1, MOST_PARTITIONS));
-        return new Sizing(partitions, Math.clamp(cores / 4, 1, 4), cores >= 4);
+        return new Sizing(partitions, Math.clamp(cores / 4, 1, 4));
     }
 }

@@ -92,9 +92,14 @@ final class DeskState {
         return outcome;
     }
 
+    /** Any thread may ask. */
+    boolean isLeading() {
+        return cutter != null;
+    }
+
     /** Any thread may ask. Only a leader has something to do in every millisecond, and waking a thread is dear. */
     boolean wantsTick() {
-        return cutter != null || clock.monotonicNs() - tickedAtNs >= EpochPacer.SHORTEST_NS;
+        return isLeading() || clock.monotonicNs() - tickedAtNs >= EpochPacer.SHORTEST_NS;
     }
 
     void tick() {

@@ -85,10 +85,8 @@ final class EpochCutter {
         for (Watermark watermark : vouched) {
             feedsWithNews |= proposed.isImprovedBy(watermark, nowNs) ? 1L << watermark.feed() : 0;
         }
-        BitSet uncut = table.uncut;
-        feedsWithNews |= assignments.feedsOf(uncut);
-        // A new leader's prices are already old, so no feed can wait for its turn.
-        long feeds = turns.next(feedsWithNews, pacer.isFirstOfTerm() ? 0 : uncut.cardinality());
+        feedsWithNews |= assignments.feedsOf(table.uncut);
+        long feeds = turns.next(feedsWithNews, pacer.wantedTurns());
         pacer.divideInto(turns.turns());
         return feeds;
     }

@@ -3,54 +3,28 @@ package org.shortfall.prices;
 import java.util.ArrayDeque;
 import java.util.function.IntSupplier;
 
-/** Says when the leader may cut. Epochs lengthen while sweeps or commits lag, so that conflation absorbs the load. */
+/**
+ * Says when the leader may cut. A round, in which every feed has its turn, lengthens with the work that its epochs cause,
+ * so that conflation absorbs the load. An epoch that only waits behind fills lengthens nothing, since prices come first.
+ */
 final class EpochPacer {
     static final long SHORTEST_NS = 5 * Durations.MS;
-    /** The least time between two turns. Feeds that send every 2 ms then have about one message in each turn. */
-    private static final long SHORTEST_TURN_NS = 3 * Durations.MS / 2;
 
-    /**
-     * The longest interval between epochs, which is what the freshness limit leaves after a commit over the far link.
-     */
-    static final long LONGEST_NS = 100 * Durations.MS;
+    /** A round adds to every age, and a failover needs the other four fifths of the limit. */
+    static final long LONGEST_NS = Durations.FRESH / 5;
 
-    /**
-     * With more uncommitted epochs than this, the interval grows. It is well above the 10 or so that are in flight when
-     * every commit crosses the far link.
-     */
-    private static final int CONGESTED_EPOCHS = 20;
+    /** A round is this many times as long as the busiest thread's work on it. The rest of its time is for fills. */
+    private static final int ROUND_PER_WORK = 3;
 
-    static final int MAX_UNCOMMITTED_EPOCHS = 40;
-
-    /**
-     * No epoch is cut while this many wait to be valued. Inputs queue behind each of them, so another would only
-     * lengthen the wait.
-     */
-    static final int MAX_UNSWEPT_EPOCHS = 4;
-
-    /**
-     * The share of the ledger's time that epochs should take. The rest is left for fills, whose queue would never drain
-     * if epochs took all the time that they could.
-     */
-    private static final double WANTED_BUSY_SHARE = 0.5;
-
-    /**
-     * Up to this interval, epochs may take a larger share of the time. Such short rounds cost little more than longer
-     * ones, and can be sustained only while there are few fills.
-     */
-    private static final long SHORT_ROUND_NS = 12 * Durations.MS;
-
-    private static final double WANTED_BUSY_SHARE_IF_SHORT = 0.65;
-    private static final double STEP = 0.4;
+    /** Fills wait while an epoch is applied, so a round is divided into turns of about this much work. */
+    static final long TURN_WORK_NS = 2 * Durations.MS;
 
     private final IntSupplier unsweptEpochs;
     private final ArrayDeque<Long> uncommittedCutsNs = new ArrayDeque<>();
-    private long intervalNs = SHORTEST_NS;
-    private long overrunNs;
+    private long roundWorkNs;
+    private long roundNs = SHORTEST_NS;
     private int turns = 1;
     private int turnsAtLastCut = 1;
-    private long samples;
-    private long busySamples;
     private long cutAtNs;
     private boolean firstOfTerm;
 
@@ -64,68 +38,72 @@ final class EpochPacer {
      * their marks.
      */
     long intervalNs() {
-        return intervalNs + overrunNs;
+        return roundNs;
     }
 
     boolean isFirstOfTerm() {
         return firstOfTerm;
     }
 
-    /** The feeds take this many turns, each with an epoch of its own, in one interval. */
+    /** Into how many epochs a round should be divided. A new leader's prices are already old, so none waits its turn. */
+    int wantedTurns() {
+        return firstOfTerm ? 1 : (int) Math.max(1, Math.ceilDiv(roundWorkNs, TURN_WORK_NS));
+    }
+
+    /** The feeds take this many turns, each with an epoch of its own, in one round. */
     void divideInto(int newTurns) {
+        Invariants.check(newTurns >= 1, "a round has no turns");
         turns = newTurns;
     }
 
     void beginTerm(long nowNs) {
         uncommittedCutsNs.clear();
-        intervalNs = SHORTEST_NS;
-        overrunNs = 0;
+        roundWorkNs = 0;
+        roundNs = SHORTEST_NS;
         turnsAtLastCut = 1;
         cutAtNs = nowNs - LONGEST_NS;
         firstOfTerm = true;
     }
 
-    /** Call every millisecond or so: each call also samples whether the ledger is at work on an epoch. */
+    /** An epoch took the ledger's busiest thread this long. One that was dear is forgotten within a few rounds. */
+    void epochTook(long workNs) {
+        Invariants.check(workNs >= 0, "an epoch took less than no time");
+        roundWorkNs += (Math.min(workNs, LONGEST_NS) * turns - roundWorkNs) / (2L * turns);
+    }
+
+    /** No epoch is cut while the workers have a longest round's work on earlier ones, as it would only queue. */
     boolean mayCut(long nowNs) {
-        samples++;
-        busySamples += unsweptEpochs.getAsInt() > 0 ? 1 : 0;
         return firstOfTerm
-                || (nowNs - cutAtNs >= intervalNs / turns
-                        && uncommittedCutsNs.size() < MAX_UNCOMMITTED_EPOCHS
-                        && unsweptEpochs.getAsInt() < MAX_UNSWEPT_EPOCHS);
+                || (nowNs - cutAtNs >= plannedNs(nowNs) / turns
+                        && unsweptEpochs.getAsInt() * roundWorkNs / turns < LONGEST_NS);
     }
 
     /** Call for each epoch proposed. */
     void proposed(long nowNs) {
-        firstOfTerm = false;
-        uncommittedCutsNs.add(nowNs);
-        if (nowNs == cutAtNs) {
-            return;
+        Invariants.check(nowNs - cutAtNs >= 0, "an epoch was cut before its predecessor");
+        if (nowNs != cutAtNs) {
+            // Only while feeds take turns are some known to be waiting. Otherwise a late cut may mean a lack of ticks.
+            long lastNs = turnsAtLastCut == 1 ? plannedNs(nowNs) : (nowNs - cutAtNs) * turnsAtLastCut;
+            roundNs += (Math.min(lastNs, Durations.FRESH) - roundNs) / turnsAtLastCut;
+            turnsAtLastCut = turns;
+            uncommittedCutsNs.add(nowNs);
         }
-        noteOverrun(nowNs);
-        double busyShare =
-                uncommittedCutsNs.size() > CONGESTED_EPOCHS ? 1 : (double) busySamples / Math.max(1, samples);
-        double wantedShare = intervalNs <= SHORT_ROUND_NS ? WANTED_BUSY_SHARE_IF_SHORT : WANTED_BUSY_SHARE;
-        long wantedNs = (long) (intervalNs * (1 + STEP * (busyShare - wantedShare) / turns));
-        samples = 0;
-        busySamples = 0;
-        intervalNs = Math.clamp(wantedNs, Math.max(SHORTEST_NS, turns * SHORTEST_TURN_NS), LONGEST_NS);
         cutAtNs = nowNs;
-    }
-
-    /**
-     * Updates the estimate of how much longer a round takes than planned. That can be measured only while feeds take
-     * turns: other feeds are then known to be waiting, so a late cut means a delay and not a lack of ticks.
-     */
-    private void noteOverrun(long nowNs) {
-        long lateNs = turnsAtLastCut == 1 ? 0 : (nowNs - cutAtNs) * turnsAtLastCut - intervalNs;
-        overrunNs += (Math.clamp(lateNs, 0, Durations.FRESH) - overrunNs) / turnsAtLastCut;
-        turnsAtLastCut = turns;
+        firstOfTerm = false;
     }
 
     void committed(long epochCutAtNs) {
         while (!uncommittedCutsNs.isEmpty() && uncommittedCutsNs.getFirst() - epochCutAtNs <= 0) {
             uncommittedCutsNs.removeFirst();
         }
+    }
+
+    /**
+     * Once a commit has taken longer than the longest round, rounds grow by half of the excess. They then need fewer
+     * bytes, which relieves a narrow link, and a leader that is cut off proposes ever more seldom.
+     */
+    private long plannedNs(long nowNs) {
+        long overdueNs = uncommittedCutsNs.isEmpty() ? 0 : nowNs - uncommittedCutsNs.getFirst() - LONGEST_NS;
+        return Math.max(Math.clamp(ROUND_PER_WORK * roundWorkNs, SHORTEST_NS, LONGEST_NS), overdueNs / 2);
     }
 }

@@ -6,15 +6,6 @@ package org.shortfall.prices;
  */
 final class FeedTurns {
     static final long ALL_FEEDS = -1;
-    /** Fewer marks than this are applied in about a millisecond. */
-    static final int BUSY_MARKS = 1_000;
-
-    private static final int USUAL_TURNS = 4;
-
-    /** Each turn lengthens the round, so there are more only where an epoch would pass this many marks. */
-    static final int LONG_EPOCH_MARKS = 4_000;
-
-    private static final int MOST_TURNS = 16;
 
     private int nextFeed;
     private int turns = 1;
@@ -29,13 +20,13 @@ final class FeedTurns {
      *
      * @param feedsWithNews a mask of those with marks or a watermark to cut
      */
-    long next(long feedsWithNews, int waitingMarks) {
+    long next(long feedsWithNews, int wantedTurns) {
         int feeds = Long.bitCount(feedsWithNews);
-        if (waitingMarks < BUSY_MARKS || feeds <= 1) {
+        if (wantedTurns == 1 || feeds <= 1) {
             turns = 1;
             return ALL_FEEDS;
         }
-        int feedsInTurn = Math.ceilDiv(feeds, Math.clamp(waitingMarks / LONG_EPOCH_MARKS, USUAL_TURNS, MOST_TURNS));
+        int feedsInTurn = Math.ceilDiv(feeds, wantedTurns);
         turns = Math.ceilDiv(feeds, feedsInTurn);
         long chosen = 0;
         for (int taken = 0; taken < feedsInTurn; taken++) {

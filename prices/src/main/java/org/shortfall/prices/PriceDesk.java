@@ -83,6 +83,11 @@ public final class PriceDesk {
         state = new DeskState(options, clock, inputsAwaitEpoch, new EpochPacer(unsweptEpochs), output);
     }
 
+    /** The clock of every monotonic time that this desk is given. */
+    public long monotonicNs() {
+        return state.monotonicNs();
+    }
+
     public Freshness freshness() {
         return state.freshness;
     }
@@ -142,6 +147,13 @@ public final class PriceDesk {
                 state.freshness.applied(number, !epoch.mentions().isEmpty());
         long appliedAtNs = state.monotonicNs();
         executor.execute(() -> state.committed(number, epoch, followsSnapshot, appliedAtNs));
+    }
+
+    /** An epoch has been valued, and kept the ledger's busiest thread at work for this long. */
+    public void epochTook(long workNs) {
+        if (state.isLeading()) {
+            executor.execute(() -> state.pacer.epochTook(workNs));
+        }
     }
 
     /**

@@ -1,32 +1,74 @@
 package org.shortfall.prices;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.shortfall.prices.Durations.MS;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+/** A leader with four feeds, and one worker that takes epochs in order. */
 class EpochPacerTest {
-    private static final int TURNS = 4;
+    private static final long FEEDS = 0xf;
 
-    private long nowNs;
-    private long sweptAtNs;
+    private final Timeline time = new Timeline();
+    private final FeedTurns turns = new FeedTurns();
+    private int unswept;
+    private final EpochPacer pacer = new EpochPacer(() -> unswept);
+    private long workerFreeAtNs;
+    private long longestToSweepNs;
 
-    /** Each epoch keeps the books busy for a fixed time, so their share falls as rounds lengthen. */
     @ParameterizedTest
-    @CsvSource({"500, 6", "1500, 9", "3000, 24", "5000, 40", "10000, 80"})
-    void roundsSettleWhereTheBooksHaveTimeLeftForFills(long epochCostUs, double roundMs) {
-        EpochPacer pacer =
-                new EpochPacer(() -> (int) Math.ceilDiv(Math.max(0, sweptAtNs - nowNs), epochCostUs * 1_000));
-        pacer.beginTerm(nowNs);
-        pacer.divideInto(TURNS);
-        for (; nowNs < 5 * Durations.SECOND; nowNs += MS / 50) {
-            if (pacer.mayCut(nowNs)) {
-                pacer.proposed(nowNs);
-                pacer.committed(nowNs);
-                sweptAtNs = Math.max(sweptAtNs, nowNs) + epochCostUs * 1_000;
+    @CsvSource({"1, 5, 1", "3, 9, 2", "10, 30, 4", "30, 50, 4"})
+    void aRoundIsThreeTimesItsWorkWithinBounds(long workMs, long roundMs, int turnCount) {
+        run(workMs, 0, 3);
+        assertThat(pacer.intervalNs()).isCloseTo(roundMs * MS, within(MS));
+        assertThat(turns.turns()).isEqualTo(turnCount);
+    }
+
+    @Test
+    void waitingBehindFillsLengthensNoRound() {
+        run(4, 100, 3);
+        assertThat(pacer.intervalNs()).isCloseTo(12 * MS, within(MS));
+    }
+
+    @Test
+    void epochsThatCostMoreThanTheLongestRoundDoNotQueue() {
+        run(80, 0, 3);
+        assertThat(longestToSweepNs).isLessThanOrEqualTo(EpochPacer.LONGEST_NS + 2 * 20 * MS);
+    }
+
+    @Test
+    void slowCommitsLengthenRounds() {
+        run(1, 0, 100);
+        assertThat(pacer.intervalNs()).isBetween(12 * MS, 26 * MS);
+    }
+
+    private void run(long roundWorkMs, long behindFillsMs, long commitMs) {
+        pacer.beginTerm(time.nowNs);
+        time.every(MS / 50, () -> {
+            if (pacer.mayCut(time.nowNs)) {
+                long workNs = roundWorkMs * MS * Long.bitCount(FEEDS & turns.next(FEEDS, pacer.wantedTurns())) / 4;
+                long cutAtNs = time.nowNs;
+                pacer.divideInto(turns.turns());
+                pacer.proposed(cutAtNs);
+                time.after(commitMs * MS, () -> commit(cutAtNs, workNs, behindFillsMs * MS));
             }
-        }
-        assertThat((double) pacer.intervalNs() / MS).isBetween(roundMs - 1, roundMs + 1);
+        });
+        time.runMs(4_000);
+        longestToSweepNs = 0;
+        time.runMs(1_000);
+    }
+
+    private void commit(long cutAtNs, long workNs, long behindFillsNs) {
+        pacer.committed(cutAtNs);
+        unswept++;
+        workerFreeAtNs = Math.max(workerFreeAtNs, time.nowNs + behindFillsNs) + workNs;
+        longestToSweepNs = Math.max(longestToSweepNs, workerFreeAtNs - time.nowNs);
+        time.after(workerFreeAtNs - time.nowNs, () -> {
+            unswept--;
+            pacer.epochTook(workNs);
+        });
     }
 }

@@ -42,6 +42,7 @@ final class FakeSite implements Clock, PriceDesk.Output {
     boolean outOfTouch;
     boolean dark;
     int unsweptEpochs;
+    long epochWorkNs;
     int applied;
     long epoch;
 
@@ -168,5 +169,6 @@ final class FakeSite implements Clock, PriceDesk.Output {
             desk.unmentioned((BitSet) unmentioned.clone());
         }
         desk.committed(++epoch, next);
+        desk.epochTook(epochWorkNs);
     }
 }

@@ -218,7 +218,8 @@ class PriceDeskTest {
 
     @Test
     void busyFeedsTakeTurnsEachWholeAndWithItsOwnWatermark() {
-        int each = FeedTurns.BUSY_MARKS;
+        int each = 1_000;
+        leader.epochWorkNs = 3 * EpochPacer.TURN_WORK_NS;
         for (int id = 2; id < 2 + 2 * each; id++) {
             shard.define(id, FakeFeed.stock("S" + id, "feed" + (1 + id % 2)), 1 + id % 2);
         }
@@ -257,22 +258,24 @@ class PriceDeskTest {
     }
 
     @Test
-    void epochsLengthenWhileSweepsLagAndStopWhenSweepsOrCommitsPileUp() {
+    void epochsLengthenWithTheirWorkAndStopWhenSweepsOrCommitsPileUp() {
         shard.time.every(MS, () -> leader.publish(FeedMessage.whole("main", ++sequence, true, now(), Ticks.NONE)));
+        leader.epochWorkNs = 20 * MS;
         leader.unsweptEpochs = 2;
         shard.time.runMs(1_000);
-        assertThat(shard.site(B).status().epochIntervalUs()).isEqualTo(100_000);
-        leader.unsweptEpochs = EpochPacer.MAX_UNSWEPT_EPOCHS;
+        assertThat(shard.site(B).status().epochIntervalUs()).isEqualTo(50_000);
+        leader.unsweptEpochs = 3;
         shard.time.runMs(10);
         long epoch = leader.epoch;
         shard.time.runMs(500);
         assertThat(leader.epoch).isEqualTo(epoch);
+        leader.epochWorkNs = 0;
         leader.unsweptEpochs = 0;
         shard.time.runMs(1_200);
         assertThat(leader.status().epochIntervalUs()).isEqualTo(5_000);
         shard.commitsStalled = true;
         shard.time.runMs(5_000);
-        assertThat(shard.uncommittedCount()).isEqualTo(EpochPacer.MAX_UNCOMMITTED_EPOCHS);
+        assertThat(shard.uncommittedCount()).isLessThan(30);
     }
 
     /** Ticks for S2 and on, in parts. */

@@ -13,15 +13,15 @@ class WideBookTest {
     private static final long TWELVE_FEEDS = 0xfff;
 
     @Test
-    void manyFeedsTakeMoreTurnsOnlyWhenEpochsWouldBeLong() {
-        assertThat(round(FeedTurns.BUSY_MARKS, 4)).containsExactly(0x7, 0x38, 0x1c0, 0xe00);
-        assertThat(round(12 * FeedTurns.LONG_EPOCH_MARKS, 12))
+    void manyFeedsAreDividedEvenlyAmongTheTurns() {
+        assertThat(round(4, 4)).containsExactly(0x7, 0x38, 0x1c0, 0xe00);
+        assertThat(round(20, 12))
                 .containsExactly(LongStream.range(0, 12).map(feed -> 1L << feed).toArray());
     }
 
-    private static long[] round(int waitingMarks, int epochs) {
+    private static long[] round(int wantedTurns, int epochs) {
         FeedTurns turns = new FeedTurns();
-        return LongStream.generate(() -> turns.next(TWELVE_FEEDS, waitingMarks))
+        return LongStream.generate(() -> turns.next(TWELVE_FEEDS, wantedTurns))
                 .limit(epochs)
                 .toArray();
     }

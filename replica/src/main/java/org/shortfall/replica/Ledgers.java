@@ -135,6 +135,16 @@ final class Ledgers {
         }
 
         @Override
+        public void epochTook(long workNs) {
+            desk.epochTook(workNs);
+        }
+
+        @Override
+        public long monotonicNs() {
+            return desk.monotonicNs();
+        }
+
+        @Override
         public void streamBroken() {
             if (equals(newest)) {
                 stream.interrupt("this node fell behind, and skipped some epochs to catch up");
