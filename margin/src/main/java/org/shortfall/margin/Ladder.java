@@ -4,51 +4,88 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.shortfall.model.Kind;
 
 /** The calls or the puts of a {@link Pairing}, dearest first, with each short matched to a long that covers it. */
 final class Ladder {
-    private static final Comparator<Match> WIDEST_FIRST = Comparator.comparingLong(match -> -match.width());
+    private static final Comparator<Match> WIDEST_FIRST = (one, other) -> Long.compare(other.width(), one.width());
+    private static final Comparator<OpenLeg> BY_EXPIRY = (one, other) -> Long.compare(one.expiry, other.expiry);
 
     final List<OpenLeg> shorts = new ArrayList<>();
 
-    /** Only those that have not expired. */
-    final List<OpenLeg> longs = new ArrayList<>();
+    /** Both hold only the longs that have not expired. */
+    final FreeLongs byRung = new FreeLongs(false);
+
+    final FreeLongs byExpiry = new FreeLongs(true);
 
     final List<Match> matches = new ArrayList<>();
 
+    /** Every match that it has made, for the next pairing to use again. */
+    private final List<Match> spare = new ArrayList<>();
+
     /** So many units of a short and of its long. */
     static final class Match {
-        final OpenLeg sold;
-        final OpenLeg bought;
+        /** Its place among the matches, in the order in which they were made. */
+        final int number;
+
+        OpenLeg sold;
+        OpenLeg bought;
         long units;
 
-        Match(OpenLeg sold, OpenLeg bought, long units) {
+        /** The next in its long's queue: see {@link Narrowings}. */
+        @Nullable
+        Match next;
+
+        private Match(int number, OpenLeg sold, OpenLeg bought) {
+            this.number = number;
             this.sold = sold;
             this.bought = bought;
-            this.units = units;
         }
 
         long width() {
             return Ladder.width(sold, bought);
         }
+    }
 
-        /** Leaves so many of its units unpaired again. */
-        void release(long some) {
-            units -= some;
-            sold.left += some;
-            bought.left += some;
+    void clear() {
+        shorts.clear();
+        byRung.legs.clear();
+        byExpiry.legs.clear();
+        matches.clear();
+    }
+
+    /** The legs must come dearest first. */
+    void add(OpenLeg leg, int today) {
+        if (leg.left > 0 && !leg.isLong) {
+            shorts.add(leg);
+        } else if (leg.left > 0 && !leg.hasExpired(today)) {
+            leg.placeByRung = byRung.legs.size();
+            byRung.legs.add(leg);
+            byExpiry.legs.add(leg);
         }
     }
 
-    Ladder(List<OpenLeg> dearestFirst, Kind kind, int today) {
-        for (OpenLeg leg : dearestFirst) {
-            if (leg.terms.kind() == kind && leg.left > 0 && !(leg.isLong && leg.hasExpired(today))) {
-                (leg.isLong ? longs : shorts).add(leg);
+    /** Follows the last {@link #add}. Each short takes longs of its own expiry, and then later ones. */
+    void coverShorts() {
+        if (byRung.legs.isEmpty()) {
+            return;
+        }
+        byExpiry.legs.sort(BY_EXPIRY);
+        for (int at = 0; at < byExpiry.legs.size(); at++) {
+            byExpiry.legs.get(at).placeByExpiry = at;
+        }
+        byRung.build();
+        byExpiry.build();
+        coverShortsFrom(byExpiry);
+        coverShortsFrom(byRung);
+    }
+
+    private void coverShortsFrom(FreeLongs longs) {
+        for (int at = 0; at < shorts.size(); at++) {
+            OpenLeg sold = shorts.get(at);
+            for (OpenLeg bought; sold.left > 0 && (bought = bestLong(sold, longs)) != null; ) {
+                match(sold, bought, Math.min(sold.left, bought.left));
             }
         }
-        shorts.forEach(sold -> cover(sold, true));
-        shorts.forEach(sold -> cover(sold, false));
     }
 
     List<Match> widestFirst() {
@@ -56,83 +93,69 @@ final class Ladder {
         return matches;
     }
 
-    /** The match that would be narrowed most by having this short in place of its own, if any would be. */
-    @Nullable
-    Match mostNarrowedBy(OpenLeg sold) {
-        Match best = null;
-        long most = 0;
-        for (Match match : matches) {
-            long narrowing = match.width() - width(sold, match.bought);
-            if (match.units > 0 && narrowing > most && sold.hasExpiry() && match.bought.expiry >= sold.expiry) {
-                best = match;
-                most = narrowing;
-            }
-        }
-        return best;
-    }
-
-    private void cover(OpenLeg sold, boolean inItsOwnExpiry) {
-        while (sold.left > 0) {
-            OpenLeg bought = bestLong(sold, inItsOwnExpiry);
-            if (bought == null) {
-                return;
-            }
-            match(sold, bought, Math.min(sold.left, bought.left));
-        }
-    }
-
     /** Moves each short that can lose to a long that is still free, if that makes it lose less. */
     void narrow() {
         for (int at = 0; at < matches.size(); at++) {
             Match match = matches.get(at);
             while (match.units > 0 && match.width() > 0) {
-                OpenLeg better = bestLong(match.sold, false);
+                OpenLeg better = bestLong(match.sold, byRung);
                 if (better == null || width(match.sold, better) >= match.width()) {
                     break;
                 }
                 long units = Math.min(match.units, better.left);
-                match.release(units);
+                release(match, units);
                 match(match.sold, better, units);
             }
         }
     }
 
     void match(OpenLeg sold, OpenLeg bought, long units) {
-        sold.left -= units;
-        bought.left -= units;
-        matches.add(new Match(sold, bought, units));
+        if (matches.size() == spare.size()) {
+            spare.add(new Match(matches.size(), sold, bought));
+        }
+        Match match = spare.get(matches.size());
+        match.sold = sold;
+        match.bought = bought;
+        match.units = units;
+        matches.add(match);
+        take(sold, units);
+        take(bought, units);
     }
 
-    /** The free long that can lose least with it. Of equals it is the cheapest, which leaves the better ones to others. */
-    private @Nullable OpenLeg bestLong(OpenLeg sold, boolean inItsOwnExpiry) {
+    /** Leaves so many of a match's units unpaired again. */
+    void release(Match match, long units) {
+        match.units -= units;
+        take(match.sold, -units);
+        take(match.bought, -units);
+    }
+
+    /** Counts so many units of one of its legs as paired. */
+    void take(OpenLeg leg, long units) {
+        leg.left -= units;
+        if (leg.isLong) {
+            byRung.changed(leg.placeByRung, leg.placeByRung + 1);
+            byExpiry.changed(leg.placeByExpiry, leg.placeByExpiry + 1);
+        }
+    }
+
+    /**
+     * The free long that can lose least with it. Of equals it is the cheapest, which leaves the better ones to others.
+     * A search {@link #byExpiry} keeps to the short's own expiry.
+     */
+    private static @Nullable OpenLeg bestLong(OpenLeg sold, FreeLongs longs) {
         if (!sold.hasExpiry()) {
             return null;
         }
-        long lastDay = inItsOwnExpiry ? sold.expiry : Long.MAX_VALUE;
-        int firstCheaper = firstLongAbove(sold.rung);
-        for (int at = firstCheaper - 1; at >= 0; at--) {
-            if (longs.get(at).isFreeBetween(sold.expiry, lastDay)) {
-                return longs.get(at);
+        int cheaper = longs.above(sold.rung, sold.expiry);
+        int best = longs.last(0, cheaper, sold.expiry);
+        if (best == FreeLongs.NONE) {
+            int nearest = longs.first(cheaper, longs.above(Long.MAX_VALUE, sold.expiry), sold.expiry, Long.MAX_VALUE);
+            if (nearest == FreeLongs.NONE) {
+                return null;
             }
+            best = longs.last(nearest, longs.above(longs.legs.get(nearest).rung, sold.expiry), sold.expiry);
         }
-        OpenLeg best = null;
-        for (int at = firstCheaper; at < longs.size() && (best == null || longs.get(at).rung == best.rung); at++) {
-            best = longs.get(at).isFreeBetween(sold.expiry, lastDay) ? longs.get(at) : best;
-        }
-        return best;
-    }
-
-    private int firstLongAbove(long rung) {
-        int from = 0;
-        for (int to = longs.size(); from < to; ) {
-            int middle = (from + to) >>> 1;
-            if (longs.get(middle).rung > rung) {
-                to = middle;
-            } else {
-                from = middle + 1;
-            }
-        }
-        return from;
+        return longs.legs.get(best);
     }
 
     private static long width(OpenLeg sold, OpenLeg bought) {

@@ -1,38 +1,77 @@
 package org.shortfall.margin;
 
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.Comparator;
 import org.shortfall.model.Kind;
+import org.shortfall.model.Multiplier;
 
-/** An option while {@link Pairing} works on it. */
+/** An option while {@link Pairing} works on it. It is used again by the next pairing. */
 final class OpenLeg {
-    /** By strike, and then the later expiry first, as that option is worth more at any price. */
-    static final Comparator<OpenLeg> DEAREST_FIRST = (one, other) ->
-            one.rung != other.rung ? Long.compare(one.rung, other.rung) : Long.compare(other.expiry, one.expiry);
+    /**
+     * Options that deliver alike come together. Among them the order is by strike, and then the later expiry first, as
+     * that option is worth more at any price.
+     */
+    static final Comparator<OpenLeg> DEAREST_FIRST = (one, other) -> {
+        if (!one.deliversAs(other)) {
+            return one.deliveryRatio.compareTo(other.deliveryRatio);
+        }
+        return one.rung != other.rung ? Long.compare(one.rung, other.rung) : Long.compare(other.expiry, one.expiry);
+    };
+
+    /** In place of the ratio of an option that delivers its multiplier. It sorts first. */
+    private static final BigDecimal STANDARD = BigDecimal.valueOf(-1);
+
+    /** Two different ratios of multipliers differ within so many decimals. */
+    private static final int RATIO_PLACES = 33;
 
     final int index;
-    final Terms terms;
-    final boolean isCall;
-    final boolean isLong;
-    final long strike;
+    Terms terms;
+    boolean isCall;
+    boolean isLong;
+    long strike;
 
     /** See {@link Terms#expiryOrder}. */
-    final long expiry;
+    long expiry;
 
     /** A call's strike, or the negative of a put's, so that for both kinds the lower is the dearer option. */
-    final long rung;
+    long rung;
 
-    /** The units that are not yet paired. */
+    /** The units that are not yet paired. Only its {@link Ladder} changes them. */
     long left;
 
-    OpenLeg(int index, Terms terms, long units) {
+    /** A long's places in its ladder's two orders. */
+    int placeByRung;
+
+    int placeByExpiry;
+
+    /** How much stock a unit delivers. */
+    private BigDecimal deliveryRatio = STANDARD;
+
+    OpenLeg(int index, Terms terms) {
         this.index = index;
         this.terms = terms;
-        isCall = terms.kind() == Kind.CALL;
+    }
+
+    void open(Terms option, long units) {
+        terms = option;
+        isCall = option.kind() == Kind.CALL;
         isLong = units > 0;
-        strike = terms.strike();
-        expiry = terms.expiryOrder();
+        strike = option.strike();
+        expiry = option.expiryOrder();
         rung = isCall ? strike : -strike;
         left = Math.abs(units);
+        Multiplier deliverable = option.deliverable();
+        deliveryRatio = deliverable == null || deliverable.equals(option.multiplier())
+                ? STANDARD
+                : deliverable
+                        .toBigDecimal()
+                        .divide(option.multiplier().toBigDecimal(), RATIO_PLACES, RoundingMode.FLOOR);
+    }
+
+    /** Only options that deliver alike pair. */
+    boolean deliversAs(OpenLeg other) {
+        return deliveryRatio.compareTo(other.deliveryRatio) == 0;
     }
 
     boolean hasExpiry() {
@@ -41,10 +80,6 @@ final class OpenLeg {
 
     boolean hasExpired(int today) {
         return hasExpiry() && terms.expiryDay() < today;
-    }
-
-    boolean isFreeBetween(long firstExpiry, long lastExpiry) {
-        return left > 0 && expiry >= firstExpiry && expiry <= lastExpiry;
     }
 
     /** What a unit is worth at expiry, with the underlying at this price. */

@@ -7,58 +7,72 @@ import org.shortfall.margin.Ladder.Match;
 
 /** Gathers the matches of a {@link Pairing} into spreads, and finds where each loses most. */
 final class OptionSpreads {
-    private static final Comparator<Match> BY_EXPIRY = Comparator.comparingLong(match -> match.sold.expiry);
-    private static final Comparator<Kink> BY_STRIKE = Comparator.comparingLong(Kink::strike);
+    private static final Comparator<Match> BY_EXPIRY = (one, other) -> Long.compare(one.sold.expiry, other.sold.expiry);
+    private static final Comparator<Match> BY_SHORT_STRIKE =
+            (one, other) -> Long.compare(one.sold.strike, other.sold.strike);
+    private static final Comparator<Match> BY_LONG_STRIKE =
+            (one, other) -> Long.compare(one.bought.strike, other.bought.strike);
 
-    /** A strike, above which a spread loses so many more units for each step up in the price. */
-    private record Kink(long strike, long units) {}
-
-    private OptionSpreads() {}
+    private final List<Match> all = new ArrayList<>();
+    private final List<Match> byShortStrike = new ArrayList<>();
+    private final List<Match> byLongStrike = new ArrayList<>();
+    private final WideSum beyondWorst = new WideSum();
 
     /** From the earliest short on, a spread takes in every later one that none of its longs expires before. */
-    static void gather(Ladder calls, Ladder puts, List<Strategy> strategies) {
-        List<Match> all = new ArrayList<>(calls.matches);
-        all.addAll(puts.matches);
-        all.removeIf(match -> match.units == 0);
+    void gather(Ladder calls, Ladder puts, Pairing.Listener listener) {
+        all.clear();
+        addMatchesOf(calls);
+        addMatchesOf(puts);
         all.sort(BY_EXPIRY);
         for (int from = 0, to = 0; from < all.size(); from = to) {
-            for (long lastDay = Long.MAX_VALUE; to < all.size() && all.get(to).sold.expiry <= lastDay; to++) {
-                lastDay = Math.min(lastDay, all.get(to).bought.expiry);
+            for (long last = Long.MAX_VALUE; to < all.size() && all.get(to).sold.expiry <= last; to++) {
+                last = Math.min(last, all.get(to).bought.expiry);
             }
-            strategies.add(spread(all.subList(from, to)));
+            long worst = worstPrice(from, to);
+            for (int at = from; at < to; at++) {
+                Match match = all.get(at);
+                long loss = worst < 0 ? 0 : match.sold.payoff(worst) - match.bought.payoff(worst);
+                listener.cover(match.units, match.sold.index, match.bought.index, match.width(), loss);
+            }
+            listener.spread(worst);
         }
     }
 
-    private static Strategy.Spread spread(List<Match> matches) {
-        long worst = worstPrice(matches);
-        List<Strategy.Cover> covers = new ArrayList<>(matches.size());
-        for (Match match : matches) {
-            long loss = worst < 0 ? 0 : match.sold.payoff(worst) - match.bought.payoff(worst);
-            covers.add(new Strategy.Cover(match.units, match.sold.index, match.bought.index, match.width(), loss));
+    private void addMatchesOf(Ladder ladder) {
+        for (int at = 0; at < ladder.matches.size(); at++) {
+            if (ladder.matches.get(at).units > 0) {
+                all.add(ladder.matches.get(at));
+            }
         }
-        return new Strategy.Spread(covers, worst);
     }
 
     /**
-     * The lowest strike at which these lose most at expiry, or -1 if they can't lose. The loss is level outside the
-     * strikes and straight between them, so one walk up the strikes finds it.
+     * The lowest strike at which these matches lose most at expiry, or -1 if they can't lose. The loss is level outside
+     * the strikes and straight between them, so one walk up the strikes finds it.
      */
-    private static long worstPrice(List<Match> matches) {
-        List<Kink> kinks = new ArrayList<>(2 * matches.size());
-        WideSum beyondWorst = new WideSum();
-        for (Match match : matches) {
-            kinks.add(new Kink(match.sold.strike, match.units));
-            kinks.add(new Kink(match.bought.strike, -match.units));
+    private long worstPrice(int from, int to) {
+        byShortStrike.clear();
+        byLongStrike.clear();
+        beyondWorst.clear();
+        for (int at = from; at < to; at++) {
+            Match match = all.get(at);
+            byShortStrike.add(match);
+            byLongStrike.add(match);
             beyondWorst.add(match.units, match.sold.payoff(0) - match.bought.payoff(0));
         }
-        kinks.sort(BY_STRIKE);
+        byShortStrike.sort(BY_SHORT_STRIKE);
+        byLongStrike.sort(BY_LONG_STRIKE);
         long worst = -1;
         long price = 0;
         long slope = 0;
-        for (Kink kink : kinks) {
-            beyondWorst.add(slope, kink.strike - price);
-            price = kink.strike;
-            slope += kink.units;
+        int count = to - from;
+        for (int shorts = 0, longs = 0; shorts + longs < 2 * count; ) {
+            long nextShort = shorts < count ? byShortStrike.get(shorts).sold.strike : Long.MAX_VALUE;
+            long nextLong = longs < count ? byLongStrike.get(longs).bought.strike : Long.MAX_VALUE;
+            long strike = Math.min(nextShort, nextLong);
+            beyondWorst.add(slope, strike - price);
+            price = strike;
+            slope += nextShort == strike ? byShortStrike.get(shorts++).units : -byLongStrike.get(longs++).units;
             if (beyondWorst.isPositive()) {
                 worst = price;
                 beyondWorst.clear();

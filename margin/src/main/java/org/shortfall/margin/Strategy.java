@@ -1,5 +1,6 @@
 package org.shortfall.margin;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -52,4 +53,26 @@ sealed interface Strategy {
      *     a gain, and zero if the spread can't lose
      */
     record Cover(long units, int shortLeg, int longLeg, long width, long lossAtWorst) {}
+
+    /** Makes records of what a {@link Pairing} chooses. */
+    final class Collector implements Pairing.Listener {
+        final List<Strategy> strategies = new ArrayList<>();
+        private List<Cover> covers = new ArrayList<>();
+
+        @Override
+        public void combination(Shape shape, long units, long shares, int call, int put) {
+            strategies.add(new Combination(shape, units, shares, call, put));
+        }
+
+        @Override
+        public void cover(long units, int shortLeg, int longLeg, long width, long lossAtWorst) {
+            covers.add(new Cover(units, shortLeg, longLeg, width, lossAtWorst));
+        }
+
+        @Override
+        public void spread(long worstPrice) {
+            strategies.add(new Spread(covers, worstPrice));
+            covers = new ArrayList<>();
+        }
+    }
 }

@@ -4,6 +4,7 @@ import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -26,7 +27,7 @@ final class PairingBench {
         for (int strategies : new int[] {1, 4, 30}) {
             printTime(() -> tradedLegs(random, strategies));
         }
-        for (int legs : new int[] {100, 500, 5_000}) {
+        for (int legs : new int[] {100, 500, 5_000, 50_000}) {
             printTime(() -> dealersLegs(random, legs));
         }
     }
@@ -78,23 +79,34 @@ final class PairingBench {
 
     private static void printTime(Supplier<List<Pairing.HeldOption>> draw) {
         List<List<Pairing.HeldOption>> accounts =
-                Stream.generate(draw).limit(200).toList();
+                Stream.generate(draw).limit(50).toList();
         double legs = accounts.stream().mapToInt(List::size).average().orElseThrow();
-        int calls = (int) (2_000_000 / legs);
-        long found = 0;
+        Pairing pairing = new Pairing();
+        PairingTest.Counter counter = new PairingTest.Counter();
+        long plainNs = cpuNs(
+                accounts,
+                legs,
+                (options, shares) -> counter.strategies +=
+                        PlainPairing.of(shares, options, 0, Version.CURRENT).size());
+        long reusedNs = cpuNs(accounts, legs, (options, shares) -> {
+            pairing.start();
+            options.forEach(option -> pairing.add(option.terms(), option.units()));
+            pairing.pair(shares, 0, Version.CURRENT, counter);
+        });
+        System.out.printf("%.1f legs: %d ns of CPU, and %d with the plain search%n", legs, reusedNs, plainNs);
+    }
+
+    private static long cpuNs(
+            List<List<Pairing.HeldOption>> accounts, double legs, ObjLongConsumer<List<Pairing.HeldOption>> pair) {
+        int calls = (int) (1_000_000 / legs);
         long tookNs = 0;
         for (int round = 0; round < 3; round++) {
             long startNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
             for (int call = 0; call < calls; call++) {
-                found += Pairing.of(
-                                call % 2 * (long) (100 * legs),
-                                accounts.get(call % accounts.size()),
-                                0,
-                                Version.CURRENT)
-                        .size();
+                pair.accept(accounts.get(call % accounts.size()), call % 2 * (long) (100 * legs));
             }
             tookNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNs;
         }
-        System.out.printf("%.1f legs: %d ns of CPU, %.1f strategies%n", legs, tookNs / calls, found / 3.0 / calls);
+        return tookNs / calls;
     }
 }
