@@ -34,7 +34,24 @@ for `conflict`, and neither changes anything. Lots that are traded flat now stay
 ## No default cut-off for opening positions
 
 The time of the load would hold back the morning's fills when they are replayed at ten. The start of its day would hold back
-Monday's when Monday's opening file is loaded on Tuesday. So there is `--as-of`, and no default.
+Monday's when Monday's opening file is loaded on Tuesday. So there is `--as-of`, and no default. With none, a replayed sale turned a
+shortfall of 50,000 into an excess of 75,000. Such an input is still booked, as it may be new, but it flags its account.
+
+A split or a dividend names no account, and holdings are known only to the workers, while doubts are raised by the ledger's thread.
+Doubting the instrument would flag holders that have a cut-off, and no statement could end it. So the ledger keeps, for each instrument,
+the accounts that opened it with no cut-off. An opening that states one adds nothing to those sets.
+
+Stating the cut-off afterwards ends the flag only if every input in doubt is later. Otherwise one has been booked twice, and
+undoing it would need all of them kept. A statement puts that right with what exists already.
+
+## One cut-off for every kind of input
+
+The cut-off first covered only fills. An earlier wire, dividend or split was booked on top of an opening that had it. Now splits and
+dividends pass over the accounts that they are already in, with no flag, as a history of actions would otherwise flag the whole firm.
+That makes a cut-off that is too late dangerous, so a second file of positions can no longer move it.
+
+`reconcile --apply` had two defaults that changed money. With the cut-off at now it erased the day's trades, and with no cash
+it gave away 1,000,000 of shares. It has neither now.
 
 ## False breaches
 
@@ -50,6 +67,10 @@ A bust has no time of its own. If the venue busted a trade before the cut-off an
 undid the trade and the bust undid it again, unflagged. A bust of a fill that waited behind a statement cleared the flag, and
 left the statement's quantity. Holding back every bust of an earlier trade would stop the ordinary bust on the next morning.
 So each account keeps a week of its breaks, and only a bust that would explain one, or whose trade was never booked, is doubted.
+
+The other order failed too: a bust came after the cut-off and before the statement, which had it, so the break undid the trade a second time.
+The comparison now tries each holding with and without its later amendments. If neither matches, two results are possible and
+nothing tells them apart, so the account is left as it is and flagged. Holding back one line would leave its cash to a guess.
 
 ## Measured
 

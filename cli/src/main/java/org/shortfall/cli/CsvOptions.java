@@ -71,9 +71,9 @@ final class CsvOptions {
         }
     }
 
-    /** An option's time, written as a file's would be. */
-    Instant time(String option, String text) {
-        return Times.toInstant(spelling().timeNs(option, text));
+    /** The value of {@code --as-of}, which is read as a file's column would be. */
+    Instant cutOff(String text) {
+        return Times.toInstant(spelling().cutOffNs("--as-of", text));
     }
 
     Spelling spelling() {

@@ -79,7 +79,7 @@ final class LoadCommand extends Subcommand {
     @Option(
             names = "--as-of",
             paramLabel = "TIME",
-            description = "The cut-off of a file of positions. Fills dated up to it are then not booked again."
+            description = "The cut-off of a file of accounts or positions. What is dated up to it is not booked again."
                     + " Default: the file's as_of column, or none.")
     private @Nullable String asOf;
 
@@ -87,8 +87,8 @@ final class LoadCommand extends Subcommand {
 
     @Override
     protected void run() throws IOException {
-        if (asOf != null && kind != RowKind.POSITIONS) {
-            throw new InvalidInputException("--as-of is only for positions");
+        if (asOf != null && kind != RowKind.POSITIONS && kind != RowKind.ACCOUNTS) {
+            throw new InvalidInputException("--as-of is only for accounts and positions");
         }
         load(CsvOptions.rereadable(path));
     }
@@ -135,8 +135,8 @@ final class LoadCommand extends Subcommand {
         BadRows changed = new BadRows();
         try (RowProgress progress = new RowProgress("Loading", check.rows())) {
             Upload upload = new Upload(paceFor(cluster), progress);
+            setCutOffs(cluster, file, check);
             if (kind == RowKind.POSITIONS) {
-                setCutOffs(cluster, file, check.holders());
                 boolean isAtOnce = check.parts().size() == 1 && LoadNotices.fitOneBatch(check.rows());
                 LoadNotices notices = new LoadNotices(cluster, isAtOnce ? Set.of() : check.holders());
                 notices.begin();
@@ -156,15 +156,20 @@ final class LoadCommand extends Subcommand {
         }
     }
 
-    private void setCutOffs(ShortfallClient cluster, InputFile file, Set<String> accounts) {
-        Optional<Instant> cutOff = asOf == null ? file.table().cutOff() : Optional.of(csv.time("--as-of", asOf));
+    private void setCutOffs(ShortfallClient cluster, InputFile file, FileCheck check) {
+        // The date in a file that only changes accounts' terms says nothing of their openings.
+        Optional<Instant> cutOff = Optional.ofNullable(asOf)
+                .map(csv::cutOff)
+                .or(() -> file.table().cutOff().filter(_ -> check.isAnOpening()));
         if (cutOff.isPresent()) {
             long timeNs = Times.toNs(cutOff.get());
-            err().println("Fills dated up to " + cutOff.get() + " are taken to be in these positions.");
             new Reconciler(cluster)
-                    .cutOff(accounts.stream()
-                            .map(account -> new CutOff(account, timeNs, false))
+                    .cutOff(check.holders().stream()
+                            .map(account -> CutOff.ofOpening(account, timeNs))
                             .toList());
+            err().println("All that is dated up to " + cutOff.get() + " is taken to be in these accounts.");
+        } else if (check.isAnOpening()) {
+            err().println("No --as-of was given. Until an account has a cut-off, an input dated before now flags it.");
         }
     }
 

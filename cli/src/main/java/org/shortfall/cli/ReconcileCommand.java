@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cli.StatementFiles.Source;
 import org.shortfall.client.Break;
@@ -39,11 +40,14 @@ final class ReconcileCommand extends Subcommand {
     @Option(
             names = "--as-of",
             paramLabel = "TIME",
-            description = "The statement's cut-off. Default: its as_of column, or now.")
+            description = "The statement's cut-off. Default: its as_of column; or, without --apply, now.")
     private @Nullable String asOf;
 
-    @Option(names = "--apply", description = "Book the breaks as adjustments.")
+    @Option(names = "--apply", description = "Book the breaks as adjustments. It needs the cut-off and --cash.")
     private boolean apply;
+
+    @Option(names = "--positions-only", description = "With --apply and no --cash: change positions at no cost.")
+    private boolean positionsOnly;
 
     @Option(names = "--reason", paramLabel = "TEXT", description = "For the record. Default: the file's name.")
     private @Nullable String reason;
@@ -72,7 +76,12 @@ final class ReconcileCommand extends Subcommand {
 
     @Override
     protected void run() throws IOException {
-        Instant given = asOf == null ? Instant.now() : csv.time("--as-of", asOf);
+        Instant startedAt = Instant.now();
+        Optional<Instant> given = Optional.ofNullable(asOf).map(csv::cutOff);
+        if (apply && cash == null && !positionsOnly) {
+            throw new InvalidInputException("--apply needs --cash, or a missed purchase would be booked for nothing."
+                    + " If positions alone are to change, give --positions-only");
+        }
         if (cash == null && expectedCash != null) {
             throw new InvalidInputException("--expect-cash needs --cash");
         }
@@ -81,8 +90,13 @@ final class ReconcileCommand extends Subcommand {
                     .read(
                             new Source(positions, expected::check),
                             cash == null ? null : new Source(cash, totals -> totals.require(null, expectedCash)));
-            Statement statement = read.statement();
-            Instant cutOff = asOf == null ? read.cutOff().orElse(given) : given;
+            Statement statement = positionsOnly ? read.statement().positionsOnly() : read.statement();
+            Optional<Instant> stated = given.or(read::cutOff);
+            if (apply && stated.isEmpty()) {
+                throw new InvalidInputException(
+                        "--apply needs the statement's cut-off, or it would undo every trade since: give --as-of");
+            }
+            Instant cutOff = stated.orElse(startedAt);
             Reconciler reconciler = new Reconciler(cluster);
             List<Break> breaks = apply
                     ? book(reconciler, statement, cutOff)
@@ -90,12 +104,27 @@ final class ReconcileCommand extends Subcommand {
             try (TableWriter table = new TableWriter(out(), StatementViews.BREAK_FIELDS)) {
                 breaks.forEach(each -> table.write(StatementViews.cells(each)));
             }
-            String found = String.format(Locale.ROOT, breaks.size() == 1 ? "%,d break" : "%,d breaks", breaks.size());
-            if (!apply && !breaks.isEmpty()) {
-                throw new InvalidInputException(found + " as of " + cutOff + "; --apply would book them");
-            }
-            err().println(found + (apply ? " booked" : "") + " as of " + cutOff + ".");
+            summarise(breaks, cutOff);
         }
+    }
+
+    private void summarise(List<Break> breaks, Instant cutOff) {
+        List<String> heldBack = breaks.stream()
+                .filter(Break::heldBack)
+                .map(Break::account)
+                .distinct()
+                .toList();
+        long count = breaks.stream().filter(each -> !apply || !each.heldBack()).count();
+        String found = String.format(Locale.ROOT, count == 1 ? "%,d break" : "%,d breaks", count)
+                + (apply ? " booked" : "") + " as of " + cutOff;
+        if (!heldBack.isEmpty()) {
+            throw new InvalidInputException(
+                    found + ". The breaks of " + TextTable.printable(String.join(", ", heldBack))
+                            + " are held back, as the statement may allow for a later bust or correction: reconcile a later statement");
+        } else if (!apply && count > 0) {
+            throw new InvalidInputException(found + "; --apply would book them");
+        }
+        err().println(found + ".");
     }
 
     private List<Break> book(Reconciler reconciler, Statement statement, Instant cutOff) {

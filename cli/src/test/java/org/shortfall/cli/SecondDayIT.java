@@ -104,7 +104,15 @@ class SecondDayIT {
 
         // More breaks than one adjustment holds.
         Path emptied = file("e.csv", "account,book,instrument,quantity\n=WIDE,,AAA,100\n");
-        assertThat(cluster.output("reconcile", emptied, "--apply").lines()).hasSize(1502);
+        assertThat(cluster.run("reconcile", emptied, "--apply", "--as-of", cutOff)
+                        .err())
+                .contains("needs --cash");
+        assertThat(cluster.run("reconcile", emptied, "--apply", "--positions-only")
+                        .err())
+                .contains("give --as-of");
+        assertThat(cluster.output("reconcile", emptied, "--apply", "--positions-only", "--as-of", cutOff)
+                        .lines())
+                .hasSize(1502);
         assertThat(cluster.output("export")).doesNotContain("half_loaded").contains("'=WIDE,4000.00,");
     }
 
@@ -122,9 +130,10 @@ class SecondDayIT {
 
     private void assertRefused(String rows, String cause, Object... options) throws IOException {
         Path statement = file("bad.csv", "account,instrument,quantity\n" + rows);
-        Shell.Result result =
-                cluster.run(Stream.concat(Stream.of("reconcile", statement, "--apply"), Stream.of(options))
-                        .toArray());
+        Shell.Result result = cluster.run(Stream.concat(
+                        Stream.of("reconcile", statement, "--apply", "--positions-only"),
+                        options.length > 0 ? Stream.of(options) : Stream.of("--as-of", Instant.now()))
+                .toArray());
         assertThat(result.err()).contains(cause);
         assertThat(result.exitCode()).isEqualTo(1);
     }

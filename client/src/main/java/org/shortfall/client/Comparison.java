@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Instrument;
@@ -21,11 +22,15 @@ import org.shortfall.model.StatementAdjustment.OfCash;
 import org.shortfall.model.StatementAdjustment.OfPosition;
 import org.shortfall.protocol.service.AccountStatement;
 import org.shortfall.protocol.service.AccountStatement.Line;
+import org.shortfall.protocol.service.Inventory.Amendment;
 import org.shortfall.protocol.service.Inventory.Article;
 import org.shortfall.protocol.service.Inventory.Future;
 import org.shortfall.protocol.service.Inventory.Use;
 
-/** One account as it is booked and as it is stated: the breaks, and what would mend them. */
+/**
+ * One account as it is booked and as it is stated: the breaks, and what would mend them. A bust or correction that came
+ * after the cut-off may be in the statement all the same. Where it explains a difference exactly, that is no break.
+ */
 final class Comparison {
     private static final int CENTS = 2;
 
@@ -34,6 +39,7 @@ final class Comparison {
     /** The two sides of one holding. Without books, several lots may be booked for it. */
     private static final class Sides {
         final List<Line> booked = new ArrayList<>(1);
+        final List<Amendment> amendments = new ArrayList<>(0);
 
         @Nullable
         Line stated;
@@ -48,9 +54,15 @@ final class Comparison {
     private final List<OfPosition> positions = new ArrayList<>(0);
     private final List<OfCash> cash = new ArrayList<>(0);
 
+    /** The later amendments that left their holdings' quantities alone, so that only cash can show them. */
+    private final List<Amendment> cashAmendments = new ArrayList<>(0);
+
+    private boolean heldBack;
+
     /** @param toAdjust work out the adjustments too, and refuse a break that none can mend */
     Comparison(
             AccountStatement booked,
+            List<Amendment> amendments,
             AccountStatement stated,
             boolean byBook,
             Function<String, Article> articles,
@@ -62,16 +74,21 @@ final class Comparison {
         bookedCash = new TreeMap<>(booked.cash());
         Map<Key, Sides> holdings = new LinkedHashMap<>();
         for (Line line : stated.positions()) {
-            Sides sides = holdings.computeIfAbsent(keyOf(line, byBook), _ -> new Sides());
+            Sides sides = holdings.computeIfAbsent(keyOf(line.book(), line.instrument(), byBook), _ -> new Sides());
             if (sides.stated != null) {
                 throw refusal("has two rows for " + line.instrument() + ": give them different books, or add them up");
             }
             sides.stated = line;
         }
         for (Line line : booked.positions()) {
-            holdings.computeIfAbsent(keyOf(line, byBook), _ -> new Sides())
+            holdings.computeIfAbsent(keyOf(line.book(), line.instrument(), byBook), _ -> new Sides())
                     .booked
                     .add(line);
+        }
+        for (Amendment later : amendments) {
+            holdings.computeIfAbsent(keyOf(later.book(), later.instrument(), byBook), _ -> new Sides())
+                    .amendments
+                    .add(later);
         }
         holdings.forEach(this::compare);
         if (withCash) {
@@ -82,7 +99,12 @@ final class Comparison {
     }
 
     List<Break> breaks() {
-        return breaks;
+        return heldBack ? breaks.stream().map(Break::asHeldBack).toList() : breaks;
+    }
+
+    /** Whether a later bust or correction may explain part of a break, so that no adjustment is certain. */
+    boolean isHeldBack() {
+        return heldBack;
     }
 
     List<OfPosition> positionAdjustments() {
@@ -93,8 +115,8 @@ final class Comparison {
         return cash;
     }
 
-    private Key keyOf(Line line, boolean byBook) {
-        return new Key(byBook ? line.book() : "", articles.apply(line.instrument()));
+    private Key keyOf(String book, String instrument, boolean byBook) {
+        return new Key(byBook ? book : "", articles.apply(instrument));
     }
 
     private void compare(Key key, Sides sides) {
@@ -115,7 +137,19 @@ final class Comparison {
         if (future != null && (statedPrice != null || !agrees)) {
             sides.booked.forEach(lot -> carry(lot, future, price));
         }
-        if (!agrees) {
+        BigDecimal amended = sides.amendments.isEmpty()
+                ? ZERO
+                : sum(sides.amendments.stream().map(Amendment::quantity));
+        if (amended.signum() == 0) {
+            cashAmendments.addAll(sides.amendments);
+        }
+        if (!agrees && booked.add(amended).compareTo(stated) == 0) {
+            sides.amendments.forEach(later -> bookedCash.merge(
+                    later.currency(),
+                    future == null ? later.cash() : later.cash().add(future.notional(later.quantity(), price)),
+                    BigDecimal::add));
+        } else if (!agrees) {
+            heldBack |= !sides.amendments.isEmpty();
             breaks.add(new Break(
                     account, key.book, key.article.name(), "", Decimals.shortest(booked), Decimals.shortest(stated)));
             if (toAdjust) {
@@ -149,13 +183,15 @@ final class Comparison {
         }
     }
 
-    /** A statement rounds its balances, so they agree to as many decimals as it gives, and at least to the cent. */
     private void compare(String currency, BigDecimal booked, BigDecimal stated) {
-        int places = Math.max(CENTS, stated.stripTrailingZeros().scale());
         BigDecimal change = stated.subtract(booked);
-        if (change.abs().compareTo(BigDecimal.valueOf(5, places + 1)) <= 0) {
+        BigDecimal amended = sum(cashAmendments.stream()
+                .filter(later -> later.currency().equals(currency))
+                .map(Amendment::cash));
+        if (roundsTo(booked, stated) || roundsTo(booked.add(amended), stated)) {
             return;
         }
+        heldBack |= amended.signum() != 0;
         breaks.add(new Break(account, "", "", currency, Decimals.shortest(booked), Decimals.shortest(stated)));
         if (toAdjust) {
             if (!currency.equals(Instrument.BASE_CURRENCY)
@@ -164,6 +200,16 @@ final class Comparison {
             }
             cash.add(new OfCash(currency, change.setScale(Decimals.PLACES, RoundingMode.HALF_EVEN)));
         }
+    }
+
+    /** A statement rounds its balances, so they agree to as many decimals as it gives, and at least to the cent. */
+    private static boolean roundsTo(BigDecimal booked, BigDecimal stated) {
+        int places = Math.max(CENTS, stated.stripTrailingZeros().scale());
+        return stated.subtract(booked).abs().compareTo(BigDecimal.valueOf(5, places + 1)) <= 0;
+    }
+
+    private static BigDecimal sum(Stream<BigDecimal> terms) {
+        return terms.reduce(ZERO, BigDecimal::add);
     }
 
     private InvalidInputException refusal(String problem) {

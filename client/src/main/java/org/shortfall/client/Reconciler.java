@@ -55,13 +55,16 @@ public final class Reconciler {
     }
 
     /**
-     * Books the breaks and returns them. If it fails part of the way, call it again with the same cut-off.
+     * Books the breaks and returns them. If it fails part of the way, call it again with the same cut-off. Every account
+     * needs a balance, unless the statement is {@linkplain Statement#positionsOnly of positions only}. An account whose
+     * breaks are {@linkplain Break#heldBack held back} is flagged until a later statement is booked.
      *
      * @param reason names the statement, for the record
      */
     public Seen<List<Break>> apply(Statement statement, Instant cutOff, String operator, String reason) {
         Limits.name("operator", operator);
         Limits.name("reason", reason);
+        statement.requireCash();
         long cutOffNs = Times.toNs(cutOff);
         // This first look only finds what is wrong with the statement. Its breaks could still change by a late fill.
         compare(statement, statement.accounts(), cutOffNs, true);
@@ -84,7 +87,7 @@ public final class Reconciler {
         return seen(booked.values().stream().flatMap(List::stream));
     }
 
-    /** Sets accounts' cut-offs, as for opening positions that come from a statement. */
+    /** Sets accounts' cut-offs. An opening's is {@link CutOff#ofOpening}. */
     public void cutOff(List<CutOff> cutOffs) {
         for (int from = 0; from < cutOffs.size(); from += CUT_OFFS_AT_ONCE) {
             List<CutOff> some = cutOffs.subList(from, Math.min(cutOffs.size(), from + CUT_OFFS_AT_ONCE));
@@ -133,7 +136,13 @@ public final class Reconciler {
                             account,
                             inventory.tag().position(),
                             packed != null && packed.halfLoaded(),
-                            new Comparison(booked, statement.of(account), statement.isByBook(), articles, toAdjust));
+                            new Comparison(
+                                    booked,
+                                    packed == null ? List.of() : packed.amendments(),
+                                    statement.of(account),
+                                    statement.isByBook(),
+                                    articles,
+                                    toAdjust));
                 })
                 .toList();
     }
@@ -149,9 +158,23 @@ public final class Reconciler {
 
     private static List<StatementAdjustment> adjustments(
             Compared account, long cutOffNs, String operator, String reason) {
+        long run = ThreadLocalRandom.current().nextLong();
+        if (account.comparison.isHeldBack()) {
+            // An adjustment that is begun and not finished keeps the account flagged.
+            return List.of(new StatementAdjustment(
+                    account.account,
+                    cutOffNs,
+                    account.position,
+                    run,
+                    0,
+                    false,
+                    List.of(),
+                    List.of(),
+                    operator,
+                    reason));
+        }
         List<OfPosition> lines = account.comparison.positionAdjustments();
         List<StatementAdjustment> parts = new ArrayList<>();
-        long run = ThreadLocalRandom.current().nextLong();
         boolean done = lines.isEmpty() && account.comparison.cashAdjustments().isEmpty() && !account.halfLoaded;
         for (int from = 0; !done; from += StatementAdjustment.MAX_LINES) {
             int to = Math.min(lines.size(), from + StatementAdjustment.MAX_LINES);

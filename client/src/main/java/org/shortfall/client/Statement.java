@@ -2,6 +2,7 @@ package org.shortfall.client;
 
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ public final class Statement {
     private final Map<String, Rows> accounts = new HashMap<>();
     private final Map<String, Integer> nameNumbers = new HashMap<>();
     private final List<String> names = new ArrayList<>();
+    private boolean positionsOnly;
 
     /** A firm's statement has millions of positions, so they are kept packed. */
     private record Rows(ByteWriter positions, SortedMap<String, BigDecimal> cash) {}
@@ -75,6 +77,26 @@ public final class Statement {
         other.accounts.forEach(
                 (account, rows) -> rows.cash.forEach((currency, amount) -> addCash(account, currency, amount)));
         return this;
+    }
+
+    /**
+     * Lets an account with no balance here be adjusted. Its positions then change at no cost, which is right only if they
+     * were transferred, or if their cash is booked apart.
+     */
+    public Statement positionsOnly() {
+        positionsOnly = true;
+        return this;
+    }
+
+    /** Refuses a statement whose adjustments would give away positions without its sender's word. */
+    void requireCash() {
+        accounts.keySet().stream()
+                .filter(account -> !positionsOnly && !hasCashOf(account))
+                .min(Comparator.naturalOrder())
+                .ifPresent(account -> {
+                    throw new InvalidInputException("the statement has no cash for account " + account
+                            + ": give its balance, even if that is 0, or say that the statement is of positions only");
+                });
     }
 
     boolean isByBook() {

@@ -2,6 +2,7 @@ package org.shortfall.gateway;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -9,10 +10,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.shortfall.client.Ack;
+import org.shortfall.client.Reconciler;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.model.CloseSource;
+import org.shortfall.model.CutOff;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
+import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.Role;
@@ -30,6 +34,7 @@ import org.shortfall.protocol.FeedOutcome;
  */
 record InputEndpoints(
         ShortfallClient anySite, ShortfallClient ownSite, Function<List<Input>, Optional<String>> lackOfRoom) {
+    private static final String AS_OF = "as_of";
     private static final List<String> FEED_FIELDS = List.of("feed", "sequence", "image", "time", "ticks");
     private static final List<String> TICK_FIELDS = List.of("instrument", "price", "time");
 
@@ -44,8 +49,8 @@ record InputEndpoints(
                 rows("/v1/execution-corrections", Role.FILLS, RowKind.EXECUTION_CORRECTIONS),
                 rows("/v1/cash", Role.FILLS, RowKind.CASH),
                 rows("/v1/marks", Role.PRICES, RowKind.PRICES),
-                rows("/v1/accounts", Role.ADMIN, RowKind.ACCOUNTS),
-                rows("/v1/positions", Role.ADMIN, RowKind.POSITIONS),
+                openings("/v1/accounts", RowKind.ACCOUNTS),
+                openings("/v1/positions", RowKind.POSITIONS),
                 rows("/v1/instruments", Role.ADMIN, RowKind.INSTRUMENTS),
                 rows("/v1/splits", Role.ADMIN, RowKind.SPLITS),
                 rows("/v1/symbol-changes", Role.ADMIN, RowKind.SYMBOL_CHANGES),
@@ -67,10 +72,37 @@ record InputEndpoints(
     }
 
     private HttpRoute rows(String path, Role role, RowKind kind) {
-        List<String> fields = Stream.concat(kind.required().stream(), kind.optional().stream())
-                .toList();
+        List<String> fields = kind.columns();
         return HttpRoute.post(
                 path, role, call -> submit(call, JsonBody.read(call, body -> body.rows(fields, kind::read))));
+    }
+
+    /** A row may give its account's cut-off. All cut-offs are set first, and no row is sent if one is refused. */
+    private HttpRoute openings(String path, RowKind kind) {
+        List<String> fields =
+                Stream.concat(kind.columns().stream(), Stream.of(AS_OF)).toList();
+        return HttpRoute.post(path, Role.ADMIN, call -> {
+            Map<String, CutOff> cutOffs = new LinkedHashMap<>();
+            List<Input> inputs = JsonBody.read(
+                    call,
+                    body -> body.rows(fields, row -> {
+                        if (row.has(AS_OF)) {
+                            CutOff cutOff = CutOff.ofOpening(row.name("account"), row.timeNs(AS_OF));
+                            if (!cutOffs.computeIfAbsent(cutOff.account(), _ -> cutOff)
+                                    .equals(cutOff)) {
+                                throw new InvalidInputException(
+                                        "as_of differs from that of an earlier row of the account");
+                            }
+                        }
+                        return kind.read(row);
+                    }));
+            return cutOffs.isEmpty()
+                    ? submit(call, inputs)
+                    : CompletableFuture.runAsync(
+                                    () -> new Reconciler(anySite).cutOff(List.copyOf(cutOffs.values())),
+                                    Gateway.WORKERS)
+                            .thenCompose(_ -> submit(call, inputs));
+        });
     }
 
     private CompletableFuture<HttpReply> submit(HttpCall call, List<Input> inputs) {

@@ -16,11 +16,11 @@ import org.shortfall.client.Seen;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.client.Statement;
 import org.shortfall.model.Instrument;
+import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Role;
 import org.shortfall.model.Times;
 import org.shortfall.model.rows.Balances;
-import org.shortfall.model.rows.Layout;
 import org.shortfall.model.rows.RowKind;
 import org.shortfall.protocol.service.AccountStatement;
 import org.shortfall.protocol.service.Query;
@@ -31,7 +31,8 @@ record StatementEndpoints(
     /** An export of up to this many packed bytes is a few megabytes of JSON, and is sent whole. */
     static final int SHORT_EXPORT_BYTES = 256 << 10;
 
-    private static final List<String> FIELDS = List.of("positions", "cash", "as_of", "operator", "reason");
+    private static final List<String> FIELDS =
+            List.of("positions", "cash", "as_of", "positions_only", "operator", "reason");
 
     /** A statement and the rest of its request. */
     private record Sent(Statement statement, Instant cutOff, JsonRow fields) {}
@@ -87,6 +88,13 @@ record StatementEndpoints(
         Sent sent = read(call);
         String operator = sent.fields.name("operator");
         String reason = sent.fields.name("reason");
+        if (!sent.fields.has("as_of")) {
+            throw new InvalidInputException(
+                    "as_of is missing: with no cut-off, every trade since the statement would be undone");
+        }
+        if (sent.fields.flag("positions_only")) {
+            sent.statement.positionsOnly();
+        }
         return reads.costly(() -> CompletableFuture.supplyAsync(
                 () -> reply(call, sent, new Reconciler(anySite).apply(sent.statement, sent.cutOff, operator, reason)),
                 Gateway.WORKERS));
@@ -101,6 +109,12 @@ record StatementEndpoints(
                 sent.cutOff.toString(),
                 "breaks",
                 objects,
+                "held_back",
+                breaks.value().stream()
+                        .filter(Break::heldBack)
+                        .map(Break::account)
+                        .distinct()
+                        .toList(),
                 "token",
                 call.after().merge(breaks.token())));
     }
@@ -110,12 +124,12 @@ record StatementEndpoints(
         List<OpeningPosition> positions = new ArrayList<>();
         List<Boolean> haveBooks = new ArrayList<>();
         Statement cash = Statement.withoutBooks();
-        JsonBody.Reading<?> readPositions = body -> haveBooks.addAll(body.rows(fieldsOf(RowKind.POSITIONS), row -> {
+        JsonBody.Reading<?> readPositions = body -> haveBooks.addAll(body.rows(RowKind.POSITIONS.columns(), row -> {
             positions.add((OpeningPosition) RowKind.POSITIONS.read(row));
             return row.texts().containsKey("book");
         }));
         JsonBody.Reading<?> readCash = body -> body.rows(
-                fieldsOf(Balances.LAYOUT),
+                Balances.LAYOUT.columns(),
                 row -> cash.addCash(
                         row.name("account"), row.name("currency", Instrument.BASE_CURRENCY), row.money("amount")));
         JsonRow fields =
@@ -123,11 +137,6 @@ record StatementEndpoints(
         Statement statement = haveBooks.contains(true) ? Statement.withBooks() : Statement.withoutBooks();
         positions.forEach(statement::add);
         return new Sent(statement.addCashOf(cash), Times.toInstant(fields.timeNsOrNow("as_of")), fields);
-    }
-
-    private static List<String> fieldsOf(Layout layout) {
-        return Stream.concat(layout.required().stream(), layout.optional().stream())
-                .toList();
     }
 
     private static Object object(List<String> fields, List<@Nullable Object> cells) {

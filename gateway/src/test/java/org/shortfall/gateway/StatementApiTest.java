@@ -15,6 +15,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.shortfall.client.ClientOptions;
 import org.shortfall.client.Reconciler;
 import org.shortfall.client.ShortfallClient;
@@ -75,6 +77,10 @@ class StatementApiTest {
         String statement = """
             {'positions':[{'account':'B','instrument':'X','quantity':'0.5'}],
              'cash':[{'account':'A','amount':'1400'}],'operator':'ann','reason':'Monday'}""";
+        cluster.post("a1", "/v1/reconcile/apply", statement).isError(400, "as_of is missing");
+        statement = statement.replace("'operator'", "'as_of':'" + Instant.now() + "','operator'");
+        cluster.post("a1", "/v1/reconcile/apply", statement).isError(400, "no cash for account B");
+        statement = statement.replace("'operator'", "'positions_only':true,'operator'");
         // The statement lacks the future, which has gained 500 by its mark.
         assertThat(post("reconcile", statement).findValuesAsText("difference")).containsExactly("-1", "-100", "0.5");
         assertThat(post("reconcile/apply", statement).get("breaks")).hasSize(3);
@@ -86,6 +92,84 @@ class StatementApiTest {
                 .contains("{\"account\":\"A\",\"amount\":\"1400\",\"currency\":\"USD\"}");
         cluster.post("a1", "/v1/reconcile/apply", statement.replace("'X'", "'Z'"))
                 .isError(400, "not a defined");
+    }
+
+    @Test
+    void aRowsCutOffCoversEveryKindOfInput() throws Exception {
+        post(
+                "accounts",
+                "[{'account':'DATED','cash':'500','as_of':'2025-03-03T21:00:00Z'},{'account':'UNDATED','cash':'500'}]");
+        for (String account : List.of("DATED", "UNDATED")) {
+            String row = "[{'source':'%s','account':'%1$s',".formatted(account);
+            post("cash", row + "'sequence':1,'amount':'7','time':'2025-03-03T15:00:00Z'}]");
+            post(
+                    "executions",
+                    row
+                            + "'trade_date':'2025-03-03','exec_id':'e','side':'buy','instrument':'X','quantity':1,'price':'9'}]");
+        }
+
+        assertThat(get("accounts/DATED").get("equity").asText()).isEqualTo("500.00");
+        assertThat(get("accounts/UNDATED").get("equity").asText()).isEqualTo("508.00");
+        assertThat(get("accounts/UNDATED").findValuesAsText("reason")).containsOnlyOnce("undated_opening");
+        cluster.post("a1", "/v1/accounts", "[{'account':'SOON','as_of':'2199-01-01T00:00:00Z'}]")
+                .isError(400, "in the future");
+
+        post(
+                "reconcile/apply",
+                "{'cash':[{'account':'UNDATED','amount':'498'}],'positions':[{'account':'UNDATED','instrument':'X','quantity':1}],"
+                        + "'as_of':'2025-03-03T21:00:00Z','operator':'ann','reason':'Monday'}");
+        assertThat(get("accounts/UNDATED").get("incomplete").asBoolean()).isFalse();
+    }
+
+    /**
+     * An account with 1,000 of cash buys, and that trade is amended after the cut-off. The statement may have the
+     * amendment or not, and the account must end up with it once.
+     */
+    @ParameterizedTest
+    @CsvSource({
+        // account, instrument, price, new quantity, new price, stated quantity, stated cash, breaks, equity, flagged
+        "HAS_BUST,       X,  9,    0,  0,    0,  1000, 0, 1000, false",
+        "LACKS_BUST,     X,  9,    0,  0,    40, 640,  0, 1000, false",
+        "BUST_AND_FEE,   X,  9,    0,  0,    0,  995,  1, 995,  false",
+        "UNCLEAR,        X,  9,    0,  0,    5,  955,  2, 1000, true",
+        "HAS_QUANTITY,   X,  9,    30, 9,    30, 730,  0, 1030, false",
+        "HAS_PRICE,      X,  9,    40, 8,    40, 680,  0, 1080, false",
+        "LACKS_PRICE,    X,  9,    40, 8,    40, 640,  0, 1080, false",
+        "UNCLEAR_PRICE,  X,  9,    40, 8,    40, 675,  1, 1080, true",
+        "FUTURE_BUSTED,  ES, 5899, 0,  0,    0,  1000, 0, 1000, false",
+        "FUTURE_REDUCED, ES, 5899, 10, 5899, 10, 1500, 0, 1500, false"
+    })
+    void aLaterAmendmentCountsOnce(
+            String account,
+            String instrument,
+            int price,
+            int newQuantity,
+            int newPrice,
+            int stated,
+            int cash,
+            int breaks,
+            int equity,
+            boolean flagged)
+            throws Exception {
+        post("accounts", "[{'account':'%s','cash':'1000','as_of':'2025-03-03T21:00:00Z'}]".formatted(account));
+        String trade = "[{'source':'%s','account':'%1$s','instrument':'%s','quantity':40,'price':'%d',"
+                .formatted(account, instrument, price);
+        post("fills", trade + "'sequence':1,'time':'2025-03-04T15:00:00Z'}]");
+        String amendment = trade + "'sequence':2,'fill_sequence':1,'fill_time':'2025-03-04T15:00:00Z'";
+        if (newQuantity == 0) {
+            post("busts", amendment + "}]");
+        } else {
+            post("corrections", amendment + ",'new_quantity':%d,'new_price':'%d'}]".formatted(newQuantity, newPrice));
+        }
+
+        JsonNode reply = post("reconcile/apply", """
+                {'positions':[{'account':'%s','instrument':'%s','quantity':%d,'price':'%d'}],
+                 'cash':[{'account':'%1$s','amount':'%d'}],'as_of':'2025-03-04T21:00:00Z','operator':'ann','reason':'Tuesday'}""".formatted(
+                        account, instrument, stated, instrument.equals("ES") ? 5900 : 10, cash));
+        assertThat(reply.get("breaks")).hasSize(breaks);
+        assertThat(reply.get("held_back")).hasSize(flagged ? 1 : 0);
+        assertThat(get("accounts/" + account).get("equity").asText()).isEqualTo(equity + ".00");
+        assertThat(get("accounts/" + account).get("incomplete").asBoolean()).isEqualTo(flagged);
     }
 
     @Test
@@ -110,7 +194,8 @@ class StatementApiTest {
     void racingFillsAndASecondOperatorLeaveExactlyTheStatementAndTheLaterFills() throws Exception {
         post("accounts", "[{'account':'RACE'}]");
         Instant cutOff = Instant.now().minusSeconds(1);
-        Statement statement = Statement.withoutBooks().add(new OpeningPosition("RACE", "", "X", 1_000_000));
+        Statement statement =
+                Statement.withoutBooks().positionsOnly().add(new OpeningPosition("RACE", "", "X", 1_000_000));
         AtomicBoolean done = new AtomicBoolean();
         try (ShortfallClient client =
                 ShortfallClient.open(ClientOptions.of(cluster.folder, "a", cluster.folder.adminToken()))) {

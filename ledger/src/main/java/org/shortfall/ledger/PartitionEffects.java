@@ -5,7 +5,9 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import java.util.function.ObjIntConsumer;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayList;
@@ -205,6 +207,14 @@ final class PartitionEffects implements Effects {
     @Override
     public void toHolders(Consumer<Book> change) {
         toEveryMarket(change);
+    }
+
+    @Override
+    public void toHoldersById(BiConsumer<Book, IntUnaryOperator> change) {
+        for (int index = 0; index < changes.length; index++) {
+            IntUnaryOperator ids = partitions.all().get(index)::accountId;
+            changes[index].toMarket(book -> change.accept(book, ids));
+        }
     }
 
     @Override

@@ -24,6 +24,7 @@ import org.shortfall.ledger.state.Loads.Load;
 import org.shortfall.ledger.state.NameTables;
 import org.shortfall.ledger.state.Names;
 import org.shortfall.ledger.state.Sections;
+import org.shortfall.ledger.state.UndatedOpenings;
 import org.shortfall.margin.Book;
 import org.shortfall.margin.FrozenAccount;
 import org.shortfall.margin.Holdings;
@@ -68,6 +69,7 @@ public final class Stocktake {
 
     private final ByAccount<Closed> cutOffs;
     private final ByAccount<Load> loads;
+    private final ByAccount<UndatedOpenings.Known> openings;
     private final BitSet newAccounts;
     private final @Nullable Consumer<Consumer<Posting>> kept;
     private final Queue<Frozen> frozen = new ConcurrentLinkedQueue<>();
@@ -93,6 +95,7 @@ public final class Stocktake {
 
         cutOffs = state.cutOffs.copy();
         loads = state.loads.latest.copy();
+        openings = state.undated.times.copy();
         newAccounts = state.newAccounts.copy();
         kept = state.postings.after(cutOffNs);
     }
@@ -127,7 +130,7 @@ public final class Stocktake {
             scratch = copy == 0 ? new Book() : scratch;
             scratch.read(copy, account.bytes);
             later.undo(account.id, scratch, copy);
-            packed.add(pack(account.id, scratch, copy, packer));
+            packed.add(pack(account.id, scratch, copy, packer, later));
         }
         return new Inventory(
                 tag,
@@ -150,7 +153,7 @@ public final class Stocktake {
         return later;
     }
 
-    private Inventory.Packed pack(int account, Book scratch, int copy, Inventory.Packer packer) {
+    private Inventory.Packed pack(int account, Book scratch, int copy, Inventory.Packer packer, LaterPostings later) {
         Holdings holdings = scratch.holdings(copy);
         holdings.cash().forEach(packer::cash);
         for (Lot lot : holdings.lots()) {
@@ -158,10 +161,15 @@ public final class Stocktake {
         }
         Closed closed = Objects.requireNonNullElse(cutOffs.get(account), Closed.NEVER);
         Load load = loads.get(account);
+        UndatedOpenings.Known opening = openings.get(account);
         return new Inventory.Packed(
                 names.accounts().name(account),
                 closed.tradesNs(),
-                closed.halfAdjusted() || (load != null && !load.ended()) || newAccounts.get(account),
+                closed.halfAdjusted()
+                        || (load != null && !load.ended())
+                        || newAccounts.get(account)
+                        || (opening != null && opening.isDoubted()),
+                later.amendmentsOf(account, names.books()),
                 packer.take());
     }
 

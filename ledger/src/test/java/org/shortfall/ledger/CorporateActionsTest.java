@@ -74,8 +74,8 @@ class CorporateActionsTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void anAssignmentCountsItsLossOnceWhetherOrNotTheExpiryCameFirst(boolean expiryFirst) {
-        desk.clock(EXPIRY_DAY_S);
         desk.send(new OpeningPosition("A", "", "P50", -2));
+        desk.clock(EXPIRY_DAY_S);
         List<Input> inputs = List.of(assignment(1, "P50", 2), new Expiry("P50", price("5")));
         assertThat(desk.equity("A")).isEqualByComparingTo("9000");
 

@@ -136,7 +136,8 @@ class StatementsTest {
         compared = position();
         desk.send(new Split("s", 1, "X", 2, 1, 99 * SECOND, 120 * SECOND));
         assertThat(desk.send(adjustment(compared, 1, 0, true, "X", 20))).isEqualTo(CONFLICT);
-        assertThat(desk.quantity("A", "X")).isEqualTo(40);
+        // The opening is as of the cut-off, so it is in the new shares already.
+        assertThat(desk.quantity("A", "X")).isEqualTo(20);
     }
 
     @Test

@@ -1,15 +1,31 @@
 package org.shortfall.model;
 
 /**
- * Says that a statement accounts for all of an account's trades up to a time. One dated then or earlier that arrives
- * afterwards waits in suspense. A cut-off never moves back.
+ * Says that an opening or a statement includes all that happened to an account up to a time. A trade dated then or
+ * earlier that arrives afterwards waits in suspense, and such a split leaves the account as it is. A cut-off never
+ * moves back.
  *
  * @param timeNs see {@link Times}
- * @param withCash the same goes for the account's cash movements
+ * @param withCash the same goes for the account's cash movements and dividends
+ * @param opening no statement is booked with it, so it can't be later than an opening that the account already has
  */
-public record CutOff(String account, long timeNs, boolean withCash) implements Input.ForAccount {
+public record CutOff(
+        String account,
+        long timeNs,
+        boolean withCash,
+        @Added boolean opening) implements Input.ForAccount {
     public CutOff {
         Limits.name("account", account);
         Limits.whole("cut-off", timeNs, 1, Long.MAX_VALUE - 1);
+    }
+
+    /** The cut-off of a statement. */
+    public CutOff(String account, long timeNs, boolean withCash) {
+        this(account, timeNs, withCash, false);
+    }
+
+    /** The cut-off of an account's opening cash and positions. Send it before them. */
+    public static CutOff ofOpening(String account, long timeNs) {
+        return new CutOff(account, timeNs, true, true);
     }
 }

@@ -70,7 +70,11 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
                 false,
                 "the short option is stressed at its intrinsic value, as no model can price it"),
         UNCHECKED_REPEAT(
-                Flag.INCOMPLETE, true, "a report was not booked, as its number is taken and could not be checked");
+                Flag.INCOMPLETE, true, "a report was not booked, as its number is taken and could not be checked"),
+        UNDATED_OPENING(
+                Flag.INCOMPLETE,
+                true,
+                "the opening had no cut-off, so an input from before its load may count twice: reconcile the account");
 
         private final Flag flag;
         private final boolean dismissible;

@@ -1,6 +1,9 @@
 package org.shortfall.model;
 
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.Locale;
@@ -11,6 +14,10 @@ public final class Times {
     private static final Instant LATEST = Instant.parse("2200-01-01T00:00:00Z");
 
     private static final long NS_PER_US = 1000;
+
+    /** After the open in London and New York, and on the same date in both, whether read in their zones or in UTC. */
+    private static final LocalTime DURING_THE_DAY = LocalTime.of(16, 0);
+
     private static final DateTimeFormatter TO_THE_SECOND =
             DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss", Locale.ROOT).withZone(ZoneOffset.UTC);
 
@@ -30,6 +37,18 @@ public final class Times {
             throw new InvalidInputException("time " + time + " is outside the years 1970 to 2199");
         }
         return time.getEpochSecond() * NS_PER_S + time.getNano();
+    }
+
+    /** The time that stands for a trade of which only the date is known. */
+    public static long duringNs(LocalDate date, ZoneId zone) {
+        return toNs(date.atTime(DURING_THE_DAY).atZone(zone).toInstant());
+    }
+
+    /** The same for one that may be live. If it is reported on its date or earlier, it has the time of the report. */
+    public static long ofReportNs(LocalDate tradeDate, ZoneId zone, long reportedNs) {
+        return tradeDate.isBefore(LocalDate.ofInstant(toInstant(reportedNs), zone))
+                ? duringNs(tradeDate, zone)
+                : reportedNs;
     }
 
     public static Instant toInstant(long timeNs) {

@@ -29,9 +29,6 @@ final class Dates {
     /** FIX's timestamp, which is in UTC by definition. */
     private static final Pattern FIX_STAMP = Pattern.compile("[0-9]{8}-[0-9]{2}:[0-9]{2}:[0-9]{2}(?:\\.[0-9]+)?");
 
-    /** After the open in London and New York, and on the same date in both, whether read in their zones or in UTC. */
-    private static final LocalTime DURING_THE_DAY = LocalTime.of(16, 0);
-
     private static final Pattern YEAR_FIRST = Pattern.compile("([0-9]{4})[-/.]([0-9]{1,2})[-/.]([0-9]{1,2})");
     private static final Pattern COMPACT = Pattern.compile("([0-9]{4})([0-9]{2})([0-9]{2})");
     private static final Pattern YEAR_LAST = Pattern.compile("([0-9]{1,2})([-/.])([0-9]{1,2})\\2([0-9]{4}|[0-9]{2})");
@@ -84,10 +81,7 @@ final class Dates {
 
     /** The time of a row that gives only its date. */
     long duringNs(LocalDate date, long nowNs) {
-        return Math.min(
-                nowNs,
-                Times.toNs(
-                        date.atTime(DURING_THE_DAY).atZone(zones.statedOrUtc()).toInstant()));
+        return Math.min(nowNs, Times.duringNs(date, zones.statedOrUtc()));
     }
 
     /** A statement's cut-off. A date alone is the end of that day. */

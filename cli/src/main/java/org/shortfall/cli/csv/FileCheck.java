@@ -88,9 +88,14 @@ public final class FileCheck {
         return totals;
     }
 
-    /** The accounts that have opening positions. */
+    /** The accounts that have opening positions, or that a file of accounts names. */
     public Set<String> holders() {
         return holders;
+    }
+
+    /** Whether any row gives an account a position or cash to open with. */
+    public boolean isAnOpening() {
+        return file.kind() == RowKind.POSITIONS || readings.stream().anyMatch(reading -> reading.opensCash);
     }
 
     /** How many rows name an instrument or a currency that is not defined yet. */
@@ -156,6 +161,7 @@ public final class FileCheck {
         final ControlTotals totals = file.table().newTotals();
         long rows;
         long waitingRows;
+        boolean opensCash;
         int lines;
 
         Reading(FileSlice part) {
@@ -178,6 +184,8 @@ public final class FileCheck {
             }
             if (input instanceof AccountChange account) {
                 requireAnAccount(account);
+                holders.add(account.account());
+                opensCash |= account.cash() != null && account.cash().signum() != 0;
             }
         }
 

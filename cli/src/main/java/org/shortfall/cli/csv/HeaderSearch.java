@@ -172,7 +172,7 @@ record HeaderSearch(Layout kind, Columns told) {
     }
 
     private Stream<String> own() {
-        return Stream.concat(kind.required().stream(), kind.optional().stream());
+        return kind.columns().stream();
     }
 
     private Stream<Qualifier> qualifiers() {

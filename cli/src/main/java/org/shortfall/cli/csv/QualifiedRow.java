@@ -20,6 +20,8 @@ import org.shortfall.model.rows.Fields;
  * @param notes hears of what was passed over
  */
 record QualifiedRow(Row row, Directory directory, Consumer<String> notes) implements Fields {
+    private static final String DATED_NOW =
+            "Rows with no time were dated now, so they count as after every cut-off and split.";
     private static final String INSTRUMENT = "instrument";
     private static final String CURRENCY = "currency";
     private static final String PLUS = Qualifier.PLUS.column();
@@ -132,14 +134,18 @@ record QualifiedRow(Row row, Directory directory, Consumer<String> notes) implem
     public long timeNsOrNow(String column) {
         String date = row.has("trade_date") ? "trade_date" : Qualifier.DATE.column();
         String zone = row.cell(Qualifier.TIME_ZONE.column());
-        if (!column.equals("time")) {
-            return row.timeNsOrNow(column);
-        }
+        boolean isTime = column.equals("time");
         if (row.has(column)) {
-            return row.dates().timeNs(column, row.cell(date), row.cell(column), zone);
+            return isTime
+                    ? row.dates().timeNs(column, row.cell(date), row.cell(column), zone)
+                    : row.timeNsOrNow(column);
         }
-        LocalDate day = row.dateOrNull(Qualifier.DATE.column());
-        return day == null ? nowNs() : row.dates().duringNs(day, nowNs());
+        LocalDate day = isTime ? row.dateOrNull(Qualifier.DATE.column()) : null;
+        if (day != null) {
+            return row.dates().duringNs(day, nowNs());
+        }
+        notes.accept(isTime ? DATED_NOW : "Rows with no " + column + " time were dated now.");
+        return nowNs();
     }
 
     @Override

@@ -30,7 +30,7 @@ enum Qualifier {
     MULTIPLIER(layout -> has(layout, "instrument"), "multiplier mult contractmultiplier pointvalue contractsize"),
     DATE(layout -> has(layout, "time"), "date tradedate executiondate"),
     AS_OF(
-            layout -> layout == RowKind.POSITIONS,
+            layout -> layout == RowKind.POSITIONS || layout == RowKind.ACCOUNTS,
             "asof asoftime asofdate statementdate reportdate businessdate positiondate cobdate valuationdate"),
     TIME_ZONE(layout -> has(layout, "time"), "timezone tz");
 

@@ -20,7 +20,8 @@ public record Spelling(
         MDY
     }
 
-    public long timeNs(String what, String text) {
-        return new Dates(this).timeNs(what, text);
+    /** A date alone is the end of that day. */
+    public long cutOffNs(String what, String text) {
+        return new Dates(this).cutOffNs(what, text);
     }
 }

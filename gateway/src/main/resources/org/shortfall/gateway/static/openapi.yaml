@@ -1152,6 +1152,7 @@ components:
         method: {type: string, enum: [rules, portfolio]}
         cash: {$ref: "#/components/schemas/Decimal"}
         house_multiplier: {$ref: "#/components/schemas/Decimal"}
+        as_of: {type: string, format: date-time, description: "The cut-off of the account's opening"}
     Position:
       type: object
       additionalProperties: false
@@ -1163,6 +1164,7 @@ components:
         quantity: {type: integer, format: int64}
         side: {type: string, enum: [long, short], description: Signs an unsigned quantity}
         price: {$ref: "#/components/schemas/Decimal", description: The price at which a future is carried. Required for one}
+        as_of: {type: string, format: date-time, description: "The cut-off of the account's opening. Not in a statement"}
     Balance:
       type: object
       required: [account, amount]
@@ -1195,14 +1197,19 @@ components:
           description: Books are compared one by one if any row has that field, and are otherwise added up
           items: {$ref: "#/components/schemas/Position"}
         cash: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/Balance"}}
-        as_of: {type: string, format: date-time, description: The cut-off; by default now}
+        as_of: {type: string, format: date-time, description: "The cut-off. Required to book, and otherwise now by default"}
+        positions_only: {type: boolean, default: false, description: Lets an account with no balance be adjusted}
         operator: {$ref: "#/components/schemas/Name", description: Required to book}
         reason: {$ref: "#/components/schemas/Name", description: Required to book}
     Breaks:
       type: object
-      required: [as_of, breaks, token]
+      required: [as_of, breaks, held_back, token]
       properties:
         as_of: {type: string, format: date-time}
+        held_back:
+          type: array
+          description: The accounts whose breaks are not booked, as a later bust or correction may explain part of them
+          items: {$ref: "#/components/schemas/Name"}
         breaks:
           type: array
           items:

@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.shortfall.margin.Book;
 import org.shortfall.margin.Lot;
 import org.shortfall.margin.PastLot;
@@ -15,11 +16,14 @@ import org.shortfall.model.Quantity;
 /** What an instrument's splits owe, oldest first, and the changes to a partition's accounts that follow from it. */
 public record Payouts(int instrument, int currency, List<Payout> bySplit) {
 
-    /** Converts every lot of these instruments by its newest split. */
-    public static void split(Book book, Map<Integer, Payouts> byInstrument) {
+    /** Converts every lot of these instruments by its newest split, except in accounts that have the new shares. */
+    public static void split(Book book, Map<Integer, Payouts> byInstrument, IntPredicate hasNewShares) {
         BitSet instruments = new BitSet();
         byInstrument.keySet().forEach(instruments::set);
         for (Book.Holder holder : book.holders(instruments)) {
+            if (hasNewShares.test(holder.account())) {
+                continue;
+            }
             Lot lot = holder.lot();
             Payouts payouts = Objects.requireNonNull(byInstrument.get(lot.instrument()));
             BigDecimal after =

@@ -1,5 +1,6 @@
 package org.shortfall.ledger.actions;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -97,6 +98,15 @@ public record SplitHistory(List<Conversion> conversions, List<Quote> quotes) {
         long converted = price;
         for (Conversion conversion : since(eraAt(timeNs))) {
             converted = conversion.ratio().price(converted);
+        }
+        return converted;
+    }
+
+    /** What a quantity in the shares of an earlier time had become by this one. */
+    public BigDecimal quantityAt(long timeNs, BigDecimal quantity, long earlierNs) {
+        BigDecimal converted = quantity;
+        for (Conversion conversion : conversions.subList(eraAt(earlierNs), eraAt(timeNs))) {
+            converted = conversion.quantity(converted);
         }
         return converted;
     }

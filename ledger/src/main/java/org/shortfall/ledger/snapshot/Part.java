@@ -49,6 +49,8 @@ public enum Part {
     OPENING_CASH(83),
     DATED_POSTINGS(84),
     BOOKED_BREAKS(85),
+    OPENING_TIMES(86),
+    UNDATED_HOLDERS(87),
     /** Cash and positions. These come from the partitions, with the accounts in no particular order. */
     HOLDINGS(100),
     /** The state hash. */

@@ -29,6 +29,7 @@ final class Bookings {
     private final CutOffs cutOffs;
     private final DatedPostings postings;
     private final NewAccounts newAccounts;
+    private final UndatedOpenings undated;
     private final Trades trades;
     private final SuspectFills suspectFills;
     private final Repeats repeats;
@@ -45,6 +46,7 @@ final class Bookings {
         cutOffs = state.cutOffs;
         postings = state.postings;
         newAccounts = state.newAccounts;
+        undated = state.undated;
         trades = new Trades(state, effects);
         repeats = new Repeats(state);
         this.effects = effects;
@@ -247,6 +249,7 @@ final class Bookings {
             effects.cash(account, currency, cash.amount());
             postings.add(new Paid(account, currency, cash.amount(), timeOf(cash)));
             newAccounts.paid(account, currency, cash.amount());
+            undated.paid(account, timeOf(cash));
         } else {
             suspense.add(position, cash, need);
         }

@@ -1,13 +1,18 @@
 package org.shortfall.ledger.state;
 
 import java.util.Objects;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
 
-/** How far each account's past has been closed by statements. */
+/** How far each account's past has been closed by its opening and its statements. */
 public final class CutOffs implements Section {
+    /** How far a sender's clock may be from the shard's. */
+    static final long CLOCK_SKEW_NS = 2_000_000_000L;
+
     /**
      * The cut-offs of the latest statements for one account.
      *
@@ -19,6 +24,14 @@ public final class CutOffs implements Section {
      */
     public record Closed(long tradesNs, long cashNs, long changedAt, long run, int parts, boolean halfAdjusted) {
         public static final Closed NEVER = new Closed(0, 0, 0, 0, 0, false);
+
+        boolean coversTrade(long timeNs) {
+            return tradesNs != 0 && timeNs <= tradesNs;
+        }
+
+        boolean coversCash(long timeNs) {
+            return cashNs != 0 && timeNs <= cashNs;
+        }
 
         private void write(ByteWriter out) {
             out.varint(tradesNs)
@@ -37,22 +50,40 @@ public final class CutOffs implements Section {
     private final ByAccount<Closed> accounts = new ByAccount<>(Closed::write, this::restored);
     private long latestNs = Long.MIN_VALUE;
 
+    /** A copy of {@code accounts} that other threads may read, until the next change. */
+    private @Nullable ByAccount<Closed> frozen;
+
     Closed of(int account) {
         return Objects.requireNonNullElse(accounts.get(account), Closed.NEVER);
     }
 
     void set(int account, Closed closed) {
         accounts.put(account, closed);
+        frozen = null;
         latestNs = Math.max(latestNs, closed.tradesNs);
+    }
+
+    boolean coversAny(long timeNs) {
+        return timeNs <= latestNs;
+    }
+
+    /** Each account's cut-offs as they are now, for any thread. Nothing is copied if none reaches this time. */
+    IntFunction<Closed> reaching(long timeNs) {
+        if (!coversAny(timeNs)) {
+            return _ -> Closed.NEVER;
+        }
+        ByAccount<Closed> copy = frozen != null ? frozen : accounts.copy();
+        frozen = copy;
+        return account -> Objects.requireNonNullElse(copy.get(account), Closed.NEVER);
     }
 
     /** Whether a statement has accounted for a trade of this time. A live fill stops at the first comparison. */
     boolean coversTrade(int account, long timeNs) {
-        return timeNs <= latestNs && covers(of(account).tradesNs, timeNs);
+        return coversAny(timeNs) && of(account).coversTrade(timeNs);
     }
 
     boolean coversCash(int account, long timeNs) {
-        return covers(of(account).cashNs, timeNs);
+        return of(account).coversCash(timeNs);
     }
 
     /** The time of something that happens now and has none of its own. It is never put into a closed past. */
@@ -60,20 +91,16 @@ public final class CutOffs implements Section {
         return Math.max(shardNs, latestNs + 1);
     }
 
-    /** An opening position has no date, so it changes the past too, and any breaks found before it are void. */
+    /** An opening position changes the past too, and any breaks found before it are void. */
     void pastChanged(int account, long position) {
         Closed closed = accounts.get(account);
         if (closed != null) {
-            accounts.put(account, new Closed(closed.tradesNs, closed.cashNs, position, 0, 0, closed.halfAdjusted));
+            set(account, new Closed(closed.tradesNs, closed.cashNs, position, 0, 0, closed.halfAdjusted));
         }
     }
 
     public ByAccount<Closed> copy() {
         return accounts.copy();
-    }
-
-    private static boolean covers(long cutOffNs, long timeNs) {
-        return cutOffNs != 0 && timeNs <= cutOffNs;
     }
 
     private Closed restored(ByteReader in) {

@@ -6,12 +6,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.PaidDividends;
 import org.shortfall.ledger.actions.Quote;
 import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.actions.SplitHistory;
+import org.shortfall.ledger.state.CutOffs.Closed;
 import org.shortfall.ledger.state.Dividends.Entry;
 import org.shortfall.margin.Book;
 import org.shortfall.model.Dividend;
@@ -31,9 +33,9 @@ public final class DividendPayer {
 
     /** What one instrument's holders are paid, or give back. */
     private record Payment(PaidDividends terms, int currency, boolean reversed) {
-        BigDecimal on(BigDecimal quantity, long sharesOfNs, long heldSinceNs) {
+        BigDecimal on(Closed closed, BigDecimal quantity, long sharesOfNs, long heldSinceNs) {
             BigDecimal amount = terms.dividends().stream()
-                    .filter(dividend -> heldSinceNs >= dividend.exTimeNs())
+                    .filter(dividend -> heldSinceNs >= dividend.exTimeNs() && !closed.coversCash(dividend.exTimeNs()))
                     .map(dividend -> terms.worth(dividend, quantity, sharesOfNs))
                     .reduce(BigDecimal.ZERO, BigDecimal::add);
             return reversed ? amount.negate() : amount;
@@ -106,6 +108,7 @@ public final class DividendPayer {
         pay(payable, false);
         for (Entry entry : payable) {
             doubtIfTooLate(entry);
+            state.undated.paidDividend(entry.instrument(), entry.dividend().exTimeNs());
             dividends.markPaid(entry);
             lowerMark(entry, marks);
         }
@@ -136,23 +139,30 @@ public final class DividendPayer {
                         Collectors.toMap(Map.Entry::getKey, each -> payment(each.getKey(), each.getValue(), reversed)));
         BitSet paying = new BitSet();
         payments.keySet().forEach(paying::set);
-        effects.toHolders(book -> {
-            for (Book.Holder holder : book.holders(paying)) {
-                Payment payment =
-                        Objects.requireNonNull(payments.get(holder.lot().instrument()));
-                book.addCash(
-                        holder.account(),
-                        payment.currency,
-                        payment.on(holder.lot().quantity(), Long.MAX_VALUE, Long.MAX_VALUE));
-            }
-        });
         long firstNs = entries.stream()
                 .mapToLong(entry -> entry.dividend().exTimeNs())
                 .min()
                 .orElseThrow();
+        IntFunction<Closed> cutOffs = state.statements.cutOffsOver(firstNs);
+        effects.toHoldersById((book, ids) -> {
+            for (Book.Holder holder : book.holders(paying)) {
+                Payment payment =
+                        Objects.requireNonNull(payments.get(holder.lot().instrument()));
+                Closed closed = cutOffs.apply(ids.applyAsInt(holder.account()));
+                book.addCash(
+                        holder.account(),
+                        payment.currency,
+                        payment.on(closed, holder.lot().quantity(), Long.MAX_VALUE, Long.MAX_VALUE));
+            }
+        });
+
         for (RecentFills.Trade fill : state.recentFills.since(firstNs, paying)) {
             Payment payment = Objects.requireNonNull(payments.get(fill.instrument()));
-            BigDecimal amount = payment.on(Quantity.toBigDecimal(-fill.millionths()), fill.timeNs(), fill.timeNs());
+            BigDecimal amount = payment.on(
+                    cutOffs.apply(fill.account()),
+                    Quantity.toBigDecimal(-fill.millionths()),
+                    fill.timeNs(),
+                    fill.timeNs());
             effects.toAccount(fill.account(), (book, account) -> book.addCash(account, payment.currency, amount));
         }
     }

@@ -87,6 +87,14 @@ public final class Dividends implements Section {
         return timeNs < latestPaidNs;
     }
 
+    /** The latest ex time of those that the instrument has paid, or zero. */
+    long latestPaidNs(int instrument) {
+        List<Dividend> dividends = paidByInstrument.get(instrument);
+        return dividends == null
+                ? 0
+                : dividends.stream().mapToLong(Dividend::exTimeNs).max().orElse(0);
+    }
+
     PaidDividends paidOn(int instrument) {
         return new PaidDividends(
                 paidByInstrument.getOrDefault(instrument, List.of()),

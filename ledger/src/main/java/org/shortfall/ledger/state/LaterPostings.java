@@ -20,8 +20,12 @@ import org.shortfall.margin.Book;
 import org.shortfall.margin.Holdings;
 import org.shortfall.margin.Lot;
 import org.shortfall.margin.PastLot;
+import org.shortfall.margin.Terms;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Instrument;
 import org.shortfall.model.Method;
 import org.shortfall.model.Quantity;
+import org.shortfall.protocol.service.Inventory;
 
 /**
  * All that some accounts have had since a cut-off, which it can take back out of copies of them. Trades are netted as
@@ -40,6 +44,7 @@ public final class LaterPostings {
     private final Book net = new Book();
 
     private final Map<Integer, List<Traded>> inOldShares = new HashMap<>();
+    private final Map<Integer, List<Traded>> amendments = new HashMap<>();
     private boolean hasInstruments;
 
     public LaterPostings(
@@ -88,7 +93,12 @@ public final class LaterPostings {
         net.defineAccount(posting.account(), Method.RULES);
         switch (posting) {
             case Traded trade -> add(trade);
-            case Amended amended -> add(amended.trade());
+            case Amended amended -> {
+                add(amended.trade());
+                amendments
+                        .computeIfAbsent(amended.account(), _ -> new ArrayList<>())
+                        .add(amended.trade());
+            }
             case Paid paid -> net.addCash(paid.account(), paid.currency(), paid.amount());
         }
     }
@@ -115,6 +125,34 @@ public final class LaterPostings {
         } else {
             inOldShares.computeIfAbsent(trade.account(), _ -> new ArrayList<>()).add(trade);
         }
+    }
+
+    /** The account's later busts and corrections, as a statement that knew of them would count them. */
+    public List<Inventory.Amendment> amendmentsOf(int account, Names books) {
+        return amendments.getOrDefault(account, List.of()).stream()
+                .map(trade -> asOfTheCutOff(trade, books.name(trade.book())))
+                .toList();
+    }
+
+    private Inventory.Amendment asOfTheCutOff(Traded trade, String book) {
+        int instrument = names.survivor(trade.instrument());
+        Terms terms = market.listing(instrument).terms();
+        Adjustment adjustment = adjustmentOf(instrument);
+        BigDecimal traded = Quantity.toBigDecimal(trade.millionths());
+        BigDecimal quantity =
+                adjustment.splits() == null ? traded : adjustment.splits().quantityAt(cutOffNs, traded, trade.timeNs());
+        BigDecimal cash =
+                traded.multiply(terms.multiplier().toBigDecimal()).multiply(Decimals.toBigDecimal(-trade.price()));
+        PaidDividends paid = dividends.get(instrument);
+        if (paid != null) {
+            cash = cash.add(paid.onLot(traded, trade.timeNs())).subtract(paid.onLot(quantity, cutOffNs));
+        }
+        if (adjustment.settlement() != null && wasSettled(instrument)) {
+            cash = cash.add(adjustment.settlement().proceeds(quantity));
+            quantity = BigDecimal.ZERO;
+        }
+        String currency = terms.currency() == Terms.USD ? Instrument.BASE_CURRENCY : names.name(terms.currency());
+        return new Inventory.Amendment(book, names.name(instrument), quantity, currency, cash);
     }
 
     public boolean wasSettled(int instrument) {

@@ -24,6 +24,9 @@ final class OpeningCash {
             amounts.put(account, cash);
             state.newAccounts.defined(account, cash);
         }
+        if (cash.signum() != 0) {
+            state.undated.openedWithCash(account);
+        }
     }
 
     /**

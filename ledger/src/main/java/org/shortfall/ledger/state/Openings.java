@@ -7,6 +7,7 @@ import org.shortfall.model.Kind;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Quantity;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.Version;
 
 /** Opening positions. One that names something undefined is judged here, and any other by its account's book. */
@@ -41,6 +42,8 @@ public final class Openings {
             return Verdict.refused(
                     OpeningPosition.needsPrice(names.instruments().name(instrument)));
         }
+        long latestActionNs = trades.latestActionNs(instrument);
+        state.undated.openedWith(account, instrument, latestActionNs);
         Need need = need(account, instrument);
         if (need != null || (isStrict() && suspense.holdsFor(account))) {
             OpeningPosition opening = new OpeningPosition(
@@ -58,8 +61,11 @@ public final class Openings {
             suspense.supersede(opening);
         }
         changedPast(account);
-        if (state.adjustments.has(instrument) || isCarried(instrument)) {
-            ObjIntConsumer<Book> add = addition(state.progress.position(), book, instrument, millionths, price);
+        if (state.adjustments.has(instrument)
+                || isCarried(instrument)
+                || (cutOffNs(account) != 0 && latestActionNs != 0)) {
+            ObjIntConsumer<Book> add =
+                    addition(state.progress.position(), account, book, instrument, millionths, price);
             effects.judged(account, (target, id) -> {
                 Outcome outcome = target.judgeOpening(id, book, instrument, millionths);
                 if (outcome == Outcome.SAVED) {
@@ -95,7 +101,7 @@ public final class Openings {
             suspense.add(position, opening, need != null ? need : Need.instrument(instrument));
         } else {
             changedPast(account);
-            effects.toAccount(account, addition(position, book, instrument, millionths, opening.price()));
+            effects.toAccount(account, addition(position, account, book, instrument, millionths, opening.price()));
         }
     }
 
@@ -132,10 +138,10 @@ public final class Openings {
 
     /** A future is bought at the price at which it is carried, so it adds only its gain since. */
     private ObjIntConsumer<Book> addition(
-            long position, int book, int instrument, long millionths, @Nullable Long price) {
+            long position, int account, int book, int instrument, long millionths, @Nullable Long price) {
         boolean isCarried = price != null && isCarried(instrument);
         long cost = price != null && isCarried ? price : 0;
-        ObjIntConsumer<Book> trade = trades.atPosition(position, book, instrument, millionths, cost);
+        ObjIntConsumer<Book> trade = trades.opening(position, cutOffNs(account), book, instrument, millionths, cost);
         return (target, id) -> {
             if (target.markOpened(id, book, instrument, millionths)) {
                 trade.accept(target, id);
@@ -144,6 +150,12 @@ public final class Openings {
                 }
             }
         };
+    }
+
+    private long cutOffNs(int account) {
+        return state.versions.has(RuleChange.CUT_OFF_COVERS_ACTIONS)
+                ? state.cutOffs.of(account).tradesNs()
+                : 0;
     }
 
     private void changedPast(int account) {

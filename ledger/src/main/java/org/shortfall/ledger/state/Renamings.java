@@ -123,6 +123,7 @@ final class Renamings {
         });
         effects.toHolders(book -> moveLots(book, from, into));
         state.recentFills.replaceInstrument(from, into);
+        state.undated.merged(from, into);
         instruments.optionsOn(from).forEach(option -> instruments.define(option, instruments.given(option)));
         Quote latest = instruments.latestTick(from);
         if (latest.timeNs() != ListedInstrument.NEVER_TICKED) {

@@ -40,6 +40,7 @@ public final class Sections {
     public final NewAccounts newAccounts = new NewAccounts(this);
     final BookedBreaks bookedBreaks = new BookedBreaks(this);
     final OpeningCash openingCash = new OpeningCash(this);
+    public final UndatedOpenings undated = new UndatedOpenings(this);
     public final DatedPostings postings;
     final Openings openings;
     final Statements statements;
@@ -123,6 +124,8 @@ public final class Sections {
         sections.put(Part.OPENING_CASH, openingCash.amounts);
         sections.put(Part.DATED_POSTINGS, postings);
         sections.put(Part.BOOKED_BREAKS, bookedBreaks.lines);
+        sections.put(Part.OPENING_TIMES, undated.times);
+        sections.put(Part.UNDATED_HOLDERS, undated.holders);
         return sections;
     }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Adjustment;
@@ -15,6 +16,7 @@ import org.shortfall.ledger.actions.Ratio;
 import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.identity.Sight;
+import org.shortfall.ledger.state.CutOffs.Closed;
 import org.shortfall.margin.Terms;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
@@ -221,8 +223,11 @@ public final class Splits {
             convert(id, split);
             payouts.put(id, adjustments.payouts(id));
             state.met.add(Need.instrument(id));
+            state.undated.split(id, split.effectiveNs());
         });
-        effects.toHolders(book -> Payouts.split(book, payouts));
+        IntFunction<Closed> cutOffs = state.statements.cutOffsOver(split.effectiveNs());
+        effects.toHoldersById((book, ids) -> Payouts.split(
+                book, payouts, holder -> cutOffs.apply(ids.applyAsInt(holder)).coversTrade(split.effectiveNs())));
         early.forEach(trade -> book(trade, trade.millionths()));
         calendar.tookEffect(split);
     }

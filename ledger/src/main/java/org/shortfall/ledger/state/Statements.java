@@ -1,5 +1,6 @@
 package org.shortfall.ledger.state;
 
+import java.util.function.IntFunction;
 import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.state.CutOffs.Closed;
 import org.shortfall.model.CutOff;
@@ -7,6 +8,7 @@ import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.StatementAdjustment;
 import org.shortfall.model.StatementAdjustment.OfCash;
 import org.shortfall.model.StatementAdjustment.OfPosition;
@@ -18,11 +20,6 @@ import org.shortfall.model.Validator;
  * stay true until they are booked. The few things that can still change that past make the adjustment a conflict.
  */
 final class Statements {
-    /**
-     * How far a cut-off may be ahead of the shard's time, to allow for the sender's clock. A later one is not accepted,
-     * because live fills dated before it would go into suspense.
-     */
-    private static final long CLOCK_LEAD_NS = 2_000_000_000L;
 
     private static final Verdict OUTDATED =
             new Verdict(Outcome.CONFLICT, "the account has changed since it was compared: reconcile it again");
@@ -42,11 +39,19 @@ final class Statements {
 
     Verdict cutOff(CutOff cutOff) {
         long timeNs = cutOff.timeNs();
-        if (timeNs > state.calendar.bodyNs() + CLOCK_LEAD_NS) {
+        // Live fills that are dated before a cut-off in the future would go into suspense.
+        if (timeNs > state.calendar.bodyNs() + CutOffs.CLOCK_SKEW_NS) {
             return Verdict.refused("the cut-off " + Times.toInstant(timeNs) + " is in the future");
         }
         int account = state.names.accounts().intern(cutOff.account());
         Closed old = state.cutOffs.of(account);
+        long openedNs = old.tradesNs() != 0 ? old.tradesNs() : state.undated.loadedNs(account);
+        if (cutOff.opening() && openedNs != 0 && timeNs > openedNs && hasBegun(account)) {
+            return Verdict.refused(
+                    "account %s has positions from %s or earlier: use 'shortfall reconcile' for a later statement"
+                            .formatted(cutOff.account(), Times.toInstant(openedNs)));
+        }
+        state.undated.stated(account, cutOff);
         long cashNs = cutOff.withCash() ? Math.max(timeNs, old.cashNs()) : old.cashNs();
         if (timeNs <= old.tradesNs() && cashNs == old.cashNs()) {
             return Verdict.DUPLICATE;
@@ -57,6 +62,17 @@ final class Statements {
                 new Closed(
                         Math.max(timeNs, old.tradesNs()), cashNs, state.progress.position(), 0, 0, old.halfAdjusted()));
         return Verdict.SAVED;
+    }
+
+    /** For a split or a dividend of this time: the cut-offs that may cover it. Any thread may ask the result. */
+    IntFunction<Closed> cutOffsOver(long timeNs) {
+        return state.versions.has(RuleChange.CUT_OFF_COVERS_ACTIONS)
+                ? state.cutOffs.reaching(timeNs)
+                : _ -> Closed.NEVER;
+    }
+
+    private boolean hasBegun(int account) {
+        return state.accounts.isDefined(account) && !state.newAccounts.contains(account);
     }
 
     Verdict adjust(StatementAdjustment adjustment) {
@@ -97,6 +113,9 @@ final class Statements {
             state.doubts.end(account, HALF_ADJUSTED.cause(), HALF_ADJUSTED.input());
             state.loads.end(account);
             state.newAccounts.stopWaiting(account);
+            if (closed.cashNs() == adjustment.cutOffNs()) {
+                state.undated.endDoubt(account);
+            }
         } else {
             state.doubts.raise(account, HALF_ADJUSTED);
         }

@@ -1,6 +1,7 @@
 package org.shortfall.ledger.state;
 
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.function.ObjIntConsumer;
 import org.shortfall.ledger.actions.Adjustment;
 import org.shortfall.ledger.actions.PaidDividends;
@@ -23,6 +24,7 @@ final class Trades {
     private final RecentFills recentFills;
     private final DatedPostings postings;
     private final NewAccounts newAccounts;
+    private final UndatedOpenings undated;
     private final Effects effects;
 
     Trades(Sections state, Effects effects) {
@@ -34,6 +36,7 @@ final class Trades {
         recentFills = state.recentFills;
         postings = state.postings;
         newAccounts = state.newAccounts;
+        undated = state.undated;
         this.effects = effects;
     }
 
@@ -52,6 +55,7 @@ final class Trades {
         recentFills.add(account, book, instrument, millionths, price, timeNs, calendar.nowNs());
         postings.traded(account, book, instrument, millionths, price, timeNs);
         newAccounts.stopWaiting(account);
+        undated.traded(account, timeNs);
         if (!adjustments.has(instrument) && !dividends.anyPaidAfter(timeNs)) {
             effects.trade(account, book, instrument, millionths, price);
             return;
@@ -86,17 +90,36 @@ final class Trades {
                 new Amended(new Traded(account, book, instrument, millionths, price, timeNs), postings.presentNs()));
     }
 
-    /** The change that books an opening position. It has no time, so it is in the shares of its journal position. */
-    ObjIntConsumer<Book> atPosition(long position, int book, int instrument, long millionths, long price) {
+    /** The time of the instrument's latest split or dividend so far, or zero. */
+    long latestActionNs(int instrument) {
+        SplitHistory history =
+                adjustments.has(instrument) ? adjustments.of(instrument).splits() : null;
+        return Math.max(
+                history == null ? 0 : history.conversions().getLast().effectiveNs(),
+                dividends.latestPaidNs(instrument));
+    }
+
+    /**
+     * The change that books an opening position, with the splits and dividends since its cut-off.
+     *
+     * @param cutOffNs zero if it has none, and is then in the shares of its journal position
+     */
+    ObjIntConsumer<Book> opening(long position, long cutOffNs, int book, int instrument, long millionths, long price) {
         SplitHistory history = adjustments.of(instrument).splits();
         Settlement settlement = adjustments.of(instrument).settlement();
         Payouts payouts = adjustments.payouts(instrument);
-        int era = history == null ? 0 : history.eraAtPosition(position);
+        PaidDividends paid = dividends.paidOn(instrument);
+        int era = history == null ? 0 : cutOffNs == 0 ? history.eraAtPosition(position) : history.eraAt(cutOffNs);
         return (target, id) -> {
+            List<BigDecimal> byEra = List.of(Quantity.toBigDecimal(millionths));
             if (era == payouts.bySplit().size()) {
                 target.fill(id, book, instrument, millionths, price);
             } else {
-                payouts.trade(target, id, book, era, millionths, price);
+                byEra = payouts.trade(target, id, book, era, millionths, price);
+            }
+            BigDecimal owed = cutOffNs == 0 ? BigDecimal.ZERO : paid.onTrade(byEra, cutOffNs);
+            if (owed.signum() != 0) {
+                target.addCash(id, payouts.currency(), owed);
             }
             if (settlement != null) {
                 settlement.close(target, id, book);

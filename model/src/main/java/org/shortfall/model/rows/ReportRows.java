@@ -1,6 +1,7 @@
 package org.shortfall.model.rows;
 
 import java.time.LocalDate;
+import java.time.ZoneOffset;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionBust;
 import org.shortfall.model.ExecutionCorrection;
@@ -10,19 +11,24 @@ import org.shortfall.model.FillBust;
 import org.shortfall.model.FillCorrection;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Side;
+import org.shortfall.model.Times;
 
 /** Turns rows into fills with text identities, busts and corrections. */
 final class ReportRows {
     private ReportRows() {}
 
     static Execution execution(Fields row) {
+        ExecutionId id = id(row);
+        long timeNs = row.has("time")
+                ? row.timeNsOrNow("time")
+                : Times.ofReportNs(id.tradeDate(), ZoneOffset.UTC, row.nowNs());
         return new Execution(
-                id(row),
+                id,
                 row.name("book", ""),
                 row.name("instrument"),
                 row.quantity("quantity").abs(),
                 row.price("price"),
-                row.timeNsOrNow("time"));
+                timeNs);
     }
 
     static ExecutionBust executionBust(Fields row) {

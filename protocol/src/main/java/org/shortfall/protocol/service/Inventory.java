@@ -49,10 +49,19 @@ public record Inventory(
      * One account.
      *
      * @param cutOffNs that of the account's latest statement, or zero
-     * @param halfLoaded a load or an adjustment of the account has begun and not ended
+     * @param halfLoaded the account has a doubt about its opening or its adjustments, which a statement would end
+     * @param amendments those that were taken out, as they came after the cut-off
      */
     @SuppressWarnings("ArrayRecordComponent")
-    public record Packed(String account, long cutOffNs, boolean halfLoaded, byte[] bytes) {}
+    public record Packed(String account, long cutOffNs, boolean halfLoaded, List<Amendment> amendments, byte[] bytes) {}
+
+    /**
+     * What a bust or correction of a trade from before the cut-off added to an account.
+     *
+     * @param quantity in the shares of the cut-off
+     * @param cash for a future it is the whole notional
+     */
+    public record Amendment(String book, String instrument, BigDecimal quantity, String currency, BigDecimal cash) {}
 
     /** Packs one account after another. */
     public static final class Packer {

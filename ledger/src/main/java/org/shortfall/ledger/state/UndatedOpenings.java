@@ -1,0 +1,162 @@
+package org.shortfall.ledger.state;
+
+import java.util.Objects;
+import org.shortfall.model.CutOff;
+import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
+import org.shortfall.protocol.ByteReader;
+import org.shortfall.protocol.ByteWriter;
+
+/**
+ * Openings that came with no cut-off. An input that is dated before such an opening was loaded may or may not be in it,
+ * so the input is booked, and the account is flagged once.
+ */
+public final class UndatedOpenings {
+    private static final Reason DOUBT = Reason.of(Reason.Cause.UNDATED_OPENING);
+
+    /**
+     * What is known of when an account opened. Each time is zero if there is none.
+     *
+     * @param loadedNs when its latest opening cash or position came without a cut-off
+     * @param statedNs when a cut-off was last sent for it
+     * @param doubtedFromNs the time of the earliest input that may count twice. A dismissal leaves it
+     */
+    public record Known(long loadedNs, long statedNs, long doubtedFromNs) {
+        private static final Known NOTHING = new Known(0, 0, 0);
+
+        public boolean isDoubted() {
+            return doubtedFromNs != 0;
+        }
+
+        private void write(ByteWriter out) {
+            out.varint(loadedNs).varint(statedNs).varint(doubtedFromNs);
+        }
+    }
+
+    public final ByAccount<Known> times = new ByAccount<>(Known::write, this::restored);
+
+    /** Who opened each instrument with no cut-off. Splits and dividends name no account, and this finds them. */
+    final AccountSets holders = new AccountSets();
+
+    private final Sections state;
+    private long latestLoadNs;
+
+    UndatedOpenings(Sections state) {
+        this.state = state;
+    }
+
+    /** Zero if none of the account's opening came without a cut-off. */
+    long loadedNs(int account) {
+        return of(account).loadedNs;
+    }
+
+    void openedWithCash(int account) {
+        if (isInForce() && state.cutOffs.of(account).cashNs() == 0) {
+            loaded(account);
+        }
+    }
+
+    /** @param latestActionNs the time of the instrument's latest split or dividend so far */
+    void openedWith(int account, int instrument, long latestActionNs) {
+        if (!isInForce()) {
+            return;
+        }
+        long cutOffNs = state.cutOffs.of(account).tradesNs();
+        if (cutOffNs == 0) {
+            loaded(account);
+            holders.add(instrument, account);
+        } else if (latestActionNs > Math.max(cutOffNs, of(account).statedNs)) {
+            // The cut-off was sent before that action and this row after it, so the row may be from a later file.
+            doubt(account, cutOffNs);
+        }
+    }
+
+    /** Follows each booked trade. A live fill stops at the first comparison. */
+    void traded(int account, long timeNs) {
+        if (timeNs < latestLoadNs && state.cutOffs.of(account).tradesNs() == 0) {
+            doubtIfEarlier(account, timeNs);
+        }
+    }
+
+    void paid(int account, long timeNs) {
+        if (state.cutOffs.of(account).cashNs() == 0) {
+            doubtIfEarlier(account, timeNs);
+        }
+    }
+
+    void split(int instrument, long effectiveNs) {
+        if (effectiveNs < latestLoadNs) {
+            holders.forEach(instrument, account -> traded(account, effectiveNs));
+        }
+    }
+
+    void paidDividend(int instrument, long exTimeNs) {
+        if (exTimeNs < latestLoadNs) {
+            holders.forEach(instrument, account -> paid(account, exTimeNs));
+        }
+    }
+
+    void merged(int from, int into) {
+        holders.forEach(from, account -> holders.add(into, account));
+    }
+
+    /** A cut-off ends the doubt only if every input in doubt is later. Any other has been booked twice. */
+    void stated(int account, CutOff cutOff) {
+        if (isInForce()) {
+            Known old = of(account);
+            times.put(account, new Known(old.loadedNs, state.progress.timeNs(), old.doubtedFromNs));
+            if (cutOff.withCash() && cutOff.timeNs() < old.doubtedFromNs) {
+                endDoubt(account);
+            }
+        }
+    }
+
+    void endDoubt(int account) {
+        Known old = of(account);
+        if (old.isDoubted()) {
+            times.put(account, new Known(old.loadedNs, old.statedNs, 0));
+            state.doubts.end(account, DOUBT.cause(), DOUBT.input());
+        }
+    }
+
+    private void loaded(int account) {
+        Known old = of(account);
+        long nowNs = state.progress.timeNs();
+        if (nowNs > old.loadedNs) {
+            times.put(account, new Known(nowNs, old.statedNs, old.doubtedFromNs));
+            latestLoadNs = Math.max(latestLoadNs, nowNs);
+        }
+    }
+
+    /** The sender's clock may be behind the shard's, and a live fill just after the load must raise no doubt. */
+    private void doubtIfEarlier(int account, long timeNs) {
+        long loadedNs = loadedNs(account);
+        if (loadedNs != 0 && timeNs < loadedNs - CutOffs.CLOCK_SKEW_NS && state.accounts.isDefined(account)) {
+            doubt(account, Math.max(1, timeNs));
+        }
+    }
+
+    private void doubt(int account, long timeNs) {
+        Known old = of(account);
+        if (!old.isDoubted()) {
+            state.doubts.raise(account, DOUBT);
+        }
+        if (!old.isDoubted() || timeNs < old.doubtedFromNs) {
+            times.put(account, new Known(old.loadedNs, old.statedNs, timeNs));
+        }
+    }
+
+    private Known of(int account) {
+        return Objects.requireNonNullElse(times.get(account), Known.NOTHING);
+    }
+
+    private boolean isInForce() {
+        return state.versions.has(RuleChange.UNDATED_OPENINGS);
+    }
+
+    private Known restored(ByteReader in) {
+        Known known = new Known(in.varint(), in.varint(), in.varint());
+        latestLoadNs = Math.max(latestLoadNs, known.loadedNs);
+        return known;
+    }
+}

@@ -1,0 +1,245 @@
+package org.shortfall.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.ledger.Desk.SECOND;
+import static org.shortfall.ledger.Inputs.account;
+import static org.shortfall.ledger.Inputs.stock;
+import static org.shortfall.model.Decimals.ONE;
+import static org.shortfall.model.Outcome.SAVED;
+import static org.shortfall.model.Reason.Cause.UNDATED_OPENING;
+
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.shortfall.model.CashMovement;
+import org.shortfall.model.CutOff;
+import org.shortfall.model.Delivery;
+import org.shortfall.model.Dismissal;
+import org.shortfall.model.Dividend;
+import org.shortfall.model.Fill;
+import org.shortfall.model.Input;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.Kind;
+import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.Quantity;
+import org.shortfall.model.Reason;
+import org.shortfall.model.Split;
+import org.shortfall.model.StatementAdjustment;
+import org.shortfall.model.StatementAdjustment.OfPosition;
+import org.shortfall.model.Tick;
+import org.shortfall.model.Version;
+
+/** What an opening or a statement includes is never booked again. Every account here is loaded at 200 s. */
+class CutOffTest {
+    private static final long EARLIER_NS = 50 * SECOND;
+    private static final long CUT_OFF_NS = 100 * SECOND;
+    private static final long LATER_NS = 150 * SECOND;
+
+    private Desk desk = newDesk(Version.CURRENT);
+
+    private static Desk newDesk(Version version) {
+        Desk desk = new Desk(
+                version, stock("X", 60), stock("Y", 60), Instrument.option("X-C", Kind.CALL, 6 * ONE, "X", 60 * ONE));
+        desk.rig.apply(new Tick("X", 60 * ONE, SECOND), new Tick("X-C", 6 * ONE, SECOND));
+        desk.clock(200);
+        return desk;
+    }
+
+    static Stream<Input> earlierInputs() {
+        return Stream.of(
+                new Fill("s", 1, "A", "", "X", -50, 60 * ONE, EARLIER_NS),
+                new CashMovement("s", 1, "A", BigDecimal.TEN, "USD", EARLIER_NS),
+                Delivery.exercise("s", 1, "A", "", "X-C", Quantity.of(1), EARLIER_NS),
+                new Dividend("s", 1, "X", ONE, EARLIER_NS),
+                split(EARLIER_NS));
+    }
+
+    @ParameterizedTest
+    @MethodSource("earlierInputs")
+    void anInputUpToTheCutOffIsNotBookedAgain(Input earlier) {
+        // These have neighbouring ids, so an id of one worker's that is taken for the shard's would show.
+        open("B", 10 * SECOND);
+        open("C", 10 * SECOND);
+        open("A", CUT_OFF_NS);
+        desk.restart();
+
+        assertThat(desk.send(earlier)).isEqualTo(SAVED);
+        assertThat(desk.quantity("A", "X")).isEqualTo(100);
+        assertThat(desk.quantity("A", "X-C")).isEqualTo(2);
+        assertThat(desk.cash("A")).isEqualByComparingTo("1000");
+        assertThat(desk.quantity("C", "X")).isEqualTo(earlier instanceof Split ? 200 : 100);
+        assertThat(desk.cash("B")).isEqualByComparingTo(earlier instanceof Dividend ? "1100" : "1000");
+    }
+
+    @ParameterizedTest
+    @MethodSource("earlierInputs")
+    void withNoCutOffItIsBookedAndFlagsOnlyThatAccount(Input earlier) {
+        open("DATED", CUT_OFF_NS);
+        desk.rig.apply(account("OTHER", 1000), new OpeningPosition("OTHER", "", "Y", 100));
+        open("A", 0);
+        desk.restart();
+
+        desk.send(earlier);
+        desk.restart();
+        assertThat(desk.cash("A").intValue() != 1000 || desk.quantity("A", "X") != 100)
+                .isTrue();
+        assertThat(causes("A")).containsExactly(UNDATED_OPENING);
+        assertThat(causes("DATED")).isEmpty();
+        assertThat(causes("OTHER")).isEmpty();
+    }
+
+    static IntStream seeds() {
+        return IntStream.range(0, 20);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void anOpeningTakesWhatFollowsItsCutOffInAnyOrder(int seed) {
+        List<Runnable> steps = new ArrayList<>(List.of(
+                () -> open("A", CUT_OFF_NS),
+                () -> desk.send(split(LATER_NS)),
+                () -> desk.send(new Dividend("s", 2, "X", ONE, LATER_NS + SECOND)),
+                () -> desk.send(new Dividend("s", 3, "Y", ONE, EARLIER_NS)),
+                () -> desk.send(new Dividend("s", 4, "Y", 3 * ONE, LATER_NS))));
+        Collections.shuffle(steps, new Random(seed));
+        steps.forEach(Runnable::run);
+        desk.send(new OpeningPosition("A", "", "Y", -10));
+
+        assertThat(desk.quantity("A", "X")).isEqualTo(200);
+        assertThat(desk.quantity("A", "X-C")).isEqualTo(4);
+        assertThat(desk.cash("A")).isEqualByComparingTo("1170");
+        assertThat(causes("A")).isEmpty();
+    }
+
+    @Test
+    void aRowThatComesAfterASplitWithNoCutOffOfItsOwnIsFlagged() {
+        open("A", CUT_OFF_NS);
+        desk.send(split(300 * SECOND));
+        desk.clock(400);
+
+        desk.send(new OpeningPosition("A", "more", "X", 10));
+        assertThat(causes("A")).containsExactly(UNDATED_OPENING);
+    }
+
+    @Test
+    void aSplitThatAStatementHadFirstIsNotAppliedAgain() {
+        open("A", 10 * SECOND);
+        reconcile(true, new OfPosition("", "X", Quantity.of(100), 0));
+        desk.fill("A", "X", 7, "30", 150);
+
+        desk.send(split(EARLIER_NS));
+        assertThat(desk.quantity("A", "X")).isEqualTo(207);
+    }
+
+    @Test
+    void aStatementOfPositionsOnlyLacksTheDividend() {
+        open("A", 10 * SECOND);
+        reconcile(false);
+
+        desk.send(new Dividend("s", 1, "X", ONE, EARLIER_NS));
+        assertThat(desk.cash("A")).isEqualByComparingTo("1100");
+    }
+
+    @Test
+    void anAccountWithCashAloneIsFlaggedAndOneWithNothingIsNot() {
+        desk.rig.apply(account("A", 1000), account("EMPTY", 0), account("LIVE", 1000));
+        desk.fill("A", "X", 1, "60", 50);
+        desk.fill("EMPTY", "X", 1, "60", 50);
+        desk.fill("LIVE", "X", 1, "60", 199);
+
+        assertThat(causes("A")).containsExactly(UNDATED_OPENING);
+        assertThat(causes("EMPTY")).isEmpty();
+        assertThat(causes("LIVE")).isEmpty();
+    }
+
+    @Test
+    void aCutOffEndsTheFlagOnlyIfNothingWasBookedTwice() {
+        open("A", 0);
+        open("TWICE", 0);
+        desk.fill("A", "X", 1, "60", 150);
+        desk.fill("TWICE", "X", 1, "60", 150);
+        desk.fill("TWICE", "X", 1, "60", 50);
+        desk.restart();
+
+        desk.rig.apply(CutOff.ofOpening("A", CUT_OFF_NS), CutOff.ofOpening("TWICE", CUT_OFF_NS));
+        assertThat(causes("A")).isEmpty();
+        assertThat(causes("TWICE")).containsExactly(UNDATED_OPENING);
+    }
+
+    @Test
+    void aStatementEndsTheFlagOnlyWithItsCash() {
+        open("A", 0);
+        desk.fill("A", "X", 1, "60", 50);
+
+        reconcile(false);
+        assertThat(causes("A")).containsExactly(UNDATED_OPENING);
+        reconcile(true);
+        assertThat(causes("A")).isEmpty();
+    }
+
+    @Test
+    void aDismissedFlagStaysAway() {
+        open("A", 0);
+        desk.fill("A", "X", 1, "60", 150);
+        desk.send(new Dismissal("A", position(), "ann", "the file was last night's"));
+
+        desk.fill("A", "X", 1, "60", 140);
+        assertThat(causes("A")).isEmpty();
+    }
+
+    @Test
+    void aLaterFileOfPositionsDoesNotMoveTheCutOff() {
+        open("A", CUT_OFF_NS);
+        assertThat(desk.refusal(CutOff.ofOpening("A", LATER_NS))).contains("reconcile");
+
+        desk.send(split(LATER_NS));
+        assertThat(desk.quantity("A", "X")).isEqualTo(200);
+    }
+
+    @Test
+    void versionTwoBooksAnEarlierSplitAndFlagsNothing() {
+        desk = newDesk(Version.V2);
+        open("A", CUT_OFF_NS);
+        open("UNDATED", 0);
+
+        desk.send(split(EARLIER_NS));
+        assertThat(desk.quantity("A", "X")).isEqualTo(200);
+        assertThat(causes("UNDATED")).isEmpty();
+    }
+
+    private void open(String account, long cutOffNs) {
+        if (cutOffNs != 0) {
+            assertThat(desk.send(CutOff.ofOpening(account, cutOffNs))).isEqualTo(SAVED);
+        }
+        desk.rig.apply(
+                account(account, 1000),
+                new OpeningPosition(account, "", "X", 100),
+                new OpeningPosition(account, "", "X-C", 2));
+    }
+
+    private void reconcile(boolean withCash, OfPosition... lines) {
+        desk.send(new CutOff("A", CUT_OFF_NS, withCash));
+        assertThat(desk.send(new StatementAdjustment(
+                        "A", CUT_OFF_NS, position(), position(), 0, true, List.of(lines), List.of(), "ann", "Monday")))
+                .isEqualTo(SAVED);
+    }
+
+    private static Split split(long effectiveNs) {
+        return new Split("s", 1, "X", 2, 1, effectiveNs, 200 * SECOND);
+    }
+
+    private long position() {
+        return desk.rig.ledger.applied().position();
+    }
+
+    private List<Reason.Cause> causes(String account) {
+        return desk.rig.margin(account).reasons().stream().map(Reason::cause).toList();
+    }
+}
