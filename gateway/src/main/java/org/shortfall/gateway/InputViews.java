@@ -12,6 +12,7 @@ import org.shortfall.model.RiskTerms;
 import org.shortfall.model.Scenarios;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Times;
+import org.shortfall.model.Version;
 import org.shortfall.model.rows.RowKind;
 
 /** Inputs that hold scaled prices or times, with the fields that they are sent with. */
@@ -80,7 +81,7 @@ final class InputViews {
         fields.put("move_down", Decimals.format(rates.moveDown()));
         fields.put("move_up", Decimals.format(rates.moveUp()));
         fields.put("addon_rate", Decimals.format(rates.addonRate()));
-        fields.put("max_move", Decimals.format(rates.maxMove()));
+        fields.put("max_move", Decimals.format(rates.maxMove(terms.kind(), Version.CURRENT)));
         fields.put("currency", terms.currency());
         fields.put("feed", terms.feed());
         RiskTerms risk = terms.risk();

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.shortfall.ledger.state.Carriage;
 import org.shortfall.margin.RiskVector;
 import org.shortfall.model.CloseSource;
+import org.shortfall.model.Dismissal;
 import org.shortfall.model.Expiry;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
@@ -117,6 +118,10 @@ class CarriageTest {
         first.send(Split.now("ops", 1, "X", 4, 1, 10 * SECOND));
         first.fill("A", "X", 400, "25", 11);
         second.fill("A", "X", 400, "25", 11);
+        // Without the split, the fill is at a quarter of the mark.
+        TaggedValuation flagged = second.rig.read("A");
+        assertThat(flagged.margin().reasons()).map(Reason::cause).containsExactly(Reason.Cause.SUSPECT_FILL);
+        second.send(new Dismissal("A", flagged.tag().position(), "kim", "a split is missing"));
 
         assertThat(decide(rate(50), Split.now("ops", 1, "X", 4, 1, 99 * SECOND)).outcomes())
                 .containsOnly(Outcome.DUPLICATE);

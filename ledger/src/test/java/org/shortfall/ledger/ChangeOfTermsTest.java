@@ -42,7 +42,7 @@ class ChangeOfTermsTest {
         assertThat(desk.equity("A")).isEqualByComparingTo("79500");
         assertThat(desk.rig.margin("A").requirement()).isEqualByComparingTo("9750");
         assertThat(given("SONY").feed()).isEqualTo("tokyo");
-        assertThat(given("SONY").rates().maxMove()).isEqualTo(Desk.price("0.3"));
+        assertThat(given("SONY").rates().ownMaxMove()).isEqualTo(Desk.price("0.3"));
     }
 
     @Test

@@ -84,7 +84,15 @@ public final class PlainShard {
 
         @Override
         public List<Reason> doubts(int id) {
-            return suspicions.ofInstrument(INSTRUMENTS.get(id));
+            Long tooHigh = vectors.aboveCeiling.get(id);
+            return tooHigh == null
+                    ? suspicions.ofInstrument(INSTRUMENTS.get(id))
+                    : List.of(new Reason(
+                            Reason.Cause.SUSPECT_MARK,
+                            INSTRUMENTS.get(id),
+                            "",
+                            "",
+                            PlainSuspicions.aboveCeiling(tooHigh)));
         }
     };
 
@@ -237,7 +245,14 @@ public final class PlainShard {
                     traded.add(holdingOf(f));
                 }
                 cashAlone.remove(f.account());
-                suspicions.booked(f, listing(id).terms().kind(), listing(id).mark());
+                Instrument terms = instruments.get(f.instrument());
+                int judgedBy = terms.kind().isOption() ? listing(id).terms().underlying() : id;
+                suspicions.booked(
+                        f.account(),
+                        f.id().toString(),
+                        terms,
+                        f.price(),
+                        listing(judgedBy).mark());
                 accounts.compute(
                         f.account(),
                         (_, held) -> held.withFill(0, id, listing(id).terms(), f.exactQuantity(), f.price()));

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.shortfall.model.Decimals;
-import org.shortfall.model.Fill;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Reason;
@@ -34,21 +33,30 @@ final class PlainSuspicions {
         }
     }
 
-    void booked(Fill fill, Kind kind, long mark) {
-        long trusted = jumpedTo.containsKey(fill.instrument()) ? references.get(fill.instrument()) : mark;
+    static long ceiling(Kind kind, long strike, long underlyingMark) {
+        return kind == Kind.PUT ? strike : underlyingMark == 0 ? Long.MAX_VALUE : underlyingMark;
+    }
+
+    /** For an option, {@code mark} is its underlying's. */
+    void booked(String account, String input, Instrument terms, long price, long mark) {
+        Kind kind = terms.kind();
+        String judgedBy = kind.isOption() ? terms.underlying() : terms.instrument();
+        long trusted = jumpedTo.containsKey(judgedBy) ? references.get(judgedBy) : mark;
         boolean believed = Stream.of(mark, trusted)
-                .anyMatch(other -> isTenfoldAtMost(other, fill.price())
-                        || (kind == Kind.FUTURE && Math.abs(other - fill.price()) <= SMALL_MOVE_OF_OIL));
-        if (!kind.isOption() && !believed) {
-            String detail = "at " + Decimals.format(fill.price()) + " with the mark at " + Decimals.format(mark);
-            ofFills.computeIfAbsent(fill.account(), _ -> new ArrayList<>())
-                    .add(new Reason(
-                            Reason.Cause.SUSPECT_FILL,
-                            fill.instrument(),
-                            "",
-                            fill.id().toString(),
-                            detail));
+                .anyMatch(other -> kind.isOption()
+                        ? price <= ceiling(kind, terms.strike(), other)
+                        : isAtMostTimes(2, other, price) || isSmallMove(kind, other, price));
+        if (!believed) {
+            String detail = kind.isOption()
+                    ? aboveCeiling(price)
+                    : "at " + Decimals.format(price) + " with the mark at " + Decimals.format(mark);
+            ofFills.computeIfAbsent(account, _ -> new ArrayList<>())
+                    .add(new Reason(Reason.Cause.SUSPECT_FILL, terms.instrument(), "", input, detail));
         }
+    }
+
+    static String aboveCeiling(long price) {
+        return Decimals.format(price) + " is more than the option could ever pay";
     }
 
     Stream<Reason> ofAccount(String account) {
@@ -64,14 +72,18 @@ final class PlainSuspicions {
     }
 
     private static boolean isNear(Kind kind, long reference, long mark) {
-        long move = Math.abs(mark - reference);
-        return 2 * move <= Math.abs(reference)
-                || (kind == Kind.FUTURE && move <= SMALL_MOVE_OF_OIL)
-                || (kind == Kind.STOCK && move <= ONE / 10 && (reference == 0 || isTenfoldAtMost(reference, mark)));
+        int percent = kind == Kind.STOCK ? 40 : kind == Kind.FX ? 15 : 30;
+        return 100 * Math.abs(mark - reference) <= percent * Math.abs(reference) || isSmallMove(kind, reference, mark);
     }
 
-    private static boolean isTenfoldAtMost(long one, long other) {
+    private static boolean isSmallMove(Kind kind, long from, long to) {
+        long move = Math.abs(to - from);
+        return (kind == Kind.FUTURE && move <= SMALL_MOVE_OF_OIL)
+                || (kind == Kind.STOCK && move <= ONE / 10 && (from == 0 || isAtMostTimes(10, from, to)));
+    }
+
+    private static boolean isAtMostTimes(int times, long one, long other) {
         return Long.signum(one) == Long.signum(other)
-                && Math.max(Math.abs(one), Math.abs(other)) <= 10 * Math.min(Math.abs(one), Math.abs(other));
+                && Math.max(Math.abs(one), Math.abs(other)) <= times * Math.min(Math.abs(one), Math.abs(other));
     }
 }

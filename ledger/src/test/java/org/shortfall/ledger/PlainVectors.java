@@ -22,6 +22,9 @@ final class PlainVectors {
     /** What each instrument's mark must go on satisfying, or else what depends on it is priced again. */
     private final Map<Integer, List<LongPredicate>> conditions = new HashMap<>();
 
+    /** The marks at which options were priced above the most that they could pay. */
+    final Map<Integer, Long> aboveCeiling = new HashMap<>();
+
     RiskVector of(int option) {
         return vectors.get(option);
     }
@@ -67,6 +70,9 @@ final class PlainVectors {
         boolean stands = given != null && given.standsAt(at.underlyingMark());
         vectors.put(option, stands ? given : new RiskVector.Modelled(at));
         require(underlying, mark -> given == null || given.standsAt(mark) == stands);
+        long ceiling = PlainSuspicions.ceiling(at.option().kind(), at.option().strike(), at.underlyingMark());
+        aboveCeiling.compute(option, (_, _) -> at.mark() > ceiling ? at.mark() : null);
+        require(option, mark -> (mark > ceiling) == (at.mark() > ceiling));
         if (!stands) {
             require(underlying, mark -> Math.abs(mark - at.underlyingMark()) <= at.underlyingBand());
             require(option, mark -> Math.abs(mark - at.mark()) <= at.markBand());

@@ -52,10 +52,17 @@ class SuspectPricesTest {
 
     @ParameterizedTest
     @CsvSource({
-        "STOCK, 100, 150, false",
-        "STOCK, 100, 150.00000001, true",
-        "STOCK, 100, 50, false",
-        "STOCK, 100, 49.99, true",
+        "STOCK, 100, 140, false",
+        "STOCK, 100, 140.00000001, true",
+        "STOCK, 100, 60, false",
+        "STOCK, 100, 59.99, true",
+        "STOCK, 100, 50.20, true",
+        "BOND, 98, 68.6, false",
+        "BOND, 98, 68.5, true",
+        "FUTURE, 5000, 3500, false",
+        "FUTURE, 5000, 3499, true",
+        "FX, 1.25, 1.0625, false",
+        "FX, 1.25, 1.06, true",
         "STOCK, 60, 0, true",
         "STOCK, 500000, 150, true",
         "BOND, 98.5, 9850, true",
@@ -69,7 +76,7 @@ class SuspectPricesTest {
         "FX, 0.0067, 0.007, false",
         "FUTURE, 0.5, -1.5, false",
         "FUTURE, 18, -37.63, true",
-        "FUTURE, -30, -40, false",
+        "FUTURE, -30, -39, false",
         "FUTURE, -30, 30, true"
     })
     void aMarkIsJudgedByItsKind(Kind kind, String opening, String mark, boolean suspect) {
@@ -98,16 +105,17 @@ class SuspectPricesTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void quickStepsAddUpAndSlowOnesDoNot(boolean inEpoch) {
-        for (int step = 1; step <= 5; step++) {
-            mark(Double.toString(100.0 / (1 << step)), 61L * step, inEpoch);
+        List<String> steps = List.of("60", "36", "21.6", "13", "8");
+        for (int step = 1; step <= steps.size(); step++) {
+            mark(steps.get(step - 1), 61L * step, inEpoch);
             assertThat(causes("A")).isEmpty();
         }
-        mark("2", 420, inEpoch);
+        mark("5", 420, inEpoch);
         assertThat(causes("A")).isEmpty();
-        mark("1.4", 449, inEpoch);
+        mark("4.5", 449, inEpoch);
         assertThat(desk.rig.margin("A").reasons())
                 .singleElement()
-                .matches(it -> it.detail().equals("from 3.125 to 1.4"));
+                .matches(it -> it.detail().equals("from 8 to 4.5"));
     }
 
     @ParameterizedTest
@@ -125,7 +133,7 @@ class SuspectPricesTest {
     }
 
     @Test
-    void anOptionsOwnMarkIsNeverSuspectButItsUnderlyingsConcernsItsHolders() {
+    void anOptionsOwnMarkMayMoveByAnyShareButItsUnderlyingsConcernsItsHolders() {
         desk.send(Instrument.option("PUT", Kind.PUT, price("0.05"), "X", price("80")));
         desk.fill("B", "PUT", 1, "3", 1);
         desk.tick("PUT", "40", 2);
@@ -205,6 +213,34 @@ class SuspectPricesTest {
     }
 
     @Test
+    void versionTwoAllowsAHalfAndTenfoldAndOnlyVersionThreeKeepsAStatedHalf() {
+        desk = new Desk(Version.V2, withMaxMove("0.5"), account("A", 0));
+        assertThat(desk.send(stock("X", 100))).isEqualTo(Outcome.SAVED);
+        assertThat(desk.send(Rows.terms("X max_move=0.5"))).isEqualTo(Outcome.DUPLICATE);
+        desk.fill("A", "X", 1, "1000", 1);
+        mark("50", 1, true);
+        assertThat(causes("A")).isEmpty();
+
+        desk.rig.apply(new Activation(Version.V3));
+        mark("27", 100, true);
+        assertThat(causes("A")).containsExactly(SUSPECT_MARK);
+        assertThat(desk.send(Rows.terms("X max_move=0.5"))).isEqualTo(Outcome.SAVED);
+        desk.restart();
+        desk.send(Rows.terms("X long_rate=0.5"));
+        mark("26", 101, true);
+        assertThat(causes("A")).isEmpty();
+    }
+
+    @Test
+    void aPennyStockMayBeFilledAFewStepsFromItsMark() {
+        desk.send(Instrument.stock("PENNY", price("0.02")));
+        desk.fill("B", "PENNY", 1_000, "0.05", 1);
+        assertThat(causes("B")).isEmpty();
+        desk.fill("B", "PENNY", 1_000, "2", 1);
+        assertThat(causes("B")).containsExactly(SUSPECT_FILL);
+    }
+
+    @Test
     void aSettlementEndsTheDoubt() {
         desk = holding(Instrument.future("X", price("18"), 1_000, price("3000")));
         mark("-37", 1, true);
@@ -280,7 +316,7 @@ class SuspectPricesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1000, false", "1000.01, true", "10, false", "9.99, true", "0, true"})
+    @CsvSource({"200, false", "200.01, true", "50, false", "49.99, true", "10, true", "0, true"})
     void aFillFarFromTheMarkIsBookedAndFlagsOnlyItsAccount(String price, boolean suspect) {
         desk.rig.apply(Inputs.fills(List.of(fill(1, price))));
         assertThat(desk.quantity("B", "X")).isEqualTo(5);

@@ -52,6 +52,19 @@ public record Anchor(Terms option, Terms underlying, long underlyingMark, long m
                 && (option.risk().volatility() != 0 || rates.interestRate() != 0 || rates.dividendYield() != 0);
     }
 
+    /**
+     * The most that a unit of an option could pay: a put its strike, and a call what it delivers. A future near zero can
+     * fall below it, so the most extreme fall of its scan is allowed for. Any other underlying at zero may only be unpriced.
+     */
+    public static long ceiling(Terms option, Terms underlying, long underlyingMark) {
+        Anchor at = new Anchor(option, underlying, underlyingMark, 0, Market.NO_DATE);
+        long price = Rules.delivered(option, underlyingMark);
+        long lowest =
+                at.isOnFuture() ? Math.min(0, price - rounded(FuturesScan.EXTREME_RANGES * at.stressMoveEach())) : 0;
+        long most = (option.kind() == Kind.CALL ? price : option.strike()) - lowest;
+        return most > 0 ? Math.min(most, Limits.MAX_PRICE) : Limits.MAX_PRICE;
+    }
+
     /** How far the underlying's mark may move either way. */
     public long underlyingBand() {
         boolean isNarrower = usesStatedVolatility() && years() > 0;

@@ -159,18 +159,8 @@ public record Instrument(
                 ownRisk);
     }
 
-    /** The same without what version 1 could not store: which rates were stated, leverage and {@link RiskTerms}. */
-    public Instrument asInVersionOne() {
-        Rates plain = new Rates(
-                rates.longRate(),
-                rates.shortRate(),
-                rates.optionRate(),
-                rates.moveDown(),
-                rates.moveUp(),
-                rates.addonRate(),
-                rates.ownMaxMove(),
-                null,
-                0);
+    /** The same without what this version could not store. Version 1 had no {@link RiskTerms}. */
+    public Instrument asIn(Version version) {
         return new Instrument(
                 instrument,
                 kind,
@@ -180,11 +170,12 @@ public record Instrument(
                 strike,
                 expiry,
                 contractMargin,
-                plain,
+                rates.asIn(version),
                 liquidQuantity,
                 currency,
                 feed,
-                deliverable);
+                deliverable,
+                version.has(Version.V2) ? ownRisk : null);
     }
 
     /** The same terms under another of the instrument's names. */

@@ -33,7 +33,9 @@ public record Rates(
     private static final long DEFAULT_OPTION = 20_000_000;
     private static final long DEFAULT_MOVE = 15_000_000;
     private static final long DEFAULT_FOR_CURRENCY = 2_500_000;
-    private static final long DEFAULT_MAX_MOVE = Decimals.ONE / 2;
+
+    /** The default for every kind before {@link RuleChange#MAX_MOVE_BY_KIND}. */
+    private static final long OLD_MAX_MOVE = Decimals.ONE / 2;
 
     /** States nothing. */
     public static final Rates DEFAULT =
@@ -46,8 +48,8 @@ public record Rates(
         Limits.decimal("move_down", moveDown, 0, Decimals.ONE);
         Limits.rate("move_up", moveUp);
         Limits.rate("addon_rate", addonRate);
-        if (ownMaxMove != null && Limits.decimal("max_move", ownMaxMove, 1, Limits.MAX_RATE) == DEFAULT_MAX_MOVE) {
-            ownMaxMove = null;
+        if (ownMaxMove != null) {
+            Limits.decimal("max_move", ownMaxMove, 1, Limits.MAX_RATE);
         }
         if (ownLeverage != null && ownLeverage == 0) {
             throw new InvalidInputException("leverage can't be 0: an ordinary instrument has 1");
@@ -76,8 +78,31 @@ public record Rates(
     }
 
     /** A mark that moves by more than this share of its last trusted one is suspect. */
-    public long maxMove() {
-        return Objects.requireNonNullElse(ownMaxMove, DEFAULT_MAX_MOVE);
+    public long maxMove(Kind kind, Version version) {
+        if (ownMaxMove != null || !version.has(RuleChange.MAX_MOVE_BY_KIND)) {
+            return Objects.requireNonNullElse(ownMaxMove, OLD_MAX_MOVE);
+        }
+        return switch (kind) {
+            case STOCK, CALL, PUT -> 40_000_000;
+            case INDEX, FUTURE, BOND -> 30_000_000;
+            case FX -> 15_000_000;
+        };
+    }
+
+    /** Without what this version could not store. Version 1 had no leverage, and did not know which rates were stated. */
+    Rates asIn(Version version) {
+        boolean isV2 = version.has(Version.V2);
+        boolean isOldDefault = Objects.equals(ownMaxMove, OLD_MAX_MOVE) && !version.has(RuleChange.MAX_MOVE_BY_KIND);
+        return new Rates(
+                longRate,
+                shortRate,
+                optionRate,
+                moveDown,
+                moveUp,
+                addonRate,
+                isOldDefault ? null : ownMaxMove,
+                isV2 ? ownLeverage : null,
+                isV2 ? statedDefaults : 0);
     }
 
     /** How many times its index's move a fund makes. It is negative for an inverse fund. */

@@ -52,7 +52,7 @@ public record RatesChange(
                 requireNonNullElse(moveDown, old.moveDown()),
                 requireNonNullElse(moveUp, old.moveUp()),
                 requireNonNullElse(addonRate, old.addonRate()),
-                requireNonNullElse(maxMove, old.maxMove()),
+                either(maxMove, old.ownMaxMove()),
                 requireNonNullElse(leverage, old.leverage()),
                 old.statedDefaults() | stated);
     }

@@ -27,6 +27,7 @@ public enum RuleChange {
     MAX_MOVE_BY_KIND(V3, "The default of max_move depends on the kind, so a stated 0.5 is no longer the default."),
     TWOFOLD_TRADE_PRICES(V3, "A fill, or a future's carried price, is suspect at over twice or under half the mark."),
     OPTION_CEILING(V3, "An option's mark or fill is suspect above the most that the option could pay."),
+    REFUSED_CONFIRMATIONS(V3, "A confirmation of an option's mark that no model can use is refused."),
     MANUAL_PRICES_AGE(V3, "A price that is set by hand turns stale after four days."),
 
     // Expiry.

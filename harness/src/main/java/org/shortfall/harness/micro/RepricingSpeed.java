@@ -26,7 +26,6 @@ import org.shortfall.margin.Book;
 import org.shortfall.margin.RiskVector;
 import org.shortfall.margin.Terms;
 import org.shortfall.model.Input;
-import org.shortfall.model.Instrument;
 import org.shortfall.model.Method;
 import org.shortfall.model.Tag;
 import org.shortfall.model.Version;
@@ -65,7 +64,7 @@ public final class RepricingSpeed implements Effects {
         apply(new Activation(Version.CURRENT));
         // Ids are given in order of first mention, so classes are named only once every id is the workload's index.
         Stream.of(
-                        instruments.definitions().map(Instrument::asInVersionOne),
+                        instruments.definitions().map(terms -> terms.asIn(Version.V1)),
                         instruments.definitions(),
                         instruments.scenarios().filter(_ -> supplied))
                 .<Input>flatMap(inputs -> inputs)

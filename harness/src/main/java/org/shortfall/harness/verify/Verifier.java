@@ -20,6 +20,7 @@ import org.shortfall.model.Answer;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InstrumentChange;
 import org.shortfall.model.RatesChange;
+import org.shortfall.model.Version;
 import org.shortfall.protocol.service.Query;
 
 /** The checks that need the cluster. They are made once every load process has finished. */
@@ -73,7 +74,7 @@ public final class Verifier {
                                                 null,
                                                 null,
                                                 null,
-                                                terms.rates().maxMove() + change,
+                                                terms.rates().maxMove(terms.kind(), Version.CURRENT) + change,
                                                 null)))
                                 .toList())
                         .join();

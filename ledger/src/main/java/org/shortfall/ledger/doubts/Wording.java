@@ -31,6 +31,8 @@ public enum Wording {
     // Prices.
     FILL_AND_MARK("at %s with the mark at %s"),
     MOVE("from %s to %s"),
+    ABOVE_CEILING("%s is more than the option could ever pay"),
+    CARRIED_PRICE("the position in %s that is stated at %s"),
     NEEDS_MODEL_INPUT("it needs a mark above zero, a volatility or a vector"),
 
     // Expiry.

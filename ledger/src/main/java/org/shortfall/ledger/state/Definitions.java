@@ -81,7 +81,7 @@ final class Definitions {
     }
 
     void place(long position, InstrumentChange change) {
-        place(position, change.applyTo(null, this::defined));
+        place(position, change.applyTo(null, this::defined).asIn(state.versions.active()));
     }
 
     /** This shard's own fills can't keep out terms that the deciding shard has accepted. */
@@ -99,8 +99,7 @@ final class Definitions {
             state.expired.giveSpareIdTo(sent.instrument());
         }
         int id = names.intern(sent.instrument());
-        Instrument given =
-                state.adjustments.inPresentShares(id, state.versions.has(Version.V2) ? sent : sent.asInVersionOne());
+        Instrument given = state.adjustments.inPresentShares(id, sent.asIn(state.versions.active()));
         Definition old = instruments.find(id);
         Verdict refusal = refusal(given, old);
         if (refusal != null) {

@@ -24,7 +24,7 @@ record PayoutCheck(Sections state) {
         long mark = mark(id);
         boolean isMisprint = terms.kind().isOption()
                 ? isTooMuchForOption(terms, mark, price)
-                : price > 0 && mark > 0 && !Plausibility.ofFill(terms, mark, price);
+                : price > 0 && mark > 0 && !Plausibility.isOfSameMagnitude(terms, mark, price);
         return !isMisprint
                 ? null
                 : "%s can't be settled at %s, as its mark is %s%s"
@@ -67,7 +67,7 @@ record PayoutCheck(Sections state) {
         long underlying = mark(option.underlying());
         long inTheMoney = option.kind() == Kind.CALL ? underlying - option.strike() : option.strike() - underlying;
         long jump = Plausibility.tolerance(
-                state.instruments.get(option.underlying()).terms(), underlying);
+                state.instruments.get(option.underlying()).terms(), underlying, state.versions.active());
         return option.deliverable() == null && underlying > 0 && price > Math.max(mark, inTheMoney) + jump;
     }
 

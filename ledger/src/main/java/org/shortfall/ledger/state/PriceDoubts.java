@@ -1,5 +1,6 @@
 package org.shortfall.ledger.state;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Adjustment;
 import org.shortfall.model.Version;
@@ -8,6 +9,7 @@ import org.shortfall.protocol.Epoch;
 /** Tells each kind of doubt about an instrument's price of the changes that concern it. The first version had none. */
 final class PriceDoubts {
     final SuspectMarks suspectMarks;
+    final OptionCeilings ceilings;
     final Unmentioned unmentioned;
     final RedefinedHoldings redefinedHoldings;
     private final UnsettledExpiries expiries;
@@ -16,6 +18,7 @@ final class PriceDoubts {
     PriceDoubts(Sections state, Effects effects) {
         this.state = state;
         suspectMarks = new SuspectMarks(state);
+        ceilings = new OptionCeilings(state);
         unmentioned = new Unmentioned(state, effects);
         redefinedHoldings = new RedefinedHoldings(state);
         expiries = new UnsettledExpiries(state);
@@ -60,7 +63,11 @@ final class PriceDoubts {
 
     private void adjusted(Adjustment old, int id) {
         suspectMarks.adjusted(id, old);
-        if (state.adjustments.of(id).settlement() != null) {
+        Adjustment now = state.adjustments.of(id);
+        if (now.settlement() != null || !Objects.equals(old.override(), now.override())) {
+            ceilings.lookAgain(id);
+        }
+        if (now.settlement() != null) {
             unmentioned.end(id);
             expiries.review(id);
             if (!state.instruments.get(id).terms().kind().isOption()) {

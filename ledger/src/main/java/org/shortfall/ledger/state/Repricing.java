@@ -122,6 +122,7 @@ final class Repricing implements Section {
             if (instruments.isOption(ids[i])) {
                 toTell(ids[i], anchor(ids[i]));
             }
+            state.prices.ceilings.anchored(ids[i]);
         }
     }
 
@@ -210,6 +211,7 @@ final class Repricing implements Section {
         if (instruments.isOption(id)) {
             toTell(id, instruments.presentMarket().vector(id));
         }
+        state.prices.ceilings.restored(id);
         unpriced.set(id, state.doubts.isOnInstrument(id, Reason.Cause.NO_MODEL_PRICE));
     }
 }

@@ -10,8 +10,13 @@ import org.shortfall.margin.Terms;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Reason;
 import org.shortfall.model.ReportId;
+import org.shortfall.model.RuleChange;
+import org.shortfall.model.Version;
 
-/** Doubts an account that has a fill at over ten times, or under a tenth of, the mark. Options are left out. */
+/**
+ * Doubts an account that has traded at a price far from the mark. An option's price can honestly be any share of its mark,
+ * so it is compared with the most that the option could pay.
+ */
 final class SuspectFills {
     private final Sections state;
     private final InstrumentTable instruments;
@@ -28,34 +33,60 @@ final class SuspectFills {
      * test.
      */
     boolean isSuspect(int instrument, long price, long timeNs) {
-        if (instruments.isOption(instrument)
-                || (Plausibility.isWithinTenfold(instruments.latestPrice(instrument), price)
-                        && !adjustments.has(instrument))) {
+        OptionCeilings ceilings = state.prices.ceilings;
+        boolean isOption = instruments.isOption(instrument);
+        if (!adjustments.has(instrument)
+                && (isOption
+                        ? ceilings.isWellUnder(instrument, price)
+                        : Plausibility.isWithinTwofold(instruments.latestPrice(instrument), price))) {
             return false;
         }
         Adjustment adjustment = adjustments.of(instrument);
         long present = adjustment.splits() == null ? price : adjustment.splits().inPresentShares(price, timeNs);
         Terms terms = instruments.get(instrument).terms();
+        // The fill is believed if it suits either the mark in force or the last trusted market price. The mark may be
+        // a misprint or an override, and neither is a reason to doubt a fill at the market's real price.
+        if (isOption) {
+            return ceilings.isInForce()
+                    && present > ceilings.at(instrument, markInForce(terms.underlying()))
+                    && present > ceilings.at(instrument, trustedMarketMark(terms.underlying()));
+        }
         long mark = markInForce(instrument);
         boolean isUnpriced = mark == 0 && instruments.latestTick(instrument).timeNs() == ListedInstrument.NEVER_TICKED;
-        // The fill is believed if it is near either the mark in force or the last trusted market price. The mark may be
-        // a misprint or an override, and neither is a reason to doubt a fill at the market's real price.
+        Version version = state.versions.active();
         return !isUnpriced
-                && !Plausibility.ofFill(terms, mark, present)
-                && !Plausibility.ofFill(terms, trustedMarketMark(instrument), present);
+                && !Plausibility.ofFill(terms, mark, present, version)
+                && !Plausibility.ofFill(terms, trustedMarketMark(instrument), present, version);
     }
 
     void raise(int account, ReportId id, int instrument, long price) {
+        raise(account, Phrase.of(id), instrument, price);
+    }
 
+    /**
+     * A future is bought at the price at which an opening or a statement carries it. Loading the same row again does not
+     * raise a doubt that was dismissed.
+     */
+    void carried(int account, int future, long price) {
+        if (state.versions.has(RuleChange.TWOFOLD_TRADE_PRICES) && isSuspect(future, price, Long.MAX_VALUE)) {
+            Phrase input =
+                    Phrase.of(Wording.CARRIED_PRICE, state.names.instruments().name(future), Decimals.format(price));
+            if (!state.doubts.onAccounts.knows(account, Reason.Cause.SUSPECT_FILL, input)) {
+                raise(account, input, future, price);
+            }
+        }
+    }
+
+    private void raise(int account, Phrase input, int instrument, long price) {
+        Phrase detail = instruments.isOption(instrument)
+                ? Phrase.of(Wording.ABOVE_CEILING, Decimals.format(price))
+                : Phrase.of(Wording.FILL_AND_MARK, Decimals.format(price), Decimals.format(markInForce(instrument)));
         state.doubts.raise(
                 account,
                 StoredReason.of(Reason.Cause.SUSPECT_FILL)
-                        .withInput(id)
+                        .withInput(input)
                         .withInstrument(state.names.instruments().name(instrument))
-                        .withDetail(
-                                Wording.FILL_AND_MARK,
-                                Decimals.format(price),
-                                Decimals.format(markInForce(instrument))));
+                        .withDetail(detail));
     }
 
     /** The fill was busted, or is about to be booked again as corrected. */

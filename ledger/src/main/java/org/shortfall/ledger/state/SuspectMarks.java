@@ -16,11 +16,12 @@ import org.shortfall.margin.Terms;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.Validator;
 
 /**
  * Doubts a mark that has moved too far from the trusted one of about a minute before. It follows the market's mark,
- * also while an override hides that. Options are left out, as theirs can honestly move by any share.
+ * also while an override hides that. An option's can honestly move by any share: see {@link OptionCeilings}.
  */
 final class SuspectMarks {
     /**
@@ -57,7 +58,7 @@ final class SuspectMarks {
         TrustedMark trust = table.get(id);
         if (trust != null && terms.kind() != old.kind()) {
             put(id, null);
-        } else if (trust != null && terms.rates().maxMove() != old.rates().maxMove()) {
+        } else if (trust != null && maxMove(terms) != maxMove(old)) {
             long mark = state.adjustments.marketMark(id);
             judgeAgain(id, inPeriod(id, trust, mark, mark, presentPeriod()));
         }
@@ -91,13 +92,29 @@ final class SuspectMarks {
         if (!state.instruments.isListed(id)) {
             return Verdict.refused(Validator.undefined(confirmation.instrument()));
         }
+        int doubts = state.doubts.onInstruments.of(id).size();
         if (table.get(id) instanceof TrustedMark.Suspect suspect && suspect.jumpedAtNs() <= confirmation.timeNs()) {
             put(id, null);
         } else {
             state.doubts.endOnInstrument(id, Reason.Cause.LATE_SPLIT);
             state.doubts.endOnInstrument(id, Reason.Cause.LATE_DIVIDEND);
         }
-        return Verdict.SAVED;
+        boolean endedNone = state.doubts.onInstruments.of(id).size() == doubts;
+        String obstacle = endedNone && !state.carriage.isTaking() ? obstacleToConfirming(id) : null;
+        return obstacle == null
+                ? Verdict.SAVED
+                : Verdict.refused(confirmation.instrument() + "'s mark can't be confirmed, as " + obstacle);
+    }
+
+    /** An operator's word can't end these doubts, and must not seem to have. */
+    private @Nullable String obstacleToConfirming(int id) {
+        if (state.prices.ceilings.isExceeded(id)) {
+            return "it is more than the option could ever pay: correct its price or its terms, or override it";
+        }
+        return state.versions.has(RuleChange.REFUSED_CONFIRMATIONS)
+                        && state.doubts.isOnInstrument(id, Reason.Cause.NO_MODEL_PRICE)
+                ? "no model can price the option from it: override it, or give the option a volatility or a vector"
+                : null;
     }
 
     private TrustedMark inPeriod(int id, @Nullable TrustedMark trust, long before, long mark, long period) {
@@ -120,14 +137,13 @@ final class SuspectMarks {
     }
 
     private void judge(int id, TrustedMark trust, long mark, long period, long timeNs) {
-        Terms terms = terms(id);
-        if (Plausibility.ofMark(terms, trust.reference(), mark)) {
+        if (isPlausible(id, trust.reference(), mark)) {
             put(
                     id,
                     trust instanceof TrustedMark.Trusted old
                             ? trusted(id, old.reference(), old.nextReference(), old.period())
                             : trusted(id, trust.reference(), mark, period));
-        } else if (trust instanceof TrustedMark.Suspect old && Plausibility.ofMark(terms, old.level(), mark)) {
+        } else if (trust instanceof TrustedMark.Suspect old && isPlausible(id, old.level(), mark)) {
             put(id, old);
         } else {
             put(id, new TrustedMark.Suspect(trust.reference(), mark, Math.max(timeNs, state.calendar.nowNs())));
@@ -162,11 +178,23 @@ final class SuspectMarks {
         return trust instanceof TrustedMark.Suspect
                 && old.override() != null
                 && state.adjustments.of(id).override() == null
-                && Plausibility.ofMark(terms(id), old.mark(0), state.adjustments.marketMark(id));
+                && isPlausible(id, old.mark(0), state.adjustments.marketMark(id));
     }
 
     private TrustedMark trusted(int id, long reference, long nextReference, long period) {
-        return new TrustedMark.Trusted(reference, nextReference, period, Plausibility.tolerance(terms(id), reference));
+        return new TrustedMark.Trusted(
+                reference,
+                nextReference,
+                period,
+                Plausibility.tolerance(terms(id), reference, state.versions.active()));
+    }
+
+    private boolean isPlausible(int id, long reference, long mark) {
+        return Plausibility.ofMark(terms(id), reference, mark, state.versions.active());
+    }
+
+    private long maxMove(Terms terms) {
+        return terms.rates().maxMove(terms.kind(), state.versions.active());
     }
 
     private void put(int id, @Nullable TrustedMark trust) {
