@@ -21,13 +21,14 @@ is refused. A test shuffles fields, groups and a data field 200 times, and anoth
 In the ledger, matching would be replicated, and could check a fill that waits in suspense. But every report would carry
 its terms into the journal, and the matching rules, which will change with each new venue, would each need a version. So
 the gateway matches, and journals plain executions. The cost is that a fill for an undefined instrument is not checked
-later.
+later, except for its currency, which is journaled beside it.
 
 The gateway keeps definitions for 10 s, never their absence, and rejects nothing on a kept one. A batch's missing names
 are fetched in one call. The whole list is fetched only for a contract that is not defined under its default name.
 
 Matching a future by its month of expiry was the first idea, and is wrong: crude oil for April expires in March. Names
-come first.
+come first. It survived as a fallback for a while, and booked contracts of other months with no flag. It is now deleted, as is the reverse
+guess of a month from a date.
 
 ## Spreads
 
@@ -41,8 +42,26 @@ A summary does not say whether reports of its legs will follow.
 | Remember the first form in the gateway | A restart between the two forms doubles the legs |
 
 The first form is saved in the cluster, as a fill of quantity 0. That needs no new state, is dropped with its trade date,
-and is shared by two sites' copies. It costs one look-up for a batch that has spreads. Legs that are not marked as such
-are still matched in memory alone, since asking about every order would slow every fill.
+and is shared by two sites' copies.
+
+The other form was at first passed over unread. That lost legs that no summary covered, and busts that named the summary. Each leg is
+now paired by its figures and saved as an alias of the booked one, and one with no pair flags its account. Pairing is in memory. Numbering equal
+legs in the cluster would outlast a restart, but costs a look-up for each earlier equal leg; it was not built. Any fill with an OrderID
+may be an unmarked leg, so each batch asks its own site whether those orders are booked from summaries.
+
+## Trade captures
+
+Captures were first saved under TradeReportID, which names a message. A trade that was reported again was booked twice, and an ExecID that
+equalled an old TradeReportID was dropped. They are now saved under ExecID. A cancel may give only the earlier TradeReportID, so that is
+saved as an alias, in a namespace of its own. Without the alias, every such cancel would wait for an operator.
+
+The shard can't tell a capture that version 2 saved from a trade whose ExecID happens to equal a new capture's TradeReportID. If their
+times are equal too, the capture is rejected: calling it a repeat would drop one fill of a sweep.
+
+## Gaps
+
+A lost message names no account, so its doubt flagged nobody. The gateway could flag the accounts that it has seen, but gaps follow restarts,
+when it has seen none. The shard knows them from the keys of its kept reports, and one firm-wide input raises or ends all their doubts.
 
 ## Busts with no date
 
@@ -63,4 +82,4 @@ about 47 on 32 cores. Fills saved each second, in the last three rounds:
 | With the dictionary | 81,000 to 90,000 | 75,000 to 86,000 |
 | From the text, with the new sessions | 123,000 to 145,000 | 62,000 to 82,000 |
 
-Under that load the two can't be told apart. These fills state no kind or currency, so they need no look-up.
+Under that load the two can't be told apart. Those runs were before the look-up of orders.

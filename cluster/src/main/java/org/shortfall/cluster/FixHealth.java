@@ -10,7 +10,7 @@ public record FixHealth(String source, State state, String reason) {
         BOOKING,
         /** The counterparty left by a Logout, with nothing missing, or has never come. */
         LOGGED_OUT,
-        /** The connection ended in any other way. */
+        /** The connection ended in any other way, or the latest Logon was refused. */
         DROPPED,
         /** Messages that were asked for do not come, or the cluster does not save them. */
         STUCK,

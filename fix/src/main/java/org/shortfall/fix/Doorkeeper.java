@@ -81,6 +81,9 @@ final class Doorkeeper implements IoFilterChainBuilder {
             if (refusal == null) {
                 requireNonNull(dropCopy).receiver().onMessage(new FixConnection(connection, next), (String) message);
             } else {
+                if (dropCopy != null) {
+                    dropCopy.receiver().onRefused("its Logon was refused: the node's log says why");
+                }
                 turnAway(connection, refusal);
             }
         }

@@ -31,6 +31,7 @@ final class DropCopy implements AutoCloseable {
 
     DropCopy(
             FixSession config,
+            String node,
             SessionSettings settings,
             Application application,
             Path folder,
@@ -48,7 +49,8 @@ final class DropCopy implements AutoCloseable {
                 new DefaultSessionFactory(application, _ -> numbers, SessionLog::new, new DefaultMessageFactory())
                         .create(id, settings));
         pipeline = new Pipeline("fix-" + config.senderCompId(), this::save);
-        receiver = new FixReceiver(config, engine, store, pipeline, counts);
+        receiver = new FixReceiver(
+                config, engine, store, pipeline, counts, new GapWatch(config.senderCompId(), node, pipeline));
     }
 
     Session session() {
@@ -66,15 +68,16 @@ final class DropCopy implements AutoCloseable {
 
     private CompletableFuture<Runnable> save(List<Pipeline.Step> steps) {
         List<FixEnvelope> messages = new ArrayList<>(steps.size());
-        List<CompletableFuture<?>> losses = new ArrayList<>();
+        List<CompletableFuture<?>> gaps = new ArrayList<>();
         for (Pipeline.Step step : steps) {
             switch (step) {
                 case Pipeline.Book book -> messages.add(book.message());
-                case Pipeline.Lose lose -> losses.add(booker.lose(lose.key(), lose.text()));
+                case Pipeline.OpenGap open -> gaps.add(booker.openGap(open.gap(), open.cause()));
+                case Pipeline.CloseGap close -> gaps.add(booker.closeGap(close.gap()));
                 case Pipeline.Then _ -> {}
             }
         }
-        return CompletableFuture.allOf(losses.toArray(CompletableFuture<?>[]::new))
+        return CompletableFuture.allOf(gaps.toArray(CompletableFuture<?>[]::new))
                 .thenCombine(book(messages), (_, results) -> () -> answer(messages, results));
     }
 
@@ -101,7 +104,7 @@ final class DropCopy implements AutoCloseable {
     private CompletableFuture<List<Booker.Settled>> giveUp(FixEnvelope message, RuntimeException failure) {
         LOG.error("{} can't read message {}", engine.id(), message.number(), failure);
         String reason = "message " + message.number() + " from " + config.senderCompId() + " could not be read";
-        return booker.lose(Long.toHexString(message.fingerprint()), reason)
+        return booker.openGap(Long.toHexString(message.fingerprint()), reason)
                 .thenApply(_ -> List.of(new Booker.Settled(Result.REJECTED, message.type(), "", reason)));
     }
 

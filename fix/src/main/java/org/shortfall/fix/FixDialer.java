@@ -71,6 +71,12 @@ final class FixDialer {
                     throws InterruptedException {
                 receiver.onMessage(new FixConnection(connection, next), (String) message);
             }
+
+            @Override
+            public void sessionClosed(NextFilter next, IoSession connection) {
+                receiver.onDialledClosed(connection);
+                next.sessionClosed(connection);
+            }
         });
         if (tls != null) {
             chain.addFirst("tls", new CheckingHost(tls, dial));

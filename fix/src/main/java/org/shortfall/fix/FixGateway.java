@@ -122,6 +122,7 @@ public final class FixGateway implements AutoCloseable {
         }
         DropCopy dropCopy = new DropCopy(
                 session,
+                node.name(),
                 settings,
                 new Greeter(fields),
                 folder.dataFolder(node).resolve("fix"),

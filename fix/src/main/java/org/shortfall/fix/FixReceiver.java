@@ -46,6 +46,7 @@ final class FixReceiver {
     private final FixMetrics counts;
     private final Numbering numbering;
     private final EarlyMessages early;
+    private final GapWatch gaps;
 
     /** The latest TestRequests and Logout. A reply tells the counterparty that all before them is saved. */
     private final List<FixEnvelope> unanswered = new ArrayList<>();
@@ -55,7 +56,17 @@ final class FixReceiver {
     private @Nullable FixConnection link;
     private long passedNs;
 
-    FixReceiver(FixSession config, EngineSession engine, SequenceStore store, Pipeline pipeline, FixMetrics counts) {
+    /** Why the latest attempt to log on failed. Empty once one succeeds. */
+    private String refusal = "";
+
+    FixReceiver(
+            FixSession config,
+            EngineSession engine,
+            SequenceStore store,
+            Pipeline pipeline,
+            FixMetrics counts,
+            GapWatch gaps) {
+        this.gaps = gaps;
         this.config = config;
         this.engine = engine;
         this.store = store;
@@ -91,8 +102,22 @@ final class FixReceiver {
         followUp();
         synchronized (this) {
             mark();
+            gaps.update(numbering.missingCount(), engine.isLoggedOn() && early.first() == Integer.MAX_VALUE);
         }
         store.flush();
+    }
+
+    /** A connection was made, and ended before it was logged on. */
+    synchronized void onRefused(String cause) {
+        if (!engine.isLoggedOn()) {
+            refusal = cause;
+        }
+    }
+
+    synchronized void onDialledClosed(IoSession connection) {
+        if (link == null || !link.connection().equals(connection)) {
+            refusal = "the counterparty did not accept the Logon: the node's log has what it said";
+        }
     }
 
     /** Returns false if the connection must end. */
@@ -144,6 +169,7 @@ final class FixReceiver {
         }
         early.releaseAll();
         link = from;
+        refusal = "";
         resends = new Resends();
         unanswered.clear();
         numbering.onLogon(logon.number(), logon.flag(ResetSeqNumFlag.FIELD), loggedOn);
@@ -256,6 +282,9 @@ final class FixReceiver {
                     ? new FixHealth(config.source(), State.STUCK, gap + ", and the counterparty does not resend it")
                     : new FixHealth(config.source(), State.BOOKING, gap);
         }
+        if (!refusal.isEmpty()) {
+            return new FixHealth(config.source(), State.DROPPED, refusal);
+        }
         return numbering.bookmark().loggedOut()
                 ? new FixHealth(
                         config.source(), State.LOGGED_OUT, numbering.next() == 1 ? "it has never logged on here" : "")
@@ -285,7 +314,7 @@ final class FixReceiver {
             LOG.error("{}", text);
             counts.add(config, Incident.LOSS);
             // A counterparty that keeps resetting raises one doubt an hour.
-            pipeline.add(new Pipeline.Lose(
+            pipeline.add(new Pipeline.OpenGap(
                     config.senderCompId() + "-" + Instant.now().truncatedTo(ChronoUnit.HOURS) + "-" + number, text));
         }
     }

@@ -12,7 +12,8 @@ import quickfix.field.Text;
  */
 final class NumberComplaint {
     private static final Pattern ABOUT_NUMBERS = Pattern.compile("(?i)seq\\w*[ _-]?n(?:um|o)");
-    private static final Pattern EXPECTED = Pattern.compile("(?i)expect(?:ing|ed)\\D{0,30}([1-9]\\d{0,8})");
+    private static final Pattern EXPECTED = Pattern.compile(
+            "(?i)(?:expect(?:ing|ed)|must (?:be|have)(?! (?:greater|higher|less|lower)))\\D{0,30}([1-9]\\d{0,8})");
     private static final Pattern TOO_LOW = Pattern.compile("(?i)too low|lower than|less than");
 
     /** More than a week of heartbeats. A number that is too high costs only a GapFill. */

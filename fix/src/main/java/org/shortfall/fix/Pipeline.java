@@ -32,8 +32,10 @@ final class Pipeline implements AutoCloseable {
     /** An application message to book. */
     record Book(FixEnvelope message) implements Step {}
 
-    /** A doubt to raise about reports that may be gone. */
-    record Lose(String key, String text) implements Step {}
+    /** A doubt to raise about reports that are missing. */
+    record OpenGap(String gap, String cause) implements Step {}
+
+    record CloseGap(String gap) implements Step {}
 
     /** Runs once all before it is saved. */
     record Then(Runnable action) implements Step {}

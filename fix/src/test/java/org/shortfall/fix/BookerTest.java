@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,10 +26,15 @@ import org.shortfall.client.Consistency;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.fix.reports.Booker;
 import org.shortfall.fix.reports.Texts;
+import org.shortfall.model.Alias;
+import org.shortfall.model.Execution;
+import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Rates;
+import org.shortfall.model.Side;
 import org.shortfall.model.SymbolChange;
+import org.shortfall.model.Times;
 import org.shortfall.protocol.service.Query;
 
 /** Reports whose meaning depends on what came before, against real nodes. */
@@ -98,6 +104,11 @@ class BookerTest {
                 .toList();
     }
 
+    private void assertFlagged(String... expected) {
+        assertThat(positions(account)).containsExactlyInAnyOrder(expected);
+        assertThat(cluster.margin(account).incomplete()).isTrue();
+    }
+
     private void assertHolds(String... expected) {
         assertThat(positions(account)).containsExactlyInAnyOrder(expected);
         assertThat(cluster.margin(account).incomplete()).isFalse();
@@ -143,6 +154,19 @@ class BookerTest {
     }
 
     @Test
+    void aCurrencyPairIsBookedOnlyIfItsQuantityIsOfTheFirstCurrency() {
+        cluster.client
+                .submitAll(List.of(
+                        new Instrument("EUR", Kind.FX, ONE, 1, null, 0, null, 0, Rates.DEFAULT, 0, "USD", "main"),
+                        new Alias("EUR", "EUR/USD")))
+                .join();
+        String pair = "55=EUR/USD|167=FOR|31=1|";
+        assertThat(book(report(pair + "17=1|15=EUR"), report(pair + "17=2|15=USD")))
+                .containsExactly(SAVED, REJECTED);
+        assertFlagged("EUR 10");
+    }
+
+    @Test
     void anOptionIsFoundAsSoonAsItIsDefined() {
         LocalDate expiry = dayZero.plusYears(1);
         String terms = "167=OPT|201=1|31=1|541=" + expiry.format(BASIC_ISO_DATE);
@@ -182,13 +206,11 @@ class BookerTest {
     @CsvSource({
         "priced, false",
         "priced one two, false",
-        "priced one two, true",
         "one two priced, false",
-        "one two priced, true",
         "bare one two, false",
         "bare one two, true",
         "one two bare, true",
-        "one priced two, true",
+        "one priced two, false",
         "priced unmarked1 unmarked2, false",
         "unmarked1 unmarked2 priced, false",
         "bare unmarked1 unmarked2, false"
@@ -196,15 +218,7 @@ class BookerTest {
     void theLegsOfASpreadAreBookedOnceInWhateverFormTheyCome(String forms, boolean restarts) {
         for (int copy = 0; copy < 2; copy++) {
             for (String form : forms.split(" ", -1)) {
-                book(report(
-                        switch (form) {
-                            case "priced" -> "17=S|55=[N/A]|442=3|" + LEGS;
-                            case "bare" -> "17=S|55=[N/A]|442=3";
-                            case "one" -> "17=1|442=2";
-                            case "two" -> "17=2|442=2|55=BETA|54=2|32=20|31=20";
-                            case "unmarked1" -> "17=1";
-                            default -> "17=2|55=BETA|54=2|32=20|31=20";
-                        }));
+                book(inForm(form));
                 if (restarts) {
                     restart();
                 }
@@ -212,6 +226,148 @@ class BookerTest {
             assertHolds("ACME 10", "BETA -20");
             restart();
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"priced one two", "one two priced", "one priced two", "priced unmarked1 unmarked2"})
+    void aRestartBetweenTheFormsOfASpreadDoublesNothingAndFlagsUntilBothAreResent(String forms) {
+        List<String> messages =
+                Stream.of(forms.split(" ", -1)).map(this::inForm).toList();
+        for (String message : messages) {
+            book(message);
+            restart();
+        }
+        assertFlagged("ACME 10", "BETA -20");
+        book(messages.toArray(String[]::new));
+        assertHolds("ACME 10", "BETA -20");
+    }
+
+    private String inForm(String form) {
+        return report(
+                switch (form) {
+                    case "priced" -> "17=S|55=[N/A]|442=3|" + LEGS;
+                    case "bare" -> "17=S|55=[N/A]|442=3";
+                    case "one" -> "17=1|442=2";
+                    case "two" -> "17=2|442=2|55=BETA|54=2|32=20|31=20";
+                    case "unmarked1" -> "17=1";
+                    default -> "17=2|55=BETA|54=2|32=20|31=20";
+                });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"priced one two", "one two priced", "one priced two", "unmarked1 unmarked2 priced"})
+    void aSpreadIsAmendedByTheNamesOfEitherForm(String forms) {
+        book(Stream.of(forms.split(" ", -1)).map(this::inForm).toArray(String[]::new));
+        restart();
+        book(report("17=C|150=G|19=S|442=3|" + LEGS.replace("687=20", "687=15")));
+        assertHolds("ACME 10", "BETA -15");
+        book(report("17=B1|150=H|19=1|442=2"));
+        assertHolds("BETA -15");
+        book(report("17=B|150=H|19=S|442=3"));
+        assertHolds();
+    }
+
+    @Test
+    void equalFillsOfAnOrderArePairedOneForOne() {
+        book(inForm("priced"), report("17=T|442=3|" + LEGS), inForm("unmarked1"), report("17=3"));
+        assertHolds("ACME 20", "BETA -40");
+        book(report("17=4"));
+        assertFlagged("ACME 20", "BETA -40");
+    }
+
+    @Test
+    void aSpreadWithNoOrderIsBookedOnce() {
+        book(report("17=S|37=|442=3|" + LEGS), report("17=1|37=|442=2"));
+        assertHolds("ACME 10", "BETA -20");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"bust priced", "one priced bust two", "one two bare bust"})
+    void aBustOfASummaryThatCanNotReachEveryLegIsRejected(String forms) {
+        assertThat(book(Stream.of(forms.split(" ", -1))
+                        .map(form -> form.equals("bust") ? report("17=B|150=H|19=S|442=3") : inForm(form))
+                        .toArray(String[]::new)))
+                .containsOnlyOnce(REJECTED);
+        assertFlagged("ACME 10", "BETA -20");
+    }
+
+    @Test
+    void aLegForAnotherAccountIsBookedOnlyFromItsOwnReport() {
+        String other = account + "b";
+        cluster.buyer(SESSION, other);
+        assertThat(book(report("17=S|442=3|" + LEGS.replace("637=50", "637=50|539=1|524=" + other + "|538=24"))))
+                .containsExactly(REJECTED);
+        assertFlagged();
+        assertThat(cluster.margin(other).incomplete()).isTrue();
+        book(report("17=1|442=2|1=" + other), inForm("two"));
+        assertHolds("BETA -20");
+        assertThat(positions(other)).containsExactly("ACME 10");
+        assertThat(cluster.margin(other).incomplete()).isFalse();
+    }
+
+    @Test
+    void aCaptureIsKnownByItsExecId() {
+        assertThat(book(
+                        capture("571=1|17=2"),
+                        capture("571=2|17=1|32=7|" + at(0, "12:00:01")),
+                        capture("571=3|17=2|570=Y"),
+                        capture("571=4|572=3|17=2"),
+                        report("17=2")))
+                .containsExactly(SAVED, SAVED, DUPLICATE, DUPLICATE, DUPLICATE);
+        assertHolds("ACME 17");
+        restart();
+        book(capture("571=5|572=4|17=9|487=1"));
+        assertHolds("ACME 7");
+        book(capture("571=6|17=1|487=1"));
+        assertHolds();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"571=2|17=E|32=90", "571=2|572=1|17=F", "571=1|17=F", "571=2|570=Y", "571=2|572=1"})
+    void aCaptureThatMayRepeatATradeOrContradictsItIsRejected(String second) {
+        assertThat(book(capture("571=1|17=E"), capture(second))).containsExactly(SAVED, REJECTED);
+        assertFlagged("ACME 10");
+    }
+
+    @Test
+    void aCaptureThatWasSavedUnderItsReportIdIsNotBookedAgain() {
+        ExecutionId id = new ExecutionId("venue", dayZero, "T1", account, Side.BUY);
+        long noonNs = Times.toNs(dayZero.atTime(12, 0).toInstant(ZoneOffset.UTC));
+        cluster.client
+                .submit(new Execution(id, "", "ACME", 10, 50 * ONE, noonNs))
+                .join();
+        assertThat(book(capture("571=T1|17=E"))).containsExactly(REJECTED);
+        assertFlagged("ACME 10");
+    }
+
+    @Test
+    void aCancelThatNamesTwoTradesFlagsItsAccount() {
+        book(capture("571=1|17=E"), capture("571=2|17=F"), capture("571=3|572=1|17=F|487=1"));
+        assertFlagged("ACME 10");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1=, true", "1=, false", "1=OTHER, true", "1=OTHER, false", "1=|54=, false"})
+    void aBustThatDoesNotNameItsTradesAccountFlagsThatAccount(String fields, boolean inOneBatch) {
+        String trade = report("17=T" + account);
+        String bust = "17=B" + account + "|150=H|19=T" + account;
+        if (!inOneBatch) {
+            book(trade);
+            restart();
+        }
+        book(inOneBatch ? trade : report("150=0"), report(bust + "|" + fields));
+        assertFlagged("ACME 10");
+        book(report(bust));
+        assertHolds();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"USD, false", "JPY, true"})
+    void aFillThatWaitsForItsInstrumentIsCheckedForItsCurrency(String currency, boolean flagged) {
+        assertThat(book(report("17=1|55=N" + account + "|15=" + currency))).containsExactly(SAVED);
+        cluster.client.submit(Instrument.stock("N" + account, 50 * ONE)).join();
+        assertThat(positions(account)).containsExactly("N" + account + " 10");
+        assertThat(cluster.margin(account).incomplete()).isEqualTo(flagged);
     }
 
     @Test

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchIOException;
 import static org.shortfall.fix.RawVenue.fill;
 
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
@@ -17,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.shortfall.cluster.FixHealth;
 import org.shortfall.cluster.FixHealth.State;
 import org.shortfall.cluster.FixSession;
+import org.shortfall.cluster.NodeConfig;
 
 /** Counterparties that misbehave. Each session's source is also its account, whose equity counts the fills booked. */
 class GapTest {
@@ -26,7 +29,7 @@ class GapTest {
 
     @BeforeAll
     static void start(@TempDir Path folder) {
-        var sessions = Stream.of("LOGOUT", "SKIP", "RESET", "BROKEN", "MUTE", "AGAIN", "HUGE", "ORDER")
+        var sessions = Stream.of("LOGOUT", "SKIP", "RESET", "BROKEN", "MUTE", "AGAIN", "HUGE", "ORDER", "WRONG")
                 .map(GapTest::session)
                 .toList();
         cluster = new FixCluster(folder, false, sessions);
@@ -82,6 +85,21 @@ class GapTest {
                 venue.awaitSaved(5);
             }
             assertBooked(name, 2, 1);
+            assertThat(cluster.margin(name).incomplete()).isTrue();
+        }
+    }
+
+    @Test
+    void aSessionWhoseLogonIsRefusedSaysSoUntilOneSucceeds() throws Exception {
+        NodeConfig node = cluster.folder.config().node("a1");
+        try (Socket socket = new Socket(node.host(), node.fixPort())) {
+            socket.getOutputStream()
+                    .write(RawVenue.frame(session("WRONG"), 1, "A", "98=0|108=30|554=old|")
+                            .getBytes(StandardCharsets.ISO_8859_1));
+            assertThat(cluster.awaitState("WRONG", State.DROPPED).reason()).contains("Logon was refused");
+        }
+        try (RawVenue _ = logOn("WRONG")) {
+            cluster.awaitState("WRONG", State.BOOKING);
         }
     }
 
@@ -136,11 +154,13 @@ class GapTest {
             FixHealth health = cluster.awaitState("MUTE", State.STUCK);
             assertThat(health.reason()).contains("does not resend");
             assertBooked("MUTE", 1, 0);
+            assertThat(cluster.margin("MUTE").incomplete()).isTrue();
             venue.send(2, "8", "43=Y|" + fill("MUTE", "1"));
             venue.awaitSaved(4);
             cluster.awaitState("MUTE", State.BOOKING);
         }
         assertBooked("MUTE", 2, 0);
+        FixCluster.await(() -> !cluster.margin("MUTE").incomplete());
     }
 
     @Test

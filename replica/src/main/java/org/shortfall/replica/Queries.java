@@ -1,6 +1,9 @@
 package org.shortfall.replica;
 
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -24,6 +27,7 @@ import org.shortfall.model.Answer;
 import org.shortfall.model.Clock;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Input;
+import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Times;
 import org.shortfall.prices.PriceDesk;
@@ -245,11 +249,18 @@ final class Queries {
     }
 
     private static Catalogue terms(List<String> instruments, Ledger ledger) {
-        return new Catalogue(instruments.stream()
-                .flatMap(name -> Stream.ofNullable(
-                                ledger.terms(ledger.names().instruments().id(name)))
-                        .map(terms -> terms.named(name)))
-                .toList());
+        Map<String, Instrument> found = new LinkedHashMap<>();
+        Map<String, String> aliases = new HashMap<>();
+        for (String name : instruments) {
+            Instrument terms = ledger.terms(ledger.names().instruments().id(name));
+            if (terms != null) {
+                found.put(terms.instrument(), terms);
+                if (!name.equals(terms.instrument())) {
+                    aliases.put(name, terms.instrument());
+                }
+            }
+        }
+        return new Catalogue(List.copyOf(found.values()), aliases);
     }
 
     private static SuspenseList suspense(List<Suspended> waiting) {

@@ -7,7 +7,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.shortfall.client.Ack;
 import org.shortfall.client.Consistency;
@@ -17,12 +16,11 @@ import org.shortfall.cluster.FixSession;
 import org.shortfall.fix.Result;
 import org.shortfall.fix.reports.Planner.Plan;
 import org.shortfall.model.Clock;
-import org.shortfall.model.Execution;
-import org.shortfall.model.ExecutionId;
+import org.shortfall.model.GapDismissal;
 import org.shortfall.model.Input;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Report;
-import org.shortfall.model.Sighting;
+import org.shortfall.model.SourceGap;
 import org.shortfall.model.UnbookedReport;
 import org.shortfall.protocol.service.Catalogue;
 import org.shortfall.protocol.service.Query;
@@ -48,7 +46,7 @@ public final class Booker {
     public Booker(FixSession session, ShortfallClient client) {
         source = session.source();
         this.client = client;
-        sightings = new Sightings(this::lookUp);
+        sightings = new Sightings(client);
         planner = new Planner(session, new ClusterDirectory(this::askAnyShard, Clock.SYSTEM), sightings);
     }
 
@@ -78,10 +76,17 @@ public final class Booker {
                         Thread::startVirtualThread);
     }
 
-    /** Saves a doubt about messages that will never be read, and so name no account. One key raises it once. */
-    public CompletableFuture<Void> lose(String key, String text) {
-        return client.submit(new UnbookedReport(source, null, key, "", null, "", text))
-                .thenAccept(_ -> {});
+    /** Flags the accounts that trade on this source, since messages that are missing may be any of theirs. */
+    public CompletableFuture<?> openGap(String gap, String cause) {
+        // Until version 3 takes effect, the doubt can only be listed.
+        return submit(List.of(new SourceGap(source, gap, cause)))
+                .thenCompose(judged -> judged.getFirst().outcome == Outcome.REFUSED
+                        ? submit(List.of(new UnbookedReport(source, null, gap, "", null, "", cause)))
+                        : completedFuture(judged));
+    }
+
+    public CompletableFuture<?> closeGap(String gap) {
+        return submit(List.of(new GapDismissal(gap, source, "no message is missing any longer")));
     }
 
     /** A shard raises the doubt about a conflict itself. A refusal leaves no trace there, so its doubt is sent. */
@@ -96,7 +101,7 @@ public final class Booker {
                 reason = report.id() + " was saved before with other content";
             } else if (judged.outcome == Outcome.REFUSED) {
                 reason = judged.reason;
-                doubts.add(unbooked(report, reason));
+                doubts.add(Step.unbooked(report, reason));
             }
         }
         plan.notes().forEach(_ -> outcomes.next());
@@ -113,12 +118,6 @@ public final class Booker {
         boolean sumsUp =
                 notices.getFirst() instanceof Notice.Spread || notices.getFirst() instanceof Notice.SpreadAmended;
         return sumsUp && plan.reports().isEmpty() ? Result.SUMMARY : Result.DUPLICATE;
-    }
-
-    private static UnbookedReport unbooked(Report report, String cause) {
-        ExecutionId id = (ExecutionId) report.id();
-        String instrument = report instanceof Execution trade ? trade.instrument() : "";
-        return new UnbookedReport(id.source(), id.tradeDate(), id.execId(), id.account(), id.side(), instrument, cause);
     }
 
     /** A node refuses a batch whole, and only the report at fault may be rejected. */
@@ -156,17 +155,5 @@ public final class Booker {
             termsShard = termsShard % client.cluster().shardCount() + 1;
             throw e;
         }
-    }
-
-    private List<Sighting> lookUp(List<ExecutionId> ids) {
-        var calls = ids.stream()
-                .collect(Collectors.groupingBy(id -> client.cluster().shardOf(id.account())))
-                .entrySet()
-                .stream()
-                .map(shard -> client.query(shard.getKey(), new Query.Reported(shard.getValue()), Consistency.CONFIRMED))
-                .toList();
-        return calls.stream()
-                .flatMap(call -> call.join().value().sightings().stream())
-                .toList();
     }
 }

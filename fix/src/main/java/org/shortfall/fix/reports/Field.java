@@ -31,7 +31,9 @@ record Field(String name, int tag) {
     static final Field STRIKE_PRICE = new Field("StrikePrice", 202);
     static final Field MATURITY_DAY = new Field("MaturityDay", 205);
     static final Field XML_DATA = new Field("XmlData", 213);
+    static final Field FACTOR = new Field("Factor", 228);
     static final Field CONTRACT_MULTIPLIER = new Field("ContractMultiplier", 231);
+    static final Field LEG_FACTOR = new Field("LegFactor", 253);
     static final Field PRICE_TYPE = new Field("PriceType", 423);
     static final Field MULTI_LEG_REPORTING_TYPE = new Field("MultiLegReportingType", 442);
     static final Field PARTY_ID_SOURCE = new Field("PartyIDSource", 447);
@@ -40,10 +42,13 @@ record Field(String name, int tag) {
     static final Field NO_PARTY_IDS = new Field("NoPartyIDs", 453);
     static final Field CFI_CODE = new Field("CFICode", 461);
     static final Field TRADE_REPORT_TRANS_TYPE = new Field("TradeReportTransType", 487);
+    static final Field NESTED_PARTY_ID = new Field("NestedPartyID", 524);
+    static final Field NESTED_PARTY_ROLE = new Field("NestedPartyRole", 538);
     static final Field MATURITY_DATE = new Field("MaturityDate", 541);
     static final Field NO_SIDES = new Field("NoSides", 552);
     static final Field NO_LEGS = new Field("NoLegs", 555);
     static final Field LEG_CURRENCY = new Field("LegCurrency", 556);
+    static final Field PREVIOUSLY_REPORTED = new Field("PreviouslyReported", 570);
     static final Field TRADE_REPORT_ID = new Field("TradeReportID", 571);
     static final Field TRADE_REPORT_REF_ID = new Field("TradeReportRefID", 572);
     static final Field LEG_SYMBOL = new Field("LegSymbol", 600);
@@ -54,11 +59,13 @@ record Field(String name, int tag) {
     static final Field LEG_MATURITY_MONTH_YEAR = new Field("LegMaturityMonthYear", 610);
     static final Field LEG_MATURITY_DATE = new Field("LegMaturityDate", 611);
     static final Field LEG_STRIKE_PRICE = new Field("LegStrikePrice", 612);
+    static final Field LEG_CONTRACT_MULTIPLIER = new Field("LegContractMultiplier", 614);
     static final Field LEG_SECURITY_DESC = new Field("LegSecurityDesc", 620);
     static final Field LEG_RATIO_QTY = new Field("LegRatioQty", 623);
     static final Field LEG_SIDE = new Field("LegSide", 624);
     static final Field LEG_LAST_PX = new Field("LegLastPx", 637);
     static final Field LAST_PAR_PX = new Field("LastParPx", 669);
+    static final Field LEG_ALLOC_ACCOUNT = new Field("LegAllocAccount", 671);
     static final Field LEG_PRICE_TYPE = new Field("LegPriceType", 686);
     static final Field LEG_QTY = new Field("LegQty", 687);
     static final Field TRADE_LINK_ID = new Field("TradeLinkID", 820);
@@ -67,6 +74,8 @@ record Field(String name, int tag) {
     static final Field TRD_RPT_STATUS = new Field("TrdRptStatus", 939);
     static final Field LEG_PUT_OR_CALL = new Field("LegPutOrCall", 1358);
     static final Field LEG_LAST_QTY = new Field("LegLastQty", 1418);
+    static final Field LEG_ACCOUNT = new Field("LegAccount", 2680);
+    static final Field ICE_LOTS = new Field("NumOfLots", 9018);
 
     /** Stands for a field that a block does not have. No message has its tag. */
     static final Field NONE = new Field("no field", 0);

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Limits;
 import org.shortfall.model.Side;
 import org.shortfall.model.Times;
 import org.shortfall.model.UnbookedReport;
@@ -54,26 +55,47 @@ record Heading(FixSession session, Form form, Tags report, Tags own) {
         return report.has(Field.TRADE_DATE);
     }
 
-    /** The reports that a bust or correction may be about, likeliest first. */
+    /** The names that a bust or correction gives its trade. It waits for the first if none is saved. */
     List<String> refs() {
         if (form != Form.TRADE_CAPTURE) {
             return List.of(ofTrade(report.required(Field.EXEC_REF_ID)));
         }
-        String ref =
-                report.findAny(Field.TRADE_REPORT_REF_ID, Field.EXEC_REF_ID).orElseGet(this::givenId);
-        return Stream.of(ref, report.text(Field.EXEC_REF_ID), report.text(Field.EXEC_ID))
-                .filter(name -> !name.isEmpty())
+        List<String> names = Stream.of(
+                        report.find(Field.EXEC_REF_ID),
+                        report.find(Field.TRADE_REPORT_REF_ID).map(this::ofReport),
+                        report.find(Field.EXEC_ID))
+                .flatMap(Optional::stream)
                 .distinct()
                 .toList();
+        return names.isEmpty() ? List.of(ofReport(givenId())) : names;
     }
 
-    /** The names under which the trade in a new trade capture may have been reported already. */
-    List<String> earlierNames() {
-        return form != Form.TRADE_CAPTURE
+    /** Null unless this is a trade capture. */
+    Notice.@Nullable Capture capture() {
+        if (form != Form.TRADE_CAPTURE) {
+            return null;
+        }
+        return new Notice.Capture(
+                execId(),
+                givenId(),
+                ofReport(givenId()),
+                report.find(Field.TRADE_REPORT_REF_ID).stream()
+                        .flatMap(ref -> Stream.of(ofReport(ref), ref))
+                        .toList(),
+                !report.has(Field.EXEC_ID)
+                        && report.text(Field.PREVIOUSLY_REPORTED).equals("Y"),
+                report.has(Field.TRANSACT_TIME));
+    }
+
+    /** What a bust or correction that can't be booked says of its trade. Otherwise empty. */
+    List<String> readableRefs() {
+        return ifReadable(this::event) == Event.TRADE
                 ? List.of()
-                : Stream.of(report.text(Field.EXEC_ID), report.text(Field.TRADE_REPORT_REF_ID))
-                        .filter(name -> !name.isEmpty() && !name.equals(givenId()))
-                        .toList();
+                : requireNonNullElse(ifReadable(this::checkedRefs), List.of());
+    }
+
+    private List<String> checkedRefs() {
+        return refs().stream().map(ref -> Limits.name("exec_id", ref)).toList();
     }
 
     /** What ties the legs of a spread to its summary. Empty if there is nothing. */
@@ -140,15 +162,19 @@ record Heading(FixSession session, Form form, Tags report, Tags own) {
         if (form == Form.WRAPPED_EXECUTION_REPORT) {
             return event == Event.TRADE ? ofTrade(given) : given;
         }
-        if (event == Event.TRADE || !refs().getFirst().equals(given)) {
-            return given;
+        if (event == Event.TRADE) {
+            return report.find(Field.EXEC_ID).orElse(given);
+        }
+        String name = ofReport(given);
+        if (!refs().contains(name) && report.has(Field.TRADE_REPORT_REF_ID)) {
+            return name;
         }
         // Some venues keep a trade's TradeReportID for all that is later said of it.
         return event == Event.BUST
-                ? given + " cancelled"
+                ? name + " cancelled"
                 : "%s replaced %s@%s %s"
                         .formatted(
-                                given,
+                                name,
                                 report.text(Field.LAST_QTY),
                                 report.text(Field.LAST_PX),
                                 report.text(Field.TRANSACT_TIME));
@@ -156,6 +182,11 @@ record Heading(FixSession session, Form form, Tags report, Tags own) {
 
     private String givenId() {
         return report.required(form == Form.TRADE_CAPTURE ? Field.TRADE_REPORT_ID : Field.EXEC_ID);
+    }
+
+    /** A TradeReportID names a message of one sender. It must never be taken for an ExecID, which names a trade. */
+    private String ofReport(String tradeReportId) {
+        return "report " + tradeReportId + " from " + session.senderCompId();
     }
 
     /** A trade number is unique only within its instrument. */

@@ -17,6 +17,7 @@ import org.shortfall.model.naming.Maturity;
 record InstrumentFields(
         Field symbol,
         Field suffix,
+        Field id,
         Field description,
         Field type,
         Field cfi,
@@ -28,10 +29,12 @@ record InstrumentFields(
         Field price,
         Field priceType,
         Field parPrice,
-        Field currency) {
+        Field multiplier,
+        Field factor) {
     static final InstrumentFields REPORT = new InstrumentFields(
             Field.SYMBOL,
             Field.SYMBOL_SFX,
+            Field.SECURITY_ID,
             Field.SECURITY_DESC,
             Field.SECURITY_TYPE,
             Field.CFI_CODE,
@@ -43,10 +46,12 @@ record InstrumentFields(
             Field.LAST_PX,
             Field.PRICE_TYPE,
             Field.LAST_PAR_PX,
-            Field.CURRENCY);
+            Field.CONTRACT_MULTIPLIER,
+            Field.FACTOR);
     static final InstrumentFields LEG = new InstrumentFields(
             Field.LEG_SYMBOL,
             Field.LEG_SYMBOL_SFX,
+            Field.LEG_SECURITY_ID,
             Field.LEG_SECURITY_DESC,
             Field.LEG_SECURITY_TYPE,
             Field.LEG_CFI_CODE,
@@ -58,13 +63,14 @@ record InstrumentFields(
             Field.LEG_LAST_PX,
             Field.LEG_PRICE_TYPE,
             Field.NONE,
-            Field.LEG_CURRENCY);
+            Field.LEG_CONTRACT_MULTIPLIER,
+            Field.LEG_FACTOR);
 
     private static final Pattern MONTH_YEAR =
             Pattern.compile("(?<year>[0-9]{4})(?<month>[0-9]{2})(?:(?<day>[0-9]{2})|[wW](?<week>[1-5]))?");
 
     Description describe(Tags tags, String name, String root) {
-        Set<Kind> kinds = Description.both(SecurityKinds.ofType(tags, type), SecurityKinds.ofCfi(tags.text(cfi)));
+        Set<Kind> kinds = Description.both(SecurityKinds.ofType(tags, type), SecurityKinds.ofCfi(tags, cfi));
         if (SecurityKinds.isWarrantOrRight(tags.text(type), tags.text(cfi))
                 && SecurityKinds.mayNameTheIssuersStock(name)) {
             kinds = Description.both(kinds, Description.OPTIONS);
@@ -99,7 +105,10 @@ record InstrumentFields(
                     .map(Integer::parseInt)
                     .filter(number -> number != 0)
                     .map(of::atDay);
-            return new Maturity(of, exact.or(() -> stated).orElse(null));
+            // A whole date in the month's field is a day of expiry, which need not be in the contract's month.
+            return parts.group("day") != null && stated.isPresent()
+                    ? Maturity.on(exact.orElseGet(stated::get))
+                    : new Maturity(of, exact.or(() -> stated).orElse(null));
         } catch (DateTimeException | NumberFormatException e) {
             throw tags.invalid(month, "a month such as 202703" + (tags.has(day) ? " with day " + tags.text(day) : ""));
         }

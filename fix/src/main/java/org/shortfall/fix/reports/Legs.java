@@ -28,12 +28,16 @@ record Legs(Heading heading, Securities securities) {
         if (legs.isEmpty() || legs.size() > MOST) {
             throw report.invalid(Field.NO_LEGS, "from 1 to " + MOST);
         }
+        if (!otherAccounts().isEmpty()) {
+            throw new InvalidInputException("a leg is for another account than its summary");
+        }
         boolean reversed = areReversed(legs);
         List<Execution> fills = new ArrayList<>();
         for (Tags leg : legs) {
             boolean buys = (Heading.side(leg, Field.LEG_SIDE) == Side.BUY) != reversed;
             ExecutionId summary = heading.id(buys ? Side.BUY : Side.SELL);
             String name = securities.name(leg, InstrumentFields.LEG);
+            securities.requireUnits(leg, InstrumentFields.LEG, name, size(leg));
             fills.add(new Execution(
                     summary.withExecId(execId(summary.execId(), fills.size() + 1)),
                     heading.book(),
@@ -47,6 +51,15 @@ record Legs(Heading heading, Securities securities) {
                     heading.timeNs()));
         }
         return fills;
+    }
+
+    /** The accounts that the legs name for themselves, other than the summary's. */
+    List<String> otherAccounts() {
+        String own = heading.id(Side.BUY).account();
+        return Parties.ofLegs(heading.report())
+                .filter(name -> !name.equals(own))
+                .distinct()
+                .toList();
     }
 
     /** In an ExecutionReport, LegQty is the whole order's. */

@@ -1,6 +1,7 @@
 package org.shortfall.fix.reports;
 
 import java.util.List;
+import java.util.Map;
 import org.shortfall.model.UnbookedReport;
 
 /**
@@ -8,5 +9,14 @@ import org.shortfall.model.UnbookedReport;
  *
  * @param type its MsgType
  * @param givenId its ExecID or TradeReportID as sent, or empty
+ * @param currencies those that it states for instruments that are not defined
+ * @param refs the names that a refused bust or correction gives its trade
  */
-record Meaning(String type, String givenId, List<Notice> notices, String refusal, List<UnbookedReport> doubts) {}
+record Meaning(
+        String type,
+        String givenId,
+        List<Notice> notices,
+        String refusal,
+        List<UnbookedReport> doubts,
+        Map<String, String> currencies,
+        List<String> refs) {}

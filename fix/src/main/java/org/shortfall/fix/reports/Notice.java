@@ -1,6 +1,7 @@
 package org.shortfall.fix.reports;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Execution;
@@ -18,22 +19,63 @@ sealed interface Notice {
         };
     }
 
+    /** Its fills, if it is a trade capture of a new trade. */
+    default List<CapturedFill> captured() {
+        return switch (this) {
+            case Traded traded
+            when traded.capture != null -> List.of(new CapturedFill(traded.capture, traded.execution));
+            case Spread spread
+            when spread.capture != null ->
+                spread.legs.stream()
+                        .map(leg -> new CapturedFill(Objects.requireNonNull(spread.capture), leg))
+                        .toList();
+            default -> List.of();
+        };
+    }
+
     /**
      * One fill.
      *
      * @param order empty if it names none
      * @param isLeg it says that it is a leg of a spread
-     * @param earlierNames if a trade is saved under one of these, this one repeats it
      */
-    record Traded(Execution execution, String order, boolean isLeg, List<String> earlierNames) implements Notice {}
+    record Traded(
+            Execution execution,
+            String order,
+            boolean isLeg,
+            @Nullable Capture capture) implements Notice {}
 
     /**
      * The summary of a spread's fill.
      *
      * @param legs empty unless it gives every leg's figures
      * @param flaw why the figures that it gives can't be booked; otherwise empty
+     * @param legAccounts the other accounts that its legs name
      */
-    record Spread(ExecutionId id, String order, List<Execution> legs, String flaw) implements Notice {}
+    record Spread(
+            ExecutionId id,
+            String order,
+            List<Execution> legs,
+            String flaw,
+            List<String> legAccounts,
+            @Nullable Capture capture)
+            implements Notice {}
+
+    /**
+     * What a trade capture says of itself.
+     *
+     * @param execId the name of its trade
+     * @param alias the name by which later captures refer to this one
+     * @param earlier the names of an earlier capture that it refers to
+     * @param isBareRepeat it says that its trade was reported before, and gives no ExecID
+     */
+    record Capture(
+            String execId,
+            String reportId,
+            String alias,
+            List<String> earlier,
+            boolean isBareRepeat,
+            boolean isTimed) {}
 
     /** A correction, or with no figures a bust. */
     record Amended(Target target, @Nullable Figures figures) implements Notice {}

@@ -2,12 +2,13 @@ package org.shortfall.fix.reports;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.shortfall.model.InvalidInputException;
 
 /** Finds the account that a report, or one side of a trade, names. */
 final class Parties {
-    /** Customer account, position account, clearing account and client, best first. */
-    private static final List<String> ACCOUNT_ROLES = List.of("24", "38", "83", "3");
+    /** Customer account, position account, clearing account, client, and the role that ICE gives an account, best first. */
+    private static final List<String> ACCOUNT_ROLES = List.of("24", "38", "83", "3", "51");
 
     /** A regulator's short code for a client, which is no account's name. */
     private static final String SHORT_CODE = "P";
@@ -16,6 +17,15 @@ final class Parties {
 
     static Optional<String> account(Tags tags) {
         return tags.find(Field.ACCOUNT).or(() -> byRole(tags)).or(() -> tags.find(Field.ALLOC_ACCOUNT));
+    }
+
+    /** Each NestedPartyID is followed by its role. */
+    static Stream<String> ofLegs(Tags report) {
+        Stream<String> nested = report.from(Field.NESTED_PARTY_ID).stream()
+                .filter(party -> ACCOUNT_ROLES.contains(party.first(Field.NESTED_PARTY_ROLE)))
+                .map(party -> party.first(Field.NESTED_PARTY_ID));
+        return Stream.concat(
+                nested, Stream.of(Field.LEG_ALLOC_ACCOUNT, Field.LEG_ACCOUNT).flatMap(report::every));
     }
 
     private static Optional<String> byRole(Tags tags) {

@@ -2,13 +2,16 @@ package org.shortfall.fix.reports;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.shortfall.client.Consistency;
 import org.shortfall.cluster.FixSession;
+import org.shortfall.model.Execution;
+import org.shortfall.model.ExecutionCorrection;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Input;
 import org.shortfall.model.InvalidInputException;
-import org.shortfall.model.UnbookedReport;
+import org.shortfall.model.Report;
+import org.shortfall.model.StatedCurrency;
 
 /** Decides what to journal for each message of a batch. It waits for whatever it must ask the cluster. */
 final class Planner {
@@ -30,13 +33,15 @@ final class Planner {
         this.sightings = sightings;
         translator = new ReportReader(session, directory);
         spreads = new Spreads(sightings);
-        targets = new Targets(sightings);
+        targets = new Targets(sightings, spreads);
     }
 
     synchronized List<Plan> plan(List<String> messages) {
         List<Meaning> meanings = translate(messages);
         sightings.beginBatch();
-        sightings.fetch(notices(meanings).flatMap(Planner::toLookUp).toList());
+        sightings.fetch(notices(meanings).flatMap(Planner::toLookUp).toList(), Consistency.CONFIRMED);
+        // Nearly every fill has an order, and a round trip to the leader for each batch would slow them all.
+        sightings.fetch(notices(meanings).flatMap(Planner::ofPlainFill).toList(), Consistency.SESSION);
         return meanings.stream().map(this::plan).toList();
     }
 
@@ -55,33 +60,52 @@ final class Planner {
         return meanings.stream().flatMap(meaning -> meaning.notices().stream());
     }
 
-    /** Those of the common notices. Busts and corrections are rare enough to ask for themselves. */
+    /** Those of the common notices. The rest are rare enough to ask for themselves. */
     private static Stream<ExecutionId> toLookUp(Notice notice) {
-        return switch (notice) {
-            case Notice.Traded traded ->
-                Stream.concat(
-                        earlierIds(traded).stream(),
-                        Spreads.choices(traded.execution().id(), traded.isLeg() ? traded.order() : "").stream());
-            case Notice.Spread spread -> Spreads.choices(spread.id(), spread.order()).stream();
-            case Notice.Amended _, Notice.SpreadAmended _ -> Stream.empty();
+        Stream<ExecutionId> own = switch (notice) {
+            case Notice.Traded traded
+            when traded.isLeg() -> choices(traded.execution().id(), traded.order());
+            case Notice.Spread spread -> choices(spread.id(), spread.order());
+            case Notice.Amended amended ->
+                amended.target().refs().stream().map(amended.target().id()::withExecId);
+            default -> Stream.empty();
         };
+        return Stream.concat(own, notice.captured().stream().flatMap(fill -> fill.toLookUp().stream()));
     }
 
-    private static List<ExecutionId> earlierIds(Notice.Traded traded) {
-        return traded.earlierNames().stream()
-                .map(traded.execution().id()::withExecId)
-                .toList();
+    private static Stream<ExecutionId> choices(ExecutionId report, String order) {
+        return Stream.of(Spreads.fromReports(report, order), Spreads.fromSummaries(report, order));
+    }
+
+    private static Stream<ExecutionId> ofPlainFill(Notice notice) {
+        return notice instanceof Notice.Traded traded && !traded.order().isEmpty()
+                ? Stream.of(Spreads.fromSummaries(traded.execution().id(), traded.order()))
+                : Stream.empty();
     }
 
     private Plan plan(Meaning meaning) {
         List<Input> reports = new ArrayList<>();
         List<Input> notes = new ArrayList<>(meaning.doubts());
         String refusal = meaning.refusal();
+        if (!meaning.refs().isEmpty() && !meaning.doubts().isEmpty()) {
+            notes.addAll(targets.forHolders(meaning.doubts().getFirst(), meaning.refs()));
+        }
         for (Notice notice : meaning.notices()) {
             Step step = step(notice);
             reports.addAll(step.reports());
             notes.addAll(step.notes());
             refusal = refusal.isEmpty() ? step.refusal() : refusal;
+        }
+        for (Input report : reports) {
+            String instrument = switch (report) {
+                case Execution fill -> fill.instrument();
+                case ExecutionCorrection correction -> correction.instrument();
+                default -> "";
+            };
+            String currency = meaning.currencies().get(instrument);
+            if (currency != null) {
+                notes.add(new StatedCurrency((ExecutionId) ((Report) report).id(), instrument, currency));
+            }
         }
         Plan plan = new Plan(meaning, reports, notes, refusal);
         plan.inputs().forEach(sightings::sending);
@@ -89,25 +113,19 @@ final class Planner {
     }
 
     private Step step(Notice notice) {
-        return switch (notice) {
-            case Notice.Traded traded ->
-                sightings.among(earlierIds(traded)).isEmpty() ? spreads.fill(traded) : Step.NOTHING;
-            case Notice.Spread spread -> spreads.summary(spread);
-            case Notice.Amended amended -> orRefuse(amended.target(), () -> targets.amendment(amended));
-            case Notice.SpreadAmended amended -> orRefuse(amended.target(), () -> targets.amendment(amended));
-        };
-    }
-
-    private static Step orRefuse(Notice.Target target, Supplier<Step> step) {
+        List<CapturedFill> captured = notice.captured();
         try {
-            return step.get();
+            captured.forEach(fill -> fill.requireCertain(sightings));
         } catch (InvalidInputException e) {
             String cause = String.valueOf(e.getMessage());
-            ExecutionId id = target.id();
-            return new Step(
-                    List.of(),
-                    List.of(new UnbookedReport(id.source(), null, id.execId(), id.account(), null, "", cause)),
-                    cause);
+            return new Step(List.of(), List.of(Step.unbooked(captured.getFirst().fill(), cause)), cause);
         }
+        Step step = switch (notice) {
+            case Notice.Traded traded -> spreads.fill(traded);
+            case Notice.Spread spread -> spreads.summary(spread);
+            case Notice.Amended amended -> targets.amendment(amended);
+            case Notice.SpreadAmended amended -> targets.amendment(amended);
+        };
+        return step.and(captured.stream().map(CapturedFill::alias).toList());
     }
 }

@@ -1,12 +1,15 @@
 package org.shortfall.fix.reports;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import org.shortfall.client.ShortfallException;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.fix.reports.Heading.Form;
 import org.shortfall.model.Execution;
+import org.shortfall.model.ExecutionId;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Side;
@@ -27,11 +30,11 @@ final class ReportReader {
             "j", "q", "r");
 
     private final FixSession session;
-    private final Securities securities;
+    private final Directory directory;
 
     ReportReader(FixSession session, Directory directory) {
         this.session = session;
-        securities = new Securities(session, directory);
+        this.directory = directory;
     }
 
     Meaning translate(String text) {
@@ -43,7 +46,7 @@ final class ReportReader {
                 isWrapped ? Tags.parse(payload.substring(OPENING.length(), payload.length() - CLOSING.length())) : sent;
         String reportType = report.first(Field.MSG_TYPE);
         if (NO_TRADE.contains(reportType)) {
-            return new Meaning(type, "", List.of(), "", List.of());
+            return new Meaning(type, "", List.of(), "", List.of(), Map.of(), List.of());
         }
         boolean isCapture = reportType.equals(TRADE_CAPTURE_REPORT);
         Form form = isCapture ? Form.TRADE_CAPTURE : isWrapped ? Form.WRAPPED_EXECUTION_REPORT : Form.EXECUTION_REPORT;
@@ -55,10 +58,15 @@ final class ReportReader {
             if (!isCapture && !reportType.equals(EXECUTION_REPORT)) {
                 throw report.invalid(Field.MSG_TYPE, "an ExecutionReport or a TradeCaptureReport");
             }
+            Securities securities = new Securities(session, directory, new HashMap<>());
             List<Notice> notices = headings.getFirst().event() == Event.NONE
                     ? List.of()
-                    : headings.stream().map(this::notice).toList();
-            return new Meaning(type, givenId, notices, "", List.of());
+                    : headings.stream()
+                            .map(heading -> notice(heading, securities))
+                            .toList();
+            // A name that is too long is refused here, with the rest of what can't be read.
+            notices.forEach(notice -> notice.captured().forEach(CapturedFill::toLookUp));
+            return new Meaning(type, givenId, notices, "", List.of(), securities.uncheckedCurrencies(), List.of());
         } catch (CompletionException | ShortfallException e) {
             // A look-up failed, which says nothing about the report.
             throw e;
@@ -71,7 +79,14 @@ final class ReportReader {
                             .flatMap(heading -> heading.unbookedForEach(cause))
                             .toList()
                     : List.of();
-            return new Meaning(type, givenId, List.of(), cause, doubts);
+            return new Meaning(
+                    type,
+                    givenId,
+                    List.of(),
+                    cause,
+                    doubts,
+                    Map.of(),
+                    headings.getFirst().readableRefs());
         }
     }
 
@@ -99,43 +114,52 @@ final class ReportReader {
                 .toList();
     }
 
-    private Notice notice(Heading heading) {
+    private static Notice notice(Heading heading, Securities securities) {
         Tags report = heading.report();
         Event event = heading.event();
         if (isSummary(report)) {
-            return summary(heading, event);
+            return summary(heading, securities, event);
         }
-        if (event == Event.TRADE) {
-            Execution execution = figures(heading, securities.name(report, InstrumentFields.REPORT));
-            if (execution.exactSize().signum() == 0) {
-                throw report.invalid(Field.LAST_QTY, "positive");
-            }
-            heading.earlierNames().forEach(execution.id()::withExecId);
-            boolean isLeg = report.text(Field.MULTI_LEG_REPORTING_TYPE).equals("2");
-            return new Notice.Traded(execution, heading.order(), isLeg, heading.earlierNames());
-        }
-        Notice.Target target = target(heading, heading.id().side());
         if (event == Event.BUST) {
-            return new Notice.Amended(target, null);
+            return new Notice.Amended(target(heading, heading.id().side()), null);
         }
-        String name = securities.namesOne(report, InstrumentFields.REPORT)
-                ? securities.name(report, InstrumentFields.REPORT)
-                : "";
-        securities.requireContracts(report, name);
-        return new Notice.Amended(target, new Notice.Figures(name, size(report), price(heading, name)));
+        InstrumentFields block = InstrumentFields.REPORT;
+        String name = event == Event.TRADE || securities.namesOne(report, block) ? securities.name(report, block) : "";
+        ExecutionId id = heading.id();
+        Quantity size = Quantity.of(Field.LAST_QTY.toString(), report.number(Field.LAST_QTY));
+        if (size.signum() < 0 || (size.signum() == 0 && event == Event.TRADE)) {
+            throw report.invalid(Field.LAST_QTY, "positive");
+        }
+        securities.requireUnits(report, block, name, size.toBigDecimal());
+        long price = securities.price(report, block, name, heading.currency());
+        if (event == Event.CORRECTION) {
+            return new Notice.Amended(target(heading, id.side()), new Notice.Figures(name, size, price));
+        }
+        return new Notice.Traded(
+                new Execution(id, heading.book(), name, size, price, heading.timeNs()),
+                heading.order(),
+                report.text(Field.MULTI_LEG_REPORTING_TYPE).equals("2"),
+                heading.capture());
     }
 
-    private Notice summary(Heading heading, Event event) {
+    private static Notice summary(Heading heading, Securities securities, Event event) {
         Legs legs = new Legs(heading, securities);
         if (event != Event.TRADE) {
             boolean isBust = event == Event.BUST;
             return new Notice.SpreadAmended(target(heading, Side.BUY), isBust, isBust ? List.of() : legs.read());
         }
         try {
-            return new Notice.Spread(heading.id(Side.BUY), heading.order(), legs.read(), "");
+            return new Notice.Spread(
+                    heading.id(Side.BUY), heading.order(), legs.read(), "", List.of(), heading.capture());
         } catch (InvalidInputException e) {
             // It matters only if the legs don't come by themselves.
-            return new Notice.Spread(heading.id(Side.BUY), heading.order(), List.of(), String.valueOf(e.getMessage()));
+            return new Notice.Spread(
+                    heading.id(Side.BUY),
+                    heading.order(),
+                    List.of(),
+                    String.valueOf(e.getMessage()),
+                    legs.otherAccounts(),
+                    null);
         }
     }
 
@@ -152,23 +176,5 @@ final class ReportReader {
 
     private static Notice.Target target(Heading heading, Side side) {
         return new Notice.Target(heading.id(side), heading.refs(), heading.isDated(), heading.timeNs());
-    }
-
-    private Execution figures(Heading heading, String name) {
-        securities.requireContracts(heading.report(), name);
-        return new Execution(
-                heading.id(), heading.book(), name, size(heading.report()), price(heading, name), heading.timeNs());
-    }
-
-    private static Quantity size(Tags report) {
-        Quantity size = Quantity.of(Field.LAST_QTY.toString(), report.number(Field.LAST_QTY));
-        if (size.signum() < 0) {
-            throw report.invalid(Field.LAST_QTY, "positive");
-        }
-        return size;
-    }
-
-    private long price(Heading heading, String name) {
-        return securities.price(heading.report(), InstrumentFields.REPORT, name, heading.currency());
     }
 }

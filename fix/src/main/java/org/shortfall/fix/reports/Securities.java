@@ -3,8 +3,10 @@ package org.shortfall.fix.reports;
 import static java.util.Objects.requireNonNullElse;
 
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.shortfall.cluster.FixSession;
@@ -12,13 +14,18 @@ import org.shortfall.model.Decimals;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
+import org.shortfall.model.Limits;
 import org.shortfall.model.naming.Denomination;
 import org.shortfall.model.naming.Description;
 import org.shortfall.model.naming.Directory;
 import org.shortfall.model.naming.Symbols;
 
-/** Reads which instrument a report or a leg is in, and its price in that instrument's units. */
-record Securities(FixSession session, Directory directory) {
+/**
+ * Reads which instrument a report or a leg is in, and its price in that instrument's units.
+ *
+ * @param uncheckedCurrencies gathers the currencies that one message states for instruments that are not defined
+ */
+record Securities(FixSession session, Directory directory, Map<String, String> uncheckedCurrencies) {
     private static final Set<Kind> PRICED_PER_100 = Set.of(Kind.BOND, Kind.FUTURE);
 
     boolean namesOne(Tags tags, InstrumentFields block) {
@@ -40,7 +47,28 @@ record Securities(FixSession session, Directory directory) {
                 described = block.describe(tags, own, own);
             }
         }
-        return withScaledStrike(described, tags.text(block.symbol())).identify(directory);
+        // An OSI symbol names one contract, where the Symbol may be the underlying of several roots.
+        List<String> symbols = Stream.of(block.id(), block.description(), block.symbol())
+                .map(tags::first)
+                .filter(Symbols::isOsi)
+                .toList();
+        Stream<Description> said = symbols.stream().map(osi -> block.describe(tags, osi, osi));
+        Instrument named = symbols.isEmpty() ? null : directory.find(name);
+        boolean namesMore = symbols.isEmpty() || (named != null && named.kind().isOption());
+        List<String> found = Stream.concat(namesMore ? Stream.of(described) : Stream.of(), said)
+                .map(each -> withScaledStrike(each, tags.text(block.symbol())).identify(directory))
+                .toList();
+        for (String other : found.subList(1, found.size())) {
+            if (!unpadded(other).equals(unpadded(found.getFirst()))) {
+                throw new InvalidInputException("the report names both " + found.getFirst() + " and " + other);
+            }
+        }
+        return found.getFirst();
+    }
+
+    private String unpadded(String name) {
+        Instrument defined = directory.find(name);
+        return (defined == null ? name : defined.instrument()).replace(" ", "");
     }
 
     /** A venue that scales its prices may or may not scale its strikes, so the named option's own strike decides. */
@@ -56,13 +84,32 @@ record Securities(FixSession session, Directory directory) {
                 : described;
     }
 
-    /** Refuses a report whose quantity may not be a number of this future's or option's contracts. */
-    void requireContracts(Tags report, String name) {
-        if (name.isEmpty() || !(report.has(Field.CONTRACT_MULTIPLIER) || report.has(Field.QTY_TYPE))) {
+    /** Refuses a quantity that may not be in the units in which the instrument is held. */
+    void requireUnits(Tags tags, InstrumentFields block, String name, BigDecimal size) {
+        if (tags.has(Field.ICE_LOTS) && tags.number(Field.ICE_LOTS).compareTo(size) != 0) {
+            throw tags.invalid(Field.ICE_LOTS, "the quantity, which may be a flow and not a number of contracts");
+        }
+        if (isStated(tags, block.factor())) {
+            throw tags.invalid(block.factor(), "1");
+        }
+        String type = tags.text(Field.QTY_TYPE);
+        if (!Set.of("", "0", "1").contains(type)) {
+            throw tags.invalid(Field.QTY_TYPE, "units or contracts");
+        }
+        if (name.isEmpty() || (type.isEmpty() && !tags.has(block.multiplier()))) {
             return;
         }
         Instrument defined = directory.find(name);
-        if (defined == null || !Description.CONTRACTS.contains(defined.kind())) {
+        if (defined == null) {
+            return;
+        }
+        if (!Description.CONTRACTS.contains(defined.kind())) {
+            if (!type.equals("0") && isStated(tags, block.multiplier())) {
+                throw tags.invalid(block.multiplier(), "1, and " + name + " is not held in contracts");
+            }
+            if (type.equals("1") && defined.kind() != Kind.STOCK) {
+                throw tags.invalid(Field.QTY_TYPE, "units, in which " + name + " is booked");
+            }
             return;
         }
         BigDecimal multiplier = defined.exactMultiplier().toBigDecimal();
@@ -73,23 +120,41 @@ record Securities(FixSession session, Directory directory) {
                 multiplier.scaleByPowerOfTen(2),
                 requireNonNullElse(defined.deliverable(), defined.exactMultiplier())
                         .toBigDecimal());
-        if (report.has(Field.CONTRACT_MULTIPLIER)
-                && sizes.noneMatch(size -> size.compareTo(report.number(Field.CONTRACT_MULTIPLIER)) == 0)) {
-            throw report.invalid(Field.CONTRACT_MULTIPLIER, "that of " + name + ", " + defined.exactMultiplier());
+        if (tags.has(block.multiplier())
+                && sizes.noneMatch(each -> each.compareTo(tags.number(block.multiplier())) == 0)) {
+            throw tags.invalid(block.multiplier(), "that of " + name + ", " + defined.exactMultiplier());
         }
         // Some venues say units of every quantity, so only one that could be a count of units is in doubt.
-        boolean mayBeUnits = multiplier.compareTo(BigDecimal.ONE) > 0
-                && report.number(Field.LAST_QTY).remainder(multiplier).signum() == 0;
-        if (mayBeUnits && !Set.of("", "1").contains(report.text(Field.QTY_TYPE))) {
-            throw report.invalid(Field.QTY_TYPE, "contracts, in which " + name + " is booked");
+        if (type.equals("0")
+                && multiplier.compareTo(BigDecimal.ONE) > 0
+                && size.remainder(multiplier).signum() == 0) {
+            throw tags.invalid(Field.QTY_TYPE, "contracts, in which " + name + " is booked");
         }
+    }
+
+    /** Senders that fill every field give a factor that does not apply as 0 or 1. */
+    private static boolean isStated(Tags tags, Field factor) {
+        return tags.has(factor)
+                && tags.number(factor).signum() != 0
+                && tags.number(factor).compareTo(BigDecimal.ONE) != 0;
     }
 
     /** {@code currency} is empty if none is stated. */
     long price(Tags tags, InstrumentFields block, String name, String currency) {
         BigDecimal price = perUnit(tags, block, name).multiply(scale(name, tags.text(block.symbol())));
         if (!currency.isEmpty()) {
-            price = Denomination.of(currency).convert(price, name, name.isEmpty() ? null : directory.find(name));
+            Denomination stated = Denomination.of(currency);
+            Instrument defined = name.isEmpty() ? null : directory.find(name);
+            if (defined == null && !name.isEmpty()) {
+                uncheckedCurrencies.put(name, Limits.name(Field.CURRENCY.toString(), stated.currency()));
+            }
+            if (defined == null || defined.kind() != Kind.FX) {
+                price = stated.convert(price, name, defined);
+            } else if (!stated.equals(Denomination.of(defined.instrument()))) {
+                // In a trade of currencies, the one that is stated is the one that the side and the quantity are of.
+                throw new InvalidInputException(
+                        "the quantity is in %s, but %s is booked in %s".formatted(stated, name, defined.instrument()));
+            }
         }
         return Decimals.of(block.price().toString(), price);
     }
@@ -118,13 +183,19 @@ record Securities(FixSession session, Directory directory) {
     private BigDecimal scale(String name, String symbol) {
         Map<String, BigDecimal> scales = session.priceScales();
         BigDecimal usual = requireNonNullElse(session.priceScale(), BigDecimal.ONE);
-        return scales == null
-                ? usual
-                : Stream.of(name, symbol, Symbols.rootOf(name))
-                        .map(scales::get)
-                        .filter(Objects::nonNull)
-                        .findFirst()
-                        .orElse(usual);
+        if (scales == null) {
+            return usual;
+        }
+        Optional<BigDecimal> own = Stream.of(name, symbol, Symbols.rootOf(name))
+                .map(scales::get)
+                .filter(Objects::nonNull)
+                .findFirst();
+        Instrument defined = own.isPresent() || name.isEmpty() ? null : directory.find(name);
+        String underlying = defined == null ? null : defined.underlying();
+        if (underlying != null && (scales.containsKey(underlying) || scales.containsKey(Symbols.rootOf(underlying)))) {
+            throw new InvalidInputException("price_scales has a scale for " + underlying + ", and none for " + name);
+        }
+        return own.orElse(usual);
     }
 
     private Field nameField(InstrumentFields block) {
@@ -135,8 +206,6 @@ record Securities(FixSession session, Directory directory) {
         if (tag == Field.SECURITY_DESC.tag()) {
             return block.description();
         }
-        return tag == Field.SECURITY_ID.tag() && block.equals(InstrumentFields.LEG)
-                ? Field.LEG_SECURITY_ID
-                : new Field("the instrument's tag", tag);
+        return tag == Field.SECURITY_ID.tag() ? block.id() : new Field("the instrument's tag", tag);
     }
 }

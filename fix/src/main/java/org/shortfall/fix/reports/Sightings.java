@@ -1,27 +1,31 @@
 package org.shortfall.fix.reports;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.shortfall.client.Consistency;
+import org.shortfall.client.ShortfallClient;
 import org.shortfall.model.Execution;
+import org.shortfall.model.ExecutionAlias;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Input;
 import org.shortfall.model.Report;
-import org.shortfall.model.ReportId;
 import org.shortfall.model.Sighting;
+import org.shortfall.protocol.service.Query;
 
 /** Tells which reports came before: those that the cluster has, and those of this session that are on their way. */
 final class Sightings {
-    private final Function<List<ExecutionId>, List<Sighting>> cluster;
-    private final Map<ReportId, Report> unsaved = new ConcurrentHashMap<>();
+    private final ShortfallClient client;
+    private final Map<ExecutionId, Input> unsaved = new ConcurrentHashMap<>();
     private final Map<ExecutionId, Optional<Sighting>> known = new HashMap<>();
 
-    Sightings(Function<List<ExecutionId>, List<Sighting>> cluster) {
-        this.cluster = cluster;
+    Sightings(ShortfallClient client) {
+        this.client = client;
     }
 
     void beginBatch() {
@@ -29,40 +33,59 @@ final class Sightings {
     }
 
     void sending(Input input) {
-        if (input instanceof Report report) {
-            unsaved.put(report.id(), report);
-        }
+        idOf(input).ifPresent(id -> unsaved.put(id, input));
     }
 
     /** May be called on any thread. */
     void answered(Input input) {
-        if (input instanceof Report report) {
-            unsaved.remove(report.id());
-        }
+        idOf(input).ifPresent(unsaved::remove);
     }
 
-    Optional<Report> onItsWay(ExecutionId id) {
+    private static Optional<ExecutionId> idOf(Input input) {
+        return switch (input) {
+            case Report report -> Optional.of((ExecutionId) report.id());
+            case ExecutionAlias alias -> Optional.of(alias.id());
+            default -> Optional.empty();
+        };
+    }
+
+    Optional<Input> onItsWay(ExecutionId id) {
         return Optional.ofNullable(unsaved.get(id));
     }
 
-    /** Looks them all up in one call, for the rest of this batch. */
-    void fetch(Collection<ExecutionId> ids) {
+    /** Looks them all up in one call to each shard, for the rest of this batch. */
+    void fetch(Collection<ExecutionId> ids, Consistency consistency) {
         // In this order, a report that is acknowledged meanwhile is found in one place or the other.
         for (ExecutionId id : ids) {
             onItsWay(id).ifPresent(report -> known.put(id, Optional.of(sighting(id, report))));
         }
         List<ExecutionId> wanted =
                 ids.stream().distinct().filter(id -> !known.containsKey(id)).toList();
-        if (!wanted.isEmpty()) {
-            List<Sighting> found = cluster.apply(wanted);
-            wanted.forEach(id -> known.put(id, Optional.empty()));
-            found.forEach(each -> known.put(each.id(), Optional.of(each)));
-        }
+        var calls = wanted.stream()
+                .collect(Collectors.groupingBy(id -> client.cluster().shardOf(id.account())))
+                .entrySet()
+                .stream()
+                .map(shard -> client.query(shard.getKey(), new Query.Reported(shard.getValue()), consistency))
+                .toList();
+        calls.forEach(call -> call.join().value().sightings().forEach(each -> known.put(each.id(), Optional.of(each))));
+        wanted.forEach(id -> known.putIfAbsent(id, Optional.empty()));
+    }
+
+    List<ExecutionId> forAnyone(Query.ReportedForAnyone query) {
+        List<ExecutionId> found = unsaved.keySet().stream()
+                .filter(id -> query.execIds().contains(id.execId()))
+                .filter(id -> query.tradeDate() == null || id.tradeDate().equals(query.tradeDate()))
+                .collect(Collectors.toCollection(ArrayList::new));
+        client.queryEveryShard(query, Consistency.CONFIRMED)
+                .join()
+                .value()
+                .forEach(shard -> shard.sightings().forEach(each -> found.add(each.id())));
+        return found;
     }
 
     /** Those that were seen, in the order given. */
     List<Sighting> among(List<ExecutionId> ids) {
-        fetch(ids);
+        fetch(ids, Consistency.CONFIRMED);
         return ids.stream()
                 .flatMap(id -> known.getOrDefault(id, Optional.empty()).stream())
                 .toList();
@@ -72,7 +95,7 @@ final class Sightings {
         return !among(List.of(id)).isEmpty();
     }
 
-    private static Sighting sighting(ExecutionId id, Report report) {
+    private static Sighting sighting(ExecutionId id, Input report) {
         return new Sighting(id, report instanceof Execution trade ? trade.timeNs() : 0);
     }
 }

@@ -1,10 +1,14 @@
 package org.shortfall.fix.reports;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Execution;
+import org.shortfall.model.ExecutionAlias;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Input;
 import org.shortfall.model.Quantity;
@@ -14,69 +18,100 @@ import org.shortfall.model.UnbookedReport;
 /**
  * Books each leg of a spread once, whether the venue gives it in a summary, in a report of its own, or in both. An order
  * is booked from whichever form comes first. That choice is saved as a fill of quantity 0, whose side stands for the
- * form, so it holds after a restart and for the copy at another site.
+ * form, so it holds after a restart and for the copy at another site. A leg in the other form becomes an alias of the
+ * booked one with its figures, and is a doubt for as long as there is none.
  */
 final class Spreads {
     private static final Side FROM_REPORTS = Side.BUY;
     private static final Side FROM_SUMMARIES = Side.SELL;
-    private static final int MOST_RECENT_ORDERS = 10_000;
+    private static final int MOST_RECENT_FILLS = 50_000;
 
     private final Sightings sightings;
-
-    // Some venues don't mark a leg's report as one. It is known by its order and its figures, as it comes just before
-    // or after its summary.
-    private final SequencedMap<ExecutionId, List<Execution>> lastSummary = new LinkedHashMap<>();
-    private final SequencedMap<ExecutionId, Execution> lastUnmarked = new LinkedHashMap<>();
+    private final SequencedMap<ExecutionId, SpreadOrder> recent = new LinkedHashMap<>();
+    private int recentFills;
 
     Spreads(Sightings sightings) {
         this.sightings = sightings;
     }
 
-    /** The identities under which an order's form may be saved. */
-    static List<ExecutionId> choices(ExecutionId report, String order) {
-        return order.isEmpty()
-                ? List.of()
-                : List.of(choice(report, order, FROM_REPORTS), choice(report, order, FROM_SUMMARIES));
+    /** What is saved if the order is booked from its summaries. */
+    static ExecutionId fromSummaries(ExecutionId report, String order) {
+        return choice(report, order, FROM_SUMMARIES);
     }
 
+    static ExecutionId fromReports(ExecutionId report, String order) {
+        return choice(report, order, FROM_REPORTS);
+    }
+
+    /** Some venues don't mark a leg's report as one, so any fill of an order may be a leg. */
     Step fill(Notice.Traded traded) {
         Execution fill = traded.execution();
-        if (traded.order().isEmpty()) {
+        if (traded.order().isEmpty() && !traded.isLeg()) {
             return Step.of(List.of(fill));
         }
-        ExecutionId fromReports = choice(fill.id(), traded.order(), FROM_REPORTS);
-        if (!traded.isLeg() && !isAmong(fill, lastSummary.get(fromReports))) {
-            remember(lastUnmarked, fromReports, fill);
-            return Step.of(List.of(fill));
-        }
-        return sightings.has(choice(fill.id(), traded.order(), FROM_SUMMARIES))
-                ? Step.NOTHING
-                : new Step(List.of(fill), choose(fromReports, fill), "");
+        ExecutionId fromReports = fromReports(fill.id(), traded.order());
+        return withOrder(fromReports, order -> {
+            boolean books = !sightings.has(fromSummaries(fill.id(), traded.order()));
+            Step step = take(order, List.of(fill), false, books);
+            return books && (traded.isLeg() || order.hasSummary) ? step.and(choose(fromReports, fill)) : step;
+        });
     }
 
     Step summary(Notice.Spread spread) {
-        if (spread.order().isEmpty()) {
-            return spread.flaw().isEmpty() ? Step.of(spread.legs()) : unbooked(spread, firstLeg(spread), null);
+        ExecutionId fromReports = fromReports(spread.id(), spread.order());
+        ExecutionId fromSummaries = fromSummaries(spread.id(), spread.order());
+        List<Execution> legs = spread.legs();
+        return withOrder(fromReports, order -> {
+                    order.hasSummary = true;
+                    Optional<Execution> reported = order.anyReported();
+                    boolean isChosen = sightings.has(fromSummaries);
+                    if (!isChosen && (reported.isPresent() || sightings.has(fromReports))) {
+                        return take(order, legs, true, false)
+                                .and(reported.map(leg -> choose(fromReports, leg))
+                                        .orElse(List.of()));
+                    }
+                    if (!legs.isEmpty()) {
+                        return take(order, legs, true, true).and(choose(fromSummaries, legs.getFirst()));
+                    }
+                    String firstLeg = Legs.execId(spread.id().execId(), 1);
+                    UnbookedReport doubt = isChosen
+                            ? unbooked(spread, spread.id().account(), firstLeg, null)
+                            : unbooked(spread, spread.id().account(), fromReports.execId(), FROM_REPORTS);
+                    return new Step(List.of(), List.of(doubt), spread.flaw());
+                })
+                .and(spread.legAccounts().stream()
+                        .map(account -> unbooked(spread, account, fromReports.execId(), FROM_REPORTS))
+                        .toList());
+    }
+
+    /** Whether a leg of this summary may still be booked from a report of its own. */
+    boolean awaitsLegOf(ExecutionId leg, String summary) {
+        return recent.entrySet().stream()
+                .anyMatch(order -> order.getKey().account().equals(leg.account())
+                        && order.getValue().awaitsLegOf(summary)
+                        && !sightings.has(new ExecutionId(
+                                leg.source(),
+                                order.getKey().tradeDate(),
+                                order.getKey().execId(),
+                                leg.account(),
+                                FROM_SUMMARIES)));
+    }
+
+    private static Step take(SpreadOrder order, List<Execution> legs, boolean isSummary, boolean books) {
+        List<Input> notes = new ArrayList<>();
+        for (Execution leg : legs) {
+            ExecutionId id = leg.id();
+            ExecutionId twin = order.pair(leg, isSummary).orElse(null);
+            if (twin != null && !twin.equals(id)) {
+                notes.add(books ? new ExecutionAlias(twin, id.execId()) : new ExecutionAlias(id, twin.execId()));
+            } else if (twin == null && !books) {
+                notes.add(Step.unbooked(
+                        leg,
+                        "its order is booked from %s, and none is known to match it"
+                                .formatted(isSummary ? "the reports of its legs" : "summaries")));
+            }
         }
-        ExecutionId fromReports = choice(spread.id(), spread.order(), FROM_REPORTS);
-        ExecutionId fromSummaries = choice(spread.id(), spread.order(), FROM_SUMMARIES);
-        remember(lastSummary, fromReports, spread.legs());
-        if (sightings.has(fromSummaries)) {
-            return spread.legs().isEmpty()
-                    ? unbooked(spread, firstLeg(spread), null)
-                    : new Step(
-                            spread.legs(), choose(fromSummaries, spread.legs().getFirst()), "");
-        }
-        if (sightings.has(fromReports)) {
-            return new Step(List.of(), sightings.onItsWay(fromReports).stream().toList(), "");
-        }
-        Execution unmarked = lastUnmarked.get(fromReports);
-        if (unmarked != null && isAmong(unmarked, spread.legs())) {
-            return new Step(List.of(), choose(fromReports, unmarked), "");
-        }
-        return spread.legs().isEmpty()
-                ? unbooked(spread, fromReports.execId(), spread.flaw().isEmpty() ? FROM_REPORTS : null)
-                : new Step(spread.legs(), choose(fromSummaries, spread.legs().getFirst()), "");
+        return new Step(books ? legs : List.of(), notes, "");
     }
 
     /** A choice that is still on its way goes again, since this may be the batch that failed to save it. */
@@ -88,37 +123,31 @@ final class Spreads {
     }
 
     /** The account is in doubt until a fill is saved under {@code awaited}. */
-    private static Step unbooked(Notice.Spread spread, String awaited, @Nullable Side side) {
+    private static UnbookedReport unbooked(Notice.Spread spread, String account, String awaited, @Nullable Side side) {
         ExecutionId id = spread.id();
         String cause = spread.flaw().isEmpty()
                 ? "summary " + id.execId() + " of a spread gives no leg a price, and no leg has been reported"
                 : spread.flaw();
-        UnbookedReport doubt = new UnbookedReport(id.source(), id.tradeDate(), awaited, id.account(), side, "", cause);
-        return new Step(List.of(), List.of(doubt), spread.flaw());
-    }
-
-    private static String firstLeg(Notice.Spread spread) {
-        return Legs.execId(spread.id().execId(), 1);
-    }
-
-    /** A summary with no figures allows any leg. */
-    private static boolean isAmong(Execution fill, @Nullable List<Execution> legs) {
-        return legs != null
-                && (legs.isEmpty()
-                        || legs.stream()
-                                .anyMatch(leg -> leg.instrument().equals(fill.instrument())
-                                        && leg.exactQuantity().equals(fill.exactQuantity())
-                                        && leg.price() == fill.price()));
+        return new UnbookedReport(id.source(), id.tradeDate(), awaited, account, side, "", cause);
     }
 
     private static ExecutionId choice(ExecutionId report, String order, Side form) {
-        return new ExecutionId(report.source(), report.tradeDate(), "legs of order " + order, report.account(), form);
+        String name = order.isEmpty() ? "legs of no order" : "legs of order " + order;
+        return new ExecutionId(report.source(), report.tradeDate(), name, report.account(), form);
     }
 
-    private static <T> void remember(SequencedMap<ExecutionId, T> recent, ExecutionId order, T value) {
-        recent.putLast(order, value);
-        if (recent.size() > MOST_RECENT_ORDERS) {
-            recent.pollFirstEntry();
+    private Step withOrder(ExecutionId key, Function<SpreadOrder, Step> action) {
+        SpreadOrder known = recent.get(key);
+        SpreadOrder order = known == null ? new SpreadOrder() : known;
+        recentFills -= known == null ? 0 : known.size();
+        recent.putLast(key, order);
+        try {
+            return action.apply(order);
+        } finally {
+            recentFills += order.size();
+            while (recentFills > MOST_RECENT_FILLS) {
+                recentFills -= recent.pollFirstEntry().getValue().size();
+            }
         }
     }
 }

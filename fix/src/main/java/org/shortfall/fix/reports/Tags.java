@@ -166,15 +166,25 @@ final class Tags {
         if (first > to || text(count).equals("0")) {
             return List.of();
         }
+        List<Tags> entries = entriesFrom(first);
+        if (entries.size() != number(text(count), 0, text(count).length())) {
+            throw invalid(count, "the number of its entries, " + entries.size());
+        }
+        return entries;
+    }
+
+    /** The runs of fields that begin with this one, in whichever groups they stand. */
+    List<Tags> from(Field first) {
+        return entriesFrom(indexOf(first));
+    }
+
+    private List<Tags> entriesFrom(int first) {
         List<Tags> entries = new ArrayList<>();
         for (int start = first, next = first + 1; next <= to; next++) {
             if (next == to || tags[next] == tags[first]) {
                 entries.add(new Tags(tags, values, start, next, flaw));
                 start = next;
             }
-        }
-        if (entries.size() != number(text(count), 0, text(count).length())) {
-            throw invalid(count, "the number of its entries, " + entries.size());
         }
         return entries;
     }

@@ -4,21 +4,24 @@ import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Execution;
+import org.shortfall.model.ExecutionAlias;
 import org.shortfall.model.ExecutionBust;
 import org.shortfall.model.ExecutionCorrection;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Limits;
 import org.shortfall.model.Report;
 import org.shortfall.model.Side;
 import org.shortfall.model.Sighting;
+import org.shortfall.model.UnbookedReport;
+import org.shortfall.protocol.service.Query;
 
 /** Finds the trade that a bust or correction is about. One that gives no TradeDate takes its trade's. */
-record Targets(Sightings sightings) {
+record Targets(Sightings sightings, Spreads spreads) {
     /** The trade dates that a shard keeps span two weekends and a holiday at most. */
     private static final int MOST_DAYS_BACK = ExecutionId.KEPT_TRADE_DATES + 5;
 
@@ -28,25 +31,65 @@ record Targets(Sightings sightings) {
     Step amendment(Notice.Amended amended) {
         Notice.Target target = amended.target();
         ExecutionId own = target.id();
-        ExecutionId named = own.withExecId(target.refs().getFirst());
-        ExecutionId trade = target.isDated() && target.refs().size() == 1
-                ? named
-                : find(target, target.refs(), List.of(own.side())).orElse(named);
-        return Step.of(List.of(amend(trade, own.execId(), amended.figures(), target)));
+        List<ExecutionId> found = find(target, target.refs(), List.of(own.side()));
+        ExecutionId trade = found.isEmpty() ? own.withExecId(target.refs().getFirst()) : found.getFirst();
+        Step step = Step.of(List.of(amend(trade, own.execId(), amended.figures(), target)));
+        if (found.isEmpty()) {
+            return step.and(forHolders(
+                    doubt(target, own.execId(), "its trade is not in account " + own.account()), target.refs()));
+        }
+        // If its names are those of two trades, the shard finds a conflict here.
+        return step.and(found.stream()
+                .filter(other -> !other.equals(trade) && other.tradeDate().equals(trade.tradeDate()))
+                .map(other -> new ExecutionAlias(other, trade.execId()))
+                .toList());
     }
 
-    /** It is about nothing that was booked, unless the legs were booked from the summary that it names. */
+    /** The same doubt for each other account that has a trade of these names, or a leg of such a summary. */
+    List<UnbookedReport> forHolders(UnbookedReport doubt, List<String> refs) {
+        List<String> names = refs.stream()
+                .flatMap(ref -> Stream.of(ref, Legs.execId(ref, 1)))
+                .filter(name -> name.length() <= Limits.MAX_NAME_LENGTH)
+                .toList();
+        return sightings.forAnyone(new Query.ReportedForAnyone(doubt.source(), doubt.tradeDate(), names)).stream()
+                .filter(id -> !id.account().equals(doubt.account()))
+                .map(id -> new UnbookedReport(
+                        id.source(), id.tradeDate(), doubt.execId(), id.account(), id.side(), "", doubt.cause()))
+                .toList();
+    }
+
+    private static UnbookedReport doubt(Notice.Target target, String execId, String cause) {
+        ExecutionId id = target.id();
+        return new UnbookedReport(
+                id.source(), target.isDated() ? id.tradeDate() : null, execId, id.account(), null, "", cause);
+    }
+
     Step amendment(Notice.SpreadAmended amended) {
         Notice.Target target = amended.target();
-        String summary = target.refs().getFirst();
-        Optional<ExecutionId> first = find(target, List.of(Legs.execId(summary, 1)), List.of(Side.values()));
-        if (first.isEmpty()) {
-            return Step.NOTHING;
+        try {
+            return ofLegs(amended);
+        } catch (InvalidInputException e) {
+            UnbookedReport doubt = doubt(target, Legs.execId(target.id().execId(), 1), String.valueOf(e.getMessage()));
+            return new Step(List.of(), List.of(doubt), doubt.cause()).and(forHolders(doubt, target.refs()));
+        }
+    }
+
+    /** Each leg is found under the summary's name, whichever form it was booked from. */
+    private Step ofLegs(Notice.SpreadAmended amended) {
+        Notice.Target target = amended.target();
+        List<String> firstLegs =
+                target.refs().stream().map(ref -> Legs.execId(ref, 1)).toList();
+        ExecutionId first = find(target, firstLegs, List.of(Side.values())).stream()
+                .findFirst()
+                .orElseThrow(() -> new InvalidInputException("no leg is known by the summary that it names"));
+        String summary = target.refs().get(firstLegs.indexOf(first.execId()));
+        if (target.refs().stream().anyMatch(ref -> spreads.awaitsLegOf(first, ref))) {
+            throw new InvalidInputException("not every leg of the summary that it names is booked");
         }
         List<Sighting> legs = sightings.among(IntStream.rangeClosed(1, Legs.MOST)
                 .boxed()
                 .flatMap(leg -> Stream.of(Side.values())
-                        .map(side -> id(target, first.get().tradeDate(), Legs.execId(summary, leg), side)))
+                        .map(side -> id(target, first.tradeDate(), Legs.execId(summary, leg), side)))
                 .toList());
         List<Report> reports = new ArrayList<>();
         for (Sighting leg : legs) {
@@ -66,8 +109,8 @@ record Targets(Sightings sightings) {
         return new Notice.Figures(leg.instrument(), leg.exactSize(), leg.price());
     }
 
-    /** ExecIDs come round again each day, so it is the latest such trade that was made before the amendment. */
-    private Optional<ExecutionId> find(Notice.Target target, List<String> refs, List<Side> sides) {
+    /** ExecIDs come round again each day, so it gives the latest first of those made before the amendment. */
+    private List<ExecutionId> find(Notice.Target target, List<String> refs, List<Side> sides) {
         LocalDate date = target.id().tradeDate();
         List<LocalDate> dates = target.isDated()
                 ? List.of(date)
@@ -82,7 +125,7 @@ record Targets(Sightings sightings) {
         return sightings.among(candidates).stream()
                 .filter(seen -> target.isDated() || seen.timeNs() < target.timeNs() + SAME_TIME_NS)
                 .map(Sighting::id)
-                .findFirst();
+                .toList();
     }
 
     private static ExecutionId id(Notice.Target target, LocalDate date, String execId, Side side) {

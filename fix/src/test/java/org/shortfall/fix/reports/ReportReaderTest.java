@@ -54,8 +54,28 @@ class ReportReaderTest {
                     defined("BRKB  270319C00460000", Kind.CALL, "BRK.B", 460, "2027-03-19", "USD"),
                     Instrument.stock("META", ONE),
                     defined("FB    270319P00300000", Kind.PUT, "META", 300, "2027-03-19", "USD"),
+                    defined("ACME1 270319C00065000", Kind.CALL, "ACME", 65, "2027-03-19", "USD"),
+                    defined("EUR", Kind.FX, null, 0, null, "USD"),
+                    defined("HO-FRONT", Kind.FUTURE, null, 0, "2027-03-31", "USD"),
+                    defined("OZNG7 C110", Kind.CALL, "ZNH7", 110, "2027-01-22", "USD"),
+                    defined("OZNH7 C110", Kind.CALL, "ZNH7", 110, "2027-02-19", "USD"),
+                    defined("EW1H7 C5000", Kind.CALL, "ESH7", 5000, "2027-03-05", "USD"),
+                    defined("SPX   270319C05000000", Kind.CALL, "SPX", 5000, "2027-03-19", "USD"),
+                    defined("SPXW  270319C05000000", Kind.CALL, "SPX", 5000, "2027-03-19", "USD"),
+                    defined("TWO   270319C00300000", Kind.CALL, "TWO", 150, "2027-03-19", "USD"),
+                    defined("TWO   270319C00150000", Kind.CALL, "TWO", 75, "2027-03-19", "USD"),
                     Instrument.future("ZNH7", ONE, 1000, ONE)),
-            Map.of("FB", "META", "OLD", "ACME", "GB0007980591", "BP"));
+            Map.of(
+                    "FB",
+                    "META",
+                    "OLD",
+                    "ACME",
+                    "GB0007980591",
+                    "BP",
+                    "EUR/USD",
+                    "EUR",
+                    "ACME  270319C00065000",
+                    "ACME1 270319C00065000"));
 
     private FixSession session = FixSession.of("venue", "4.4", "V");
 
@@ -143,6 +163,17 @@ class ReportReaderTest {
             167=OPT|200=202703w1|201=1|202=50;               ACME-WK1-C50
             461=OCASPS|200=20270305|202=50;                  ACME-WK1-C50
             167=OPT|541=20270319|201=1|202=60;               ACME  270319C00060000
+            55=OZN|167=OPT|200=202702|201=1|202=110;         OZNG7 C110
+            55=OZN|167=OPT|200=202703|201=1|202=110;         OZNH7 C110
+            55=ES|167=OPT|200=202703|201=1|202=5000;         ES    270319C05000000
+            55=CL|167=FUT|200=20270322;                      CLJ7
+            55=HO|167=FUT|200=202703;                        HOH7
+            55=SPX|48=SPXW  270319C05000000|201=1|202=5000;  SPXW  270319C05000000
+            55=SPX|107=SPXW270319C05000000;                  SPXW  270319C05000000
+            55=TWO   270319C00150000;                        TWO   270319C00300000
+            55=TWO|167=OPT|541=20270319|201=1|202=150;       TWO   270319C00300000
+            55=EUR/USD|167=FOR|15=EUR;                       EUR/USD
+            55=UST|231=1000|854=0;                           UST
             55=ACME-MAR-C50|167=OPT|201=1|202=50;            ACME-MAR-C50
             55=IBM   270319C00150000|167=OPT|201=1|202=150;  IBM   270319C00150000
             55=BRK|65=B|167=OPT|200=202703|201=1|202=460;    BRKB  270319C00460000
@@ -198,10 +229,29 @@ class ReportReaderTest {
         assertThat(booked("55=CLH7|31=70125").price()).isEqualTo(Decimals.parse("", "70.125"));
     }
 
+    @Test
+    void anOptionOnAScaledFutureNeedsAScaleOfItsOwn() {
+        session = new FixSession(
+                "venue",
+                "4.4",
+                "V",
+                "S",
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                Map.of("ES", new BigDecimal("0.01")),
+                null);
+        assertThat(translate("55=EW|107=EW1H7 C5000|167=OPT|31=9000").refusal()).contains("none for EW1H7 C5000");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = ';', textBlock = """
             1=|453=2|448=BRKR|447=D|452=1|448=CLIENT|447=D|452=24|802=1|523=X|803=1; CLIENT
             1=|453=2|448=FUND|452=3|448=POS|452=38;                                  POS
+            1=|453=2|448=TRADER|452=11|448=CLIENT|452=51;                            CLIENT
             1=|453=1|448=FUND|452=3;                                                 FUND
             1=|453=2|448=BRKR|452=1|448=77|447=P|452=3;                              HOUSE
             453=1|448=CLIENT|452=24;                                                 A
@@ -312,6 +362,23 @@ class ReportReaderTest {
             167=OPT;      names no one option
             167=CORP;     ACME is defined as a stock, not a bond
             167=REPO;     is not an outright trade
+            167=CFD;      is not an outright trade
+            461=SESTXC;   is not an outright trade
+            461=LRSTXD;   is not an outright trade
+            461=HESAVC;   is not an outright trade
+            55=CL|167=FUT|541=20270422;       no CL future is defined to expire on 2027-04-22
+            55=CLH7|200=202704|541=20270322;  CLH7 is defined as a future of 2027-02-22
+            55=OZNH7 C110|167=OPT|200=202702; OZNH7 C110 is defined as a call
+            55=TWO   270319C00300000;         is defined as a call of 2027-03-19 at 150
+            55=ACME  270319C00065000;         ACME1 270319C00065000 is defined as
+            200=202703|201=1|202=65;          ACME1 270319C00065000 is defined as
+            55=SPX   270319C05000000|48=SPXW  270319C05000000; the report names both
+            55=EUR/USD|167=FOR|15=USD;        the quantity is in USD, but EUR/USD is booked in EUR
+            55=UST|231=1000|854=1;            UST is not held in contracts
+            55=UST|854=1;                     QtyType (854) '1' is not units
+            55=UST|228=0.4;                   Factor (228) '0.4' is not 1
+            231=100;                          ACME is not held in contracts
+            55=CLH7|32=2500|9018=31;          NumOfLots (9018) '31' is not the quantity
             167=WAR;      names no one option
             461=RSSXXX;   names no one option
             167=CS|202=5; is said to be both a stock and a call or put

@@ -44,10 +44,20 @@ public record Description(
      */
     public String identify(Directory directory) {
         Description inName = Symbols.termsOfOsi(name);
-        if (inName != null && directory.find(name) == null) {
+        if (inName == null) {
+            return identifyAsNamed(directory);
+        }
+        Instrument named = directory.find(name);
+        // After a split, an option may still answer to a symbol that now belongs to another contract.
+        boolean isOutdated =
+                named != null && named.kind().isOption() && !new OptionSearch(inName, directory).fitsSymbol(named);
+        if (named == null || isOutdated) {
             String defined = new OptionSearch(inName, directory).definedOrNull();
             if (defined != null) {
                 return new Description(defined, defined, kinds, maturity, strike).identifyAsNamed(directory);
+            }
+            if (named != null) {
+                throw inName.contradicts(named);
             }
         }
         return identifyAsNamed(directory);

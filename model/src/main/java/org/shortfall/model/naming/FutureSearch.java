@@ -39,7 +39,10 @@ record FutureSearch(Description wanted, Directory directory) {
     }
 
     private boolean isOwnName(Maturity maturity) {
-        return wanted.isCoded() || Symbols.isOfMonth(wanted.name(), maturity.month());
+        return wanted.isCoded()
+                || (maturity.month() == null
+                        ? Symbols.rootOfFuture(wanted.name()) != null
+                        : Symbols.isOfMonth(wanted.name(), maturity.month()));
     }
 
     private boolean isOwnDefinition(Instrument named, Maturity maturity) {
@@ -49,36 +52,38 @@ record FutureSearch(Description wanted, Directory directory) {
         if (expiresOn(named, maturity)) {
             return true;
         }
-        if (Symbols.rootOfFuture(wanted.name()) != null && maturity.date() == null) {
+        if (Symbols.rootOfFuture(wanted.name()) != null && maturity.month() != null) {
             return Symbols.isOfMonth(wanted.name(), maturity.month()) && expiresNear(named, maturity);
         }
-        boolean namesOne = wanted.isCoded() || Symbols.couldNameAFuture(wanted.name());
-        return namesOne ? expiresNear(named, maturity) : expiresIn(named, maturity);
+        return (wanted.isCoded() || Symbols.couldNameAFuture(wanted.name())) && expiresNear(named, maturity);
     }
 
+    /** A date says nothing certain of the contract's month, nor a month of its date. */
     private String byTerms(Maturity maturity) {
-        String usual = Symbols.future(wanted.root(), maturity.month(), 1);
-        String longer = Symbols.future(wanted.root(), maturity.month(), 2);
-        Instrument byUsual = directory.find(usual);
-        Instrument byLonger = directory.find(longer);
-        // A date alone gives the month of expiry, which may not be the contract's.
-        boolean dateAddsNothing =
-                maturity.date() == null || expiresOn(byUsual, maturity) || expiresOn(byLonger, maturity);
-        String dated = dateAddsNothing
+        String dated = maturity.date() == null
                 ? null
                 : Matches.only(
                         wanted, directory.contracts(0).stream().filter(it -> hasRoot(it) && expiresOn(it, maturity)));
         if (dated != null) {
             return dated;
         }
+        YearMonth month = maturity.month();
+        if (month == null) {
+            throw new InvalidInputException("no %s future is defined to expire on %s, and no contract month is stated"
+                    .formatted(wanted.root(), maturity));
+        }
+        String usual = Symbols.future(wanted.root(), month, 1);
+        String longer = Symbols.future(wanted.root(), month, 2);
+        Instrument byUsual = directory.find(usual);
+        Instrument byLonger = directory.find(longer);
         if (fits(byLonger, maturity) || fits(byUsual, maturity)) {
             return fits(byLonger, maturity) ? longer : usual;
         }
         String matched = Matches.only(
                 wanted,
                 directory.contracts(0).stream()
-                        .filter(it -> Symbols.rootOfFuture(it.instrument()) == null)
-                        .filter(it -> hasRoot(it) && expiresIn(it, maturity)));
+                        .filter(it ->
+                                hasRoot(it) && Symbols.isOfMonth(it.instrument(), month) && expiresNear(it, maturity)));
         if (matched != null) {
             return matched;
         }
@@ -104,13 +109,10 @@ record FutureSearch(Description wanted, Directory directory) {
         return future != null && future.expiry() != null && future.expiry().equals(maturity.date());
     }
 
-    private static boolean expiresIn(Instrument future, Maturity maturity) {
-        return future.expiry() != null && YearMonth.from(future.expiry()).equals(maturity.month());
-    }
-
     private static boolean expiresNear(Instrument future, Maturity maturity) {
         LocalDate expiry = future.expiry();
         return expiry == null
-                || Math.abs(maturity.month().until(YearMonth.from(expiry), ChronoUnit.MONTHS)) <= MOST_MONTHS_APART;
+                || Math.abs(maturity.nearestMonth().until(YearMonth.from(expiry), ChronoUnit.MONTHS))
+                        <= MOST_MONTHS_APART;
     }
 }

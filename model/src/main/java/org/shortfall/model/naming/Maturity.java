@@ -4,28 +4,36 @@ import java.time.DayOfWeek;
 import java.time.LocalDate;
 import java.time.YearMonth;
 import java.time.temporal.TemporalAdjusters;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * When a contract ends.
  *
- * @param month the contract's month, which for many commodities is after the one in which it expires
+ * @param month the contract's month, which for many commodities is after the one in which it expires. Null if only a date is stated
  * @param date the day of expiry, if that is stated
  */
-public record Maturity(YearMonth month, @Nullable LocalDate date) {
+public record Maturity(@Nullable YearMonth month, @Nullable LocalDate date) {
     private static final int STANDARD_WEEK = 3;
 
     public static Maturity on(LocalDate date) {
-        return new Maturity(YearMonth.from(date), date);
+        return new Maturity(null, date);
     }
 
     public static Maturity inWeek(YearMonth month, int week) {
         return new Maturity(month, month.atDay(1).with(TemporalAdjusters.dayOfWeekInMonth(week, DayOfWeek.FRIDAY)));
     }
 
+    /** The stated month, or else that of the date. */
+    YearMonth nearestMonth() {
+        return month != null ? month : YearMonth.from(Objects.requireNonNull(date));
+    }
+
     /** An option that is known by its month alone is the standard one, of the third Friday. */
     LocalDate optionExpiry() {
-        return date != null ? date : inWeek(month, STANDARD_WEEK).optionExpiry();
+        return date != null
+                ? date
+                : inWeek(Objects.requireNonNull(month), STANDARD_WEEK).optionExpiry();
     }
 
     @Override

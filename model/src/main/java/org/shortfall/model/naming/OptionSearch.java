@@ -2,10 +2,12 @@ package org.shortfall.model.naming;
 
 import java.time.LocalDate;
 import java.time.YearMonth;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Kind;
 
 /** Names an option on a stock, an index or a future. */
 record OptionSearch(Description wanted, Directory directory) {
@@ -28,10 +30,17 @@ record OptionSearch(Description wanted, Directory directory) {
         return byTerms(maturity);
     }
 
+    /** For the terms in an OSI symbol, and the option that answers to it. One with a name of another form has no root. */
+    boolean fitsSymbol(Instrument option) {
+        return wanted.strike() == option.strike()
+                && wanted.kinds().contains(option.kind())
+                && (!Symbols.isOsi(option.instrument()) || hasOwnRoot(option));
+    }
+
     /** For a description that has every term. */
     @Nullable
     String definedOrNull() {
-        return match(Objects.requireNonNull(wanted.maturity()), true);
+        return match(Objects.requireNonNull(wanted.maturity()));
     }
 
     private String byTerms(Maturity maturity) {
@@ -41,15 +50,18 @@ record OptionSearch(Description wanted, Directory directory) {
                 wanted.kinds().iterator().next(),
                 wanted.strike());
         Instrument byUsual = usual == null ? null : directory.find(usual);
-        if (byUsual != null && agrees(byUsual)) {
+        if (byUsual != null
+                && hasRoot(byUsual)
+                && agrees(byUsual)
+                && (byUsual.expiry() == null || matures(byUsual, maturity))) {
             return byUsual.instrument();
         }
-        String matched = match(maturity, true);
-        if (matched == null && maturity.date() == null) {
-            matched = match(maturity, false);
-        }
+        String matched = match(maturity);
         if (matched != null) {
             return matched;
+        }
+        if (byUsual != null && isAdjusted(byUsual)) {
+            throw new InvalidInputException(usual + " has been adjusted, and no standard " + wanted + " is defined");
         }
         if (byUsual != null) {
             throw wanted.contradicts(byUsual);
@@ -60,17 +72,30 @@ record OptionSearch(Description wanted, Directory directory) {
         return usual;
     }
 
-    private @Nullable String match(Maturity maturity, boolean onTheDay) {
+    /** A holiday may move a month's standard option to the Thursday, so that day serves if the Friday has none. */
+    private @Nullable String match(Maturity maturity) {
+        List<Instrument> fitting = directory.contracts(wanted.strike()).stream()
+                .filter(it -> wanted.kinds().contains(it.kind()) && hasRoot(it) && matures(it, maturity))
+                .toList();
+        boolean hasFriday =
+                fitting.stream().anyMatch(it -> maturity.optionExpiry().equals(it.expiry()));
         return Matches.only(
                 wanted,
-                directory.contracts(wanted.strike()).stream()
-                        .filter(it -> wanted.kinds().contains(it.kind()) && hasRoot(it))
-                        .filter(it ->
-                                onTheDay ? maturity.optionExpiry().equals(it.expiry()) : isOfMonth(it, maturity)));
+                fitting.stream()
+                        .filter(it -> !hasFriday
+                                || !maturity.optionExpiry().minusDays(1).equals(it.expiry())));
     }
 
-    /** Another root on the same underlying, such as IBM1 or SPXW, is another contract. */
+    /**
+     * Another root on the same underlying, such as IBM1 or SPXW, is another contract. So is one that a split has left
+     * with its plain root and another deliverable: the market lists new standard contracts under that root.
+     */
     private boolean hasRoot(Instrument option) {
+        boolean isPlain = !Character.isDigit(wanted.root().charAt(wanted.root().length() - 1));
+        return !(isPlain && isAdjusted(option)) && hasOwnRoot(option);
+    }
+
+    private boolean hasOwnRoot(Instrument option) {
         String underlying = Objects.requireNonNull(option.underlying());
         String ownRoot = Symbols.rootOfOption(option.instrument());
         if ((ownRoot != null && Symbols.withoutPunctuation(wanted.root()).equals(Symbols.withoutPunctuation(ownRoot)))
@@ -87,35 +112,48 @@ record OptionSearch(Description wanted, Directory directory) {
         return symbol.equals(directory.symbolOf(name));
     }
 
+    private static boolean isAdjusted(Instrument option) {
+        return Symbols.isOsi(option.instrument())
+                && option.deliverable() != null
+                && !option.deliverable().equals(option.exactMultiplier());
+    }
+
     /** Whatever both the description and the definition state is the same. */
     private boolean agrees(Instrument option) {
-        Maturity maturity = wanted.maturity();
-        LocalDate expiry = option.expiry();
         return wanted.kinds().contains(option.kind())
                 && (wanted.strike() == 0 || wanted.strike() == option.strike())
-                && (maturity == null
-                        || expiry == null
-                        || (maturity.date() == null
-                                ? isOfMonth(option, maturity) || expiresIn(option, maturity)
-                                : expiry.equals(maturity.date())));
+                && (wanted.maturity() == null || agreesInTime(option, wanted.maturity()));
+    }
+
+    private boolean agreesInTime(Instrument option, Maturity maturity) {
+        LocalDate expiry = option.expiry();
+        if (maturity.date() != null) {
+            return expiry == null || expiry.equals(maturity.date());
+        }
+        if (Symbols.isExchangeName(option.instrument())) {
+            return Symbols.isOfMonth(option.instrument(), maturity.nearestMonth());
+        }
+        return expiry == null
+                || YearMonth.from(expiry).equals(maturity.month())
+                || Symbols.isOfMonth(option.instrument(), maturity.nearestMonth())
+                || Symbols.isOfMonth(Objects.requireNonNull(option.underlying()), maturity.nearestMonth());
     }
 
     /**
-     * Whether it is the month's standard option. One on a future goes by the month in its name, or its future's. For
-     * others a holiday may move the day to the Thursday, but any other day is a weekly's.
+     * A month alone means its standard option. One on a future may expire in the month before, and share its future
+     * with weekly and serial ones, so only its own root and the month in its name can tell.
      */
-    private static boolean isOfMonth(Instrument option, Maturity maturity) {
-        String underlying = Objects.requireNonNull(option.underlying());
-        if (Symbols.isExchangeName(option.instrument())) {
-            return Symbols.isOfMonth(option.instrument(), maturity.month());
+    private boolean matures(Instrument option, Maturity maturity) {
+        if (maturity.date() != null) {
+            return maturity.date().equals(option.expiry());
         }
-        if (Symbols.rootOfFuture(underlying) != null) {
-            return Symbols.isOfMonth(underlying, maturity.month());
+        Instrument underlying = directory.find(Objects.requireNonNull(option.underlying()));
+        if (Symbols.isExchangeName(option.instrument()) || (underlying != null && underlying.kind() == Kind.FUTURE)) {
+            String ownRoot = Symbols.rootOfOption(option.instrument());
+            return Symbols.isOfMonth(option.instrument(), maturity.nearestMonth())
+                    && (ownRoot == null || ownRoot.equals(Symbols.rootOf(wanted.root())));
         }
-        return maturity.optionExpiry().minusDays(1).equals(option.expiry());
-    }
-
-    private static boolean expiresIn(Instrument option, Maturity maturity) {
-        return option.expiry() != null && YearMonth.from(option.expiry()).equals(maturity.month());
+        LocalDate friday = maturity.optionExpiry();
+        return friday.equals(option.expiry()) || friday.minusDays(1).equals(option.expiry());
     }
 }

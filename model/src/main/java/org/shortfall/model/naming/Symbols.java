@@ -35,6 +35,10 @@ public final class Symbols {
         return EXCHANGE_NAME.matcher(text).matches();
     }
 
+    public static boolean isOsi(String text) {
+        return termsOfOsi(text) != null;
+    }
+
     /** The root in a contract's name of one of these forms. Any other name is its own root. */
     public static String rootOf(String name) {
         return requireNonNullElse(rootOfOption(name), requireNonNullElse(rootOfFuture(name), name));
@@ -93,12 +97,16 @@ public final class Symbols {
         return root != null || name.indexOf(' ') < 0 ? root : root(EXCHANGE_NAME, name);
     }
 
-    /** Whether this is an exchange's name for a contract of that month. */
+    /** Whether the name says that it is of that month, as {@code CLH7}, {@code CL MAR27} and {@code CL-2703} do. */
     static boolean isOfMonth(String name, YearMonth month) {
         Matcher parts = EXCHANGE_NAME.matcher(name);
-        return parts.matches()
-                && MONTH_CODES.indexOf(parts.group("month")) + 1 == month.getMonthValue()
-                && Integer.toString(month.getYear()).endsWith(parts.group("year"));
+        if (parts.matches()) {
+            return MONTH_CODES.indexOf(parts.group("month")) + 1 == month.getMonthValue()
+                    && Integer.toString(month.getYear()).endsWith(parts.group("year"));
+        }
+        String word = month.getMonth().name().substring(0, 3);
+        return name.matches(String.format(
+                Locale.ROOT, "(?i).*[ _-](%s[A-Z]*[ _-]?(20)?%ty|(20)?%<ty-?%<tm)([ _-].*)?", word, month.atDay(1)));
     }
 
     /** A name with a maturity in it has a digit, and is longer than a root. */

@@ -270,7 +270,8 @@ public sealed interface Query<R> {
         }
     }
 
-    /** The current terms of those of these instruments that are defined, each under the name that was asked for. */
+    /** The current terms of those of these instruments that are defined, and which of the names are aliases.
+     */
     record Terms(List<String> instruments) implements Query<Catalogue> {
         @Override
         public Class<Catalogue> resultType() {

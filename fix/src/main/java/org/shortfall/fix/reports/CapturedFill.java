@@ -1,0 +1,49 @@
+package org.shortfall.fix.reports;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.shortfall.model.Execution;
+import org.shortfall.model.ExecutionAlias;
+import org.shortfall.model.ExecutionId;
+import org.shortfall.model.InvalidInputException;
+
+/**
+ * One fill in a trade capture. It is saved under its ExecID, like the same trade in any other report, and the
+ * TradeReportID becomes an alias. The legs of a summary add their numbers to both.
+ */
+record CapturedFill(Notice.Capture capture, Execution fill) {
+    ExecutionAlias alias() {
+        return new ExecutionAlias(named(capture.alias()), fill.id().execId());
+    }
+
+    List<ExecutionId> toLookUp() {
+        return Stream.concat(Stream.of(fill.id(), named(capture.reportId())), earlier().stream())
+                .toList();
+    }
+
+    /** Refuses a trade that is new by its ExecID, and yet may have been booked under another name. */
+    void requireCertain(Sightings sightings) {
+        if (sightings.has(fill.id())) {
+            return;
+        }
+        if (capture.isBareRepeat() || !sightings.among(earlier()).isEmpty()) {
+            throw new InvalidInputException("it follows an earlier report, and no " + Field.EXEC_ID + " ties the two");
+        }
+        // Before version 3, a capture was saved under its TradeReportID.
+        if (sightings.among(List.of(named(capture.reportId()))).stream()
+                .anyMatch(seen -> !capture.isTimed() || seen.timeNs() == fill.timeNs())) {
+            throw new InvalidInputException("it may be the trade that is booked as execution " + capture.reportId());
+        }
+    }
+
+    private List<ExecutionId> earlier() {
+        return Stream.concat(Stream.of(capture.alias()), capture.earlier().stream())
+                .map(this::named)
+                .toList();
+    }
+
+    private ExecutionId named(String name) {
+        return fill.id()
+                .withExecId(name + fill.id().execId().substring(capture.execId().length()));
+    }
+}

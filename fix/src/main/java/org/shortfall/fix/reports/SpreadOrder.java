@@ -1,0 +1,47 @@
+package org.shortfall.fix.reports;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.shortfall.model.Execution;
+import org.shortfall.model.ExecutionId;
+
+/** An order's recent fills. It pairs each leg of a summary with the report of its own that has the same figures. */
+final class SpreadOrder {
+    private final Map<ExecutionId, Execution> reported = new LinkedHashMap<>();
+    private final Map<ExecutionId, Execution> summarised = new LinkedHashMap<>();
+    private final Map<ExecutionId, ExecutionId> twins = new HashMap<>();
+    boolean hasSummary;
+
+    /** Adds a leg, and returns the same leg in the other form if that has come. A repeat gets the same answer. */
+    Optional<ExecutionId> pair(Execution leg, boolean isInSummary) {
+        (isInSummary ? summarised : reported).putIfAbsent(leg.id(), leg);
+        for (Execution other : (isInSummary ? reported : summarised).values()) {
+            if (!twins.containsKey(leg.id())
+                    && !twins.containsKey(other.id())
+                    && other.instrument().equals(leg.instrument())
+                    && other.exactQuantity().equals(leg.exactQuantity())
+                    && other.price() == leg.price()) {
+                twins.put(leg.id(), other.id());
+                twins.put(other.id(), leg.id());
+            }
+        }
+        return Optional.ofNullable(twins.get(leg.id()));
+    }
+
+    Optional<Execution> anyReported() {
+        return reported.values().stream().findAny();
+    }
+
+    /** Whether some legs have come by themselves, and one of this summary's has not. */
+    boolean awaitsLegOf(String summary) {
+        return !reported.isEmpty()
+                && summarised.keySet().stream()
+                        .anyMatch(leg -> leg.execId().startsWith(summary + "/") && !twins.containsKey(leg));
+    }
+
+    int size() {
+        return 1 + reported.size() + summarised.size();
+    }
+}
