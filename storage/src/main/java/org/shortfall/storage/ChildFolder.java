@@ -15,10 +15,13 @@ public final class ChildFolder implements AutoCloseable {
         this.identity = identity;
     }
 
-    /** Makes such a folder, unless an earlier try has. */
+    /** Makes such a folder, unless an earlier try has. That takes one write, so a try that is killed leaves nothing in the way. */
     public static void initialise(Disk disk, FolderIdentity identity) {
         if (!awaitsParent(disk, identity)) {
-            DataFolder.initialise(disk, identity, Origin.FORKING);
+            try (Disk.Lock _ = disk.lock()) {
+                DataFolder.requireUnused(disk);
+                new IdentityFile(identity, Origin.FORKING).write(disk);
+            }
         }
     }
 
@@ -57,7 +60,7 @@ public final class ChildFolder implements AutoCloseable {
         if (snapshots.size() != 1 || !snapshots.getFirst().isIntact()) {
             throw new DamagedFileException("The snapshot that " + disk + " fetched is damaged");
         }
-        new IdentityFile(identity, Origin.INITIALISED).write(disk);
+        startJournalAs(Origin.INITIALISED);
     }
 
     /**
@@ -66,11 +69,17 @@ public final class ChildFolder implements AutoCloseable {
      */
     public void abandon() {
         restart();
-        new IdentityFile(identity, Origin.REBUILT).write(disk);
+        startJournalAs(Origin.REBUILT);
     }
 
     @Override
     public void close() {
         lock.close();
+    }
+
+    private void startJournalAs(Origin origin) {
+        Segment.list(disk).forEach(segment -> disk.delete(segment.name()));
+        DataFolder.createJournal(disk, new SegmentSupply(disk, StorageOptions.DEFAULTS));
+        new IdentityFile(identity, origin).write(disk);
     }
 }

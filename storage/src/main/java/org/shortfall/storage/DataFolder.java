@@ -48,20 +48,20 @@ public final class DataFolder implements AutoCloseable {
 
     /** Makes a data folder for a node of a new cluster. */
     public static void initialise(Disk disk, FolderIdentity identity) {
-        initialise(disk, identity, Origin.INITIALISED);
+        try (Disk.Lock _ = disk.lock()) {
+            requireUnused(disk);
+            create(disk, identity, new SegmentSupply(disk, StorageOptions.DEFAULTS));
+            new IdentityFile(identity, Origin.INITIALISED).write(disk);
+        }
     }
 
-    static void initialise(Disk disk, FolderIdentity identity, Origin origin) {
-        try (Disk.Lock _ = disk.lock()) {
-            if (disk.exists(IdentityFile.NAME)) {
-                throw new StorageException(disk + " already holds the data of "
-                        + IdentityFile.read(disk).identity());
-            }
-            if (holdsData(disk)) {
-                throw new StorageException(disk + " holds data but no identity file, so it could be anyone's");
-            }
-            create(disk, identity, new SegmentSupply(disk, StorageOptions.DEFAULTS));
-            new IdentityFile(identity, origin).write(disk);
+    static void requireUnused(Disk disk) {
+        if (disk.exists(IdentityFile.NAME)) {
+            throw new StorageException(disk + " already holds the data of "
+                    + IdentityFile.read(disk).identity());
+        }
+        if (holdsData(disk)) {
+            throw new StorageException(disk + " holds data but no identity file, so it could be anyone's");
         }
     }
 
@@ -181,6 +181,10 @@ public final class DataFolder implements AutoCloseable {
             index.syncFolder();
         }
         new IdentityFile(identity, Origin.REBUILT).write(disk);
+        createJournal(disk, supply);
+    }
+
+    static void createJournal(Disk disk, SegmentSupply supply) {
         supply.deleteSpares();
         JournalRecovery.create(new Segment(disk, 1), SegmentHeader.FIRST, supply);
     }

@@ -43,6 +43,35 @@ class DataFolderTest {
     }
 
     @Test
+    void aChildsFolderCanBeMadeAgainAfterAKillAtAnyStep() {
+        for (int steps = 0; ; steps++) {
+            SimulatedDisk disk = new SimulatedDisk(steps);
+            disk.crashAfter(steps);
+            try {
+                makeAndAbandonChild(disk);
+                assertThat(steps).isPositive();
+                return;
+            } catch (SimulatedDisk.Crash _) {
+                disk.killProcess();
+            }
+            if (!disk.exists(IdentityFile.NAME) || IdentityFile.read(disk).origin() == Origin.FORKING) {
+                makeAndAbandonChild(disk);
+            }
+            try (DataFolder folder = DataFolder.open(disk, IDENTITY, StorageOptions.DEFAULTS, _ -> {})) {
+                assertThat(folder.origin()).isEqualTo(Origin.REBUILT);
+                assertThat(Segment.list(disk)).hasSize(1);
+            }
+        }
+    }
+
+    private static void makeAndAbandonChild(Disk disk) {
+        ChildFolder.initialise(disk, IDENTITY);
+        try (ChildFolder child = ChildFolder.open(disk, IDENTITY).orElseThrow()) {
+            child.abandon();
+        }
+    }
+
+    @Test
     void folderInUseIsRefused() {
         try (DataFolder _ = open(IDENTITY)) {
             assertThatThrownBy(() -> open(IDENTITY)).hasMessageContaining("in use");
