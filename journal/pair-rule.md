@@ -25,16 +25,18 @@ No stored format changed.
 
 ## The rule
 
-1. When both survivors have missed the third for 500 ms, each promises the other to form no majority without it. It is then
+1. When both survivors have missed the third for 10 s, each promises the other to form no majority without it. It is then
    bound: it votes only for its partner, follows nobody else, and as leader commits nothing that the partner lacks. Nor does it
    tell the third what is durable, from which that could infer a commit.
 2. A promise names the end of its maker's log, which must be in the current term. The partner holds it once its own log has got
    that far. From then on the holder is in every majority.
 3. The holder vouches for its partner's next boot. That boot takes the holder's term as its floor, and is bound from birth. The two
    may elect by themselves, and the holder wins, because it is warm, unless the other's log has a later term.
-4. A promise is withdrawn as soon as the third is heard, and binds until the holder confirms that, or restarts. A node that is
-   stopping lets go unasked.
-5. An operator may attest that a partner has stopped. The survivor is then free, and vouches for the third's present boot.
+4. A promise is withdrawn as soon as the third is heard, and binds until the holder confirms that, or restarts. A holder keeps
+   the promise that it has, if the third offers another.
+5. A node that is stopping lets go unasked. If the third is away, it promises at once, and its promise is **final**: that boot is never
+   freed, and wins no election. Its partner is then free, and vouches for any boot of the third until it meets the stopped one's next.
+6. An operator may attest that a partner has stopped, with the same effect.
 
 Waiting for the third to catch up before step 4 would gain nothing: once all three can talk, the restart rule heals by itself.
 The third does not call itself ready until both have said that the pair is over.
@@ -43,7 +45,13 @@ The third does not call itself ready until both have said that the pair is over.
 
 If one of the pair crashes and the third then returns, the shard waits for the lost one, with any disk, or for an operator.
 Before, it went on if the third had only been cut off. Two tests of elections relied on that, and now stop their leader gracefully.
-The 500 ms divides two risks: a restart before it waits as it always did, and a longer pause of a healthy node makes a pair.
+
+The 10 s divides two risks: a crash and restart before it waits for the third, and after it the third can't stand in. It was 500 ms at first.
+A pause of 0.7 s at C and then the loss of A stopped the shard, where it now costs 0.1 to 0.2 s. Pauses are far more common than a crash in an
+outage's first seconds, and step 5 covers a planned restart in them. The random tests keep 500 ms, so that their short runs meet pairs.
+
+A mark in the machine's memory, which a reboot clears, could let a restarted process vouch for its own disk. It was not built: it would add a
+second rule and remove nothing, as a reboot still needs the pair.
 
 An operator who attests now also vouches that an unreachable partner has stopped. Being wrong about that loses nothing by itself,
 because the override ends the term and step 3 yields to a later one. It takes an old or empty disk afterwards as well.
@@ -53,27 +61,29 @@ because the override ends the term and step 3 yields to a later one. It takes an
 Promises are made and released at any moment, between any two nodes. All of these hold, exhaustively, with 2 terms and 2 entries
 unless it says otherwise:
 
-| Promises | Restarts | Pledges | Operator | States | In `check` |
-|---|---|---|---|---|---|
-| 0 | any number | yes | yes | 18.8M | yes |
-| 0, with 3 terms and 1 entry | 2 | yes | no | 15.7M | yes |
-| 1 | 2 | no | yes | 6.5M | yes |
-| 2 | 1 | no | yes | 2.0M | yes |
-| 2 | 2 | yes | yes | 54M | no |
-| 1 | any number | no | yes | 40M | no |
-| 2, with 3 terms and 1 entry | 2 | no | no | 101M | no |
+| Promises | Restarts | Pledges | Operator | Final promises | States | In `check` |
+|---|---|---|---|---|---|---|
+| 0 | any number | yes | yes | no | 27.5M | yes |
+| 0, with 3 terms and 1 entry | 2 | yes | no | no | 15.8M | yes |
+| 1 | 2 | no | yes | no | 6.4M | yes |
+| 2 | 1 | no | yes | no | 1.8M | yes |
+| 1 | 2 | no | no | yes | 7.0M | yes |
+| 1 | any number | no | yes | no | 45M | no |
+| 1 | 2 | yes | yes | yes | 32M | no |
+| 2 | 2 | no | no | yes | 45M | no |
+| 1, with 3 terms and 1 entry | 2 | no | no | yes | 50M | no |
 
-With no promises the model has exactly the states that it had before. Three promises with three restarts ran out of memory at 135M states,
-with no fault found. Run side by side, `check` took 230 s of CPU, and 233 s before.
-
-`check` catches ten planted bugs in this rule, beside the ten in the restart rule. The searches outside it kept a hash of each
+`check` catches fourteen planted bugs in this rule, beside the ten in the restart rule. The searches outside it kept a hash of each
 state in place of the state, so they could have missed one, with a tiny probability.
 
-Spin found a fault in step 5, which I had added so that the operator has one command and need not vouch for the third's disk. The survivor
-vouched for any later boot of the third. But the third's earlier boot could have left a vote, or word of a durable entry, with the lost
-partner's *next* boot, and nothing made that boot forget it. I first took it for a laxness of the model, and forbade such votes. It came back
-once followers could pair with each other, which my symmetry argument had wrongly left out. Hence "present boot", and the votes are allowed
-again. `-DOVERRIDE_OUTLIVES_THIRD` puts the fault back, and takes too many states for `check`.
+Spin found two faults in steps 5 and 6. In both, the survivor vouches for a new boot of the third, which never meets the lost partner, so
+nothing makes that partner forget what the third's earlier boot told it.
+
+- The partner's *next* boot kept a vote, or word of a durable entry. The first mend was to vouch only for the third's present boot. But a site
+  that is dark has often lost power, so SIGTERM's release then did nothing when it was needed. Now a boot is given neither until it knows its
+  floor. It has met the survivor by then, which ends the vouching.
+- The partner's *stopping* boot won an election with such a vote, once the survivor had restarted with an old disk. I had argued that its
+  promise made this safe, and was wrong. Hence "wins no election".
 
 ## The Java
 
@@ -85,7 +95,9 @@ The scenarios found two faults of progress that no safety check could:
 
 - A site that returned and heard one peer before the other took the second for dark, and bound itself to the first. A promise now
   needs both to miss the third.
-- A boot that had just been vouched for waited its own 500 ms before it agreed to a pair, so its partner could not restart meanwhile.
+- A boot that had just been vouched for waited its own time before it agreed to a pair, so its partner could not restart meanwhile.
+- A third that came and went while one of the pair was down left its own promise with the survivor, in place of the partner's. Nobody then
+  vouched for the partner. This one was found on real processes.
 
 30,000 further seeds of the core's random faults passed, 10,000 of its restarts in the dark, and 6,500 of the whole replica's random faults.
 

@@ -10,7 +10,8 @@
  * its candidate may release a pledge that it has not won with.
  *
  * A node may promise either peer, at any moment, to form no majority without it, and may be released at any moment.
- * That covers every way in which a site can seem to go dark and return.
+ * That covers every way in which a site can seem to go dark and return. A node that is about to stop may make its
+ * promise final, and may then run on for any time.
  *
  * Left out: snapshots, reads, the nonces of the boot handshake, and the serial numbers of a release. Each of those
  * exchanges is one step here. A new term reaches the disk at once, with all earlier writes. An empty or damaged disk is
@@ -54,7 +55,9 @@ typedef Node {
     bit leading;
     unsigned boundTo : 2 = NOBODY;  /* the peer without which it forms no majority */
     unsigned heldFrom : 2 = NOBODY; /* the peer whose promise it holds */
-    bit overridden;                 /* an operator has said that that peer's process has stopped */
+    bit overridden;                 /* that peer's promise is final, or an operator has said that it has stopped */
+    bit retired;                    /* this boot's promise is final, and it holds none */
+    bit saidRetired;                /* word of that is on its way, and outlasts the boot */
     unsigned offerTo : 2 = NOBODY;  /* a promise on its way, which outlasts the boot that made it */
     byte offerLog                   /* what the recipient must have before it may hold that promise */
 }
@@ -95,10 +98,21 @@ hidden byte i, u, k, copies, prefix;
 #endif
 #define WORKS_WITH(n, p) (node[n].boundTo == NOBODY || node[n].boundTo == (p))
 #define VOUCHES(n, p) (node[n].heldFrom == (p) || (node[n].heldFrom != NOBODY && node[n].overridden))
-#ifdef BOUND_VOTES_FOR_THIRD
-#define MAY_BACK(n, p) MET(n, p)
+/* A boot that does not know its floor is given no vote, and is not told what is durable. */
+#ifdef NEW_BOOT_GETS_VOTES
+#define MAY_GET_VOTES(p) true
 #else
-#define MAY_BACK(n, p) (MET(n, p) && WORKS_WITH(n, p))
+#define MAY_GET_VOTES(p) (!node[p].unheard)
+#endif
+#ifdef NEW_BOOT_IS_TOLD
+#define MAY_BE_TOLD(p) true
+#else
+#define MAY_BE_TOLD(p) (!node[p].unheard)
+#endif
+#ifdef BOUND_VOTES_FOR_THIRD
+#define MAY_BACK(n, p) (MET(n, p) && MAY_GET_VOTES(p))
+#else
+#define MAY_BACK(n, p) (MET(n, p) && MAY_GET_VOTES(p) && WORKS_WITH(n, p))
 #endif
 #ifdef BOUND_FOLLOWS_THIRD
 #define HEEDS(n, t) true
@@ -120,6 +134,16 @@ hidden byte i, u, k, copies, prefix;
 #else
 #define TELLS(n, p) WORKS_WITH(n, p)
 #endif
+#ifdef RETIRED_IS_RELEASED
+#define MAY_BE_FREED(n) true
+#else
+#define MAY_BE_FREED(n) (!node[n].retired)
+#endif
+#ifdef RETIRED_WINS
+#define MAY_WIN(n) true
+#else
+#define MAY_WIN(n) (!node[n].retired)
+#endif
 #define FOLLOWS(n, t) (node[n].term == (t) && !FROZEN(n) && HEEDS(n, t) && !node[n].unheard && TERM(t).at[n].barrier > 0)
 #define SUPPORTS(v, n, t) (TERM(t).at[v].voteFor == (n) && TERM(t).at[v].voteLog <= node[n].log)
 
@@ -140,7 +164,7 @@ hidden byte i, u, k, copies, prefix;
 #else
 #define HAS_CAUGHT_UP(n, p) (node[n].log >= node[p].offerLog)
 #endif
-#define MAY_HOLD(n, p) (node[p].offerTo == (n) && node[n].verified && HAS_CAUGHT_UP(n, p) && WORKS_WITH(n, p))
+#define MAY_HOLD(n, p) (node[p].offerTo == (n) && node[n].verified && !node[n].retired && HAS_CAUGHT_UP(n, p) && WORKS_WITH(n, p))
 
 inline withdrawVote(v, t) {
     TERM(t).at[v].voteFor = NOBODY;
@@ -193,7 +217,7 @@ inline countCopies() {
     fi;
     for (i : 0 .. 2) {
         if
-        :: i != k && LEADS(k, u) && TELLS(k, i) -> TERM(u).at[i].announced = TERM(u).synced
+        :: i != k && LEADS(k, u) && TELLS(k, i) && MAY_BE_TOLD(i) -> TERM(u).at[i].announced = TERM(u).synced
         :: else
         fi;
         if
@@ -271,6 +295,7 @@ inline restart(n) {
     node[n].leading = false;
     node[n].unheard = 7 - (1 << n);
     node[n].boundTo = NOBODY;
+    node[n].retired = false;
     hold(n, NOBODY);
     for (i : 0 .. 2) {
         if
@@ -281,6 +306,7 @@ inline restart(n) {
     }
     for (u : 1 .. TERMS) {
         TERM(u).at[n].barrier = 0;
+        TERM(u).at[n].announced = 0;
         for (i : 0 .. 2) {
             if
             :: TERM(u).at[i].voteFor == n -> withdrawVote(i, u)
@@ -321,14 +347,11 @@ inline renewPair(n, p) {
     :: else
     fi;
     if
-    :: node[n].boundTo == p && node[p].heldFrom != n -> node[n].boundTo = NOBODY
+    :: node[n].boundTo == p && node[p].heldFrom != n && MAY_BE_FREED(n) -> node[n].boundTo = NOBODY
     :: else
     fi;
-#ifdef OVERRIDE_OUTLIVES_THIRD
+    node[p].saidRetired = (node[p].saidRetired && (node[p].retired || node[n].heldFrom != p));
     node[n].overridden = (node[n].overridden && node[n].heldFrom != p)
-#else
-    node[n].overridden = false
-#endif
 }
 
 inline vouch(n, p) {
@@ -415,6 +438,7 @@ inline pledge(n, p, t) {
 
 inline promise(n, p) {
     promises++;
+    node[n].saidRetired = false;
     node[n].boundTo = p;
     node[n].offerTo = p;
     node[n].offerLog = node[n].log;
@@ -438,6 +462,14 @@ inline release(n) {
     settle()
 }
 
+/* n's partner holds no promise of n's, and can form no majority without n. So n is free, and vouches for the third. */
+inline goOnAlone(n) {
+    node[n].overridden = (node[n].heldFrom != NOBODY);
+    node[n].boundTo = NOBODY;
+    withdrawOffer(n);
+    settle()
+}
+
 #define MAY_PLEDGE(p) (PLEDGES && T > 1 && node[ME].term > 0 && node[ME].term < T && node[ME].spent && !node[ME].leading \
     && !node[ME].pledged && !node[ME].unheard && MAY_BACK(ME, p))
 #ifdef PROMISE_AFTER_VOTE
@@ -446,7 +478,7 @@ inline release(n) {
 #define IS_SETTLED(n) (node[n].term > 0 && !node[n].pledged && COUNT(node[n].log, node[n].term) > 0)
 #endif
 /* The nodes that follow the first leader are alike too. */
-#define MAY_PROMISE(p) (promises < PROMISES && node[ME].verified && MET(ME, p) && IS_SETTLED(ME) && WORKS_WITH(ME, p) \
+#define MAY_PROMISE(p) (promises < PROMISES && node[ME].verified && !node[ME].retired && MET(ME, p) && IS_SETTLED(ME) && WORKS_WITH(ME, p) \
     && node[ME].offerTo != (p) && node[p].heldFrom != ME && (promises > 0 || ME == 1 || (ME == 0 && (p) == 1)))
 #define MAY_RESTART (RESTARTS == 0 || restarts < RESTARTS)
 #define MAY_SPOIL(n) (node[n].unheard == 7 - (1 << (n)) && (badDisk == NOBODY || badDisk == (n)))
@@ -478,7 +510,12 @@ active [3] proctype Machine() {
 #if PROMISES > 0
     :: d_step { MAY_PROMISE(NEXT) -> promise(ME, NEXT) }
     :: d_step { MAY_PROMISE(OTHER) -> promise(ME, OTHER) }
-    :: d_step { node[ME].boundTo != NOBODY && MET(ME, node[ME].boundTo) -> release(ME) }
+    :: d_step { node[ME].boundTo != NOBODY && MAY_BE_FREED(ME) && MET(ME, node[ME].boundTo) -> release(ME) }
+#ifdef RETIREMENT
+    :: d_step { node[ME].boundTo != NOBODY && !node[ME].retired ->
+            node[ME].retired = true; node[ME].saidRetired = true; hold(ME, NOBODY) }
+    :: d_step { node[ME].heldFrom != NOBODY && node[node[ME].heldFrom].saidRetired && !node[ME].overridden -> goOnAlone(ME) }
+#endif
     :: d_step { MAY_HOLD(ME, NEXT) -> hold(ME, NEXT); withdrawOffer(NEXT); settle() }
     :: d_step { MAY_HOLD(ME, OTHER) -> hold(ME, OTHER); withdrawOffer(OTHER); settle() }
 #endif
@@ -486,8 +523,10 @@ active [3] proctype Machine() {
     /* A truthful operator attests to a disk, or to the end of a partner's process. */
     :: d_step { !node[ME].verified && badDisk != ME && !RELIES_UNSEEN(NEXT, ME) && !RELIES_UNSEEN(OTHER, ME) ->
             node[ME].unheard = 0; node[ME].spent = true; verify(ME); settle() }
-    :: d_step { PARTNER != NOBODY && node[ME].verified && HAS_STOPPED(PARTNER) && (node[ME].boundTo != NOBODY || !node[ME].overridden) ->
-            node[ME].overridden = (node[ME].heldFrom != NOBODY); node[ME].boundTo = NOBODY; withdrawOffer(ME); settle() }
+    :: d_step { PARTNER != NOBODY && node[ME].verified && !node[ME].retired && HAS_STOPPED(PARTNER) &&
+            (node[ME].boundTo != NOBODY || !node[ME].overridden) -> goOnAlone(ME) }
+#endif
+#if defined(OPERATOR) || defined(RETIREMENT)
     :: d_step { node[ME].unheard && MET(ME, NEXT) && VOUCHES(NEXT, ME) -> takeFloor(ME, NEXT); settle() }
     :: d_step { node[ME].unheard && MET(ME, OTHER) && VOUCHES(OTHER, ME) -> takeFloor(ME, OTHER); settle() }
 #endif
@@ -521,7 +560,7 @@ active [3 * TERMS] proctype InTerm() {
             withdrawVote(ME, T);
 #endif
             endPledge(ME); settle() }
-    :: d_step { FREE_IN(ME, T) && ((SUPPORTS(NEXT, ME, T) && SUPPORTS(OTHER, ME, T)) || ELECTS(NEXT) || ELECTS(OTHER)) ->
+    :: d_step { FREE_IN(ME, T) && MAY_WIN(ME) && ((SUPPORTS(NEXT, ME, T) && SUPPORTS(OTHER, ME, T)) || ELECTS(NEXT) || ELECTS(OTHER)) ->
             assert(TERM(T).leader == NOBODY);
             enter(ME, T);
             node[ME].disk = node[ME].log;

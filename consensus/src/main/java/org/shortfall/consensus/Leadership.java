@@ -181,9 +181,13 @@ final class Leadership {
         return echoedReadIndex;
     }
 
-    /** A follower that is left out of a pair must not count its own copy and the leader's as a majority. */
+    /**
+     * A follower that is left out of a pair must not count its own copy and the leader's as a majority. Nor is a boot told
+     * before it knows its floor, as the leader might yet be replaced by a boot that it has not met.
+     */
     private Notice noticeFor(Progress follower) {
-        boolean mayInfer = voter.partnership().worksWith(follower.link().peer());
+        boolean mayInfer = follower.knowsItsFloor()
+                && voter.partnership().worksWith(follower.link().peer());
         return new Notice(log.commitIndex(), mayInfer ? disk.durableIndex() : 0);
     }
 

@@ -23,7 +23,7 @@ sealed interface Message {
      *
      * @param forTerm the first term in which the sender is still free to vote or win
      * @param standing the sender hears the recipient, may form a majority with it, knows its term floor and has a working disk
-     * @param willing the sender is not stopping, and its disk has not lately been slow
+     * @param willing the sender is not stopping or replaying, and its disk has not lately been slow
      */
     record PreVote(long forTerm, LogEnd logEnd, Trust trust, boolean standing, boolean willing) implements Message {}
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 record PairState(
         long serial, @Nullable LogEnd offer, long seenSerial, boolean vouches, boolean leavesOut, boolean missesThird) {
-    /** The sender is stopping, and will never again hold a promise. */
+    /** The sender is stopping, and will never again hold a promise or withdraw one. */
     static final long HOLDS_NO_MORE = Long.MAX_VALUE;
 
     static final PairState NONE = new PairState(0, null, 0, false, false, false);

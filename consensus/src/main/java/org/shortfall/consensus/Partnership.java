@@ -1,6 +1,5 @@
 package org.shortfall.consensus;
 
-import static org.shortfall.consensus.AwakeClock.MS;
 import static org.shortfall.consensus.Sequencer.NOBODY;
 
 import java.util.Arrays;
@@ -17,18 +16,16 @@ import org.jspecify.annotations.Nullable;
  * <p>A promise is held in memory only, where no old disk can bring it back. It stays binding until its holder confirms
  * that it has let go, or is found to have restarted. A voter has one partner at a time: it is never bound to one peer
  * while it holds a promise from the other.
+ *
+ * <p>The promise of a voter that is stopping is <i>final</i>: that boot holds none, is never freed and wins no election.
+ * Its holder is free, and stays in every majority, so it may vouch for the third member too.
  */
 final class Partnership {
-    /**
-     * How long the third member must be out of touch before the other two pair up. It is longer than a healthy
-     * machine's pauses, because the third can't replace either of them while they are paired.
-     */
-    private static final long DARK_AFTER_NS = 500 * MS;
-
     private final List<Link> links;
     private final Standing standing;
     private final EntryLog log;
     private final Host host;
+    private final long pairAfterNs;
 
     /** By peer, the state with the highest serial from its current boot. */
     private final PairState[] heard = new PairState[Settings.VOTERS];
@@ -42,11 +39,12 @@ final class Partnership {
     private boolean heldFromHasStopped;
     private boolean holdsNoMore;
 
-    Partnership(List<Link> links, Standing standing, EntryLog log, Host host) {
+    Partnership(List<Link> links, Standing standing, EntryLog log, Host host, long pairAfterNs) {
         this.links = links;
         this.standing = standing;
         this.log = log;
         this.host = host;
+        this.pairAfterNs = pairAfterNs;
         Arrays.fill(heard, PairState.NONE);
         Arrays.fill(dark, true);
     }
@@ -59,6 +57,11 @@ final class Partnership {
     /** Whether this voter and that peer may be a majority by themselves. */
     boolean worksWith(int peer) {
         return partner == NOBODY || partner == peer;
+    }
+
+    /** The third member may then restart without meeting this voter, which would go on counting its earlier votes. */
+    boolean hasMadeFinalPromise() {
+        return holdsNoMore && partner != NOBODY && !isWithdrawing();
     }
 
     boolean vouchesFor(int peer) {
@@ -115,7 +118,7 @@ final class Partnership {
      */
     void onPeerRestarted(int peer) {
         heard[peer] = PairState.NONE;
-        heldFromHasStopped = false;
+        heldFromHasStopped &= heldFrom != peer;
         if (partner == peer) {
             unbind(host.nameOf(peer) + " has restarted");
         }
@@ -132,7 +135,7 @@ final class Partnership {
         review(links.getLast(), links.getFirst(), leader);
     }
 
-    /** A voter that is about to stop lets go, so that its partner can go on with the third member if that returns. */
+    /** A voter that is about to stop lets go, and any promise of its own becomes final. */
     void retire() {
         holdsNoMore = true;
         hold(NOBODY);
@@ -151,9 +154,8 @@ final class Partnership {
     }
 
     /**
-     * The missing partner holds no promise any more, and its next boot can do nothing before it has met this voter. Until
-     * then this voter stays in every majority, so it may vouch for the third member too. That is only for the third's present
-     * boot: a later one might have left messages with the partner's next boot, which would not know to forget them.
+     * The missing partner holds no promise any more, and its next boot is given no vote and no word of what is durable
+     * before it has met this voter. Until then this voter stays in every majority, so it may vouch for the third member too.
      */
     void onPartnerStopped() {
         heldFromHasStopped = heldFrom != NOBODY;
@@ -175,31 +177,40 @@ final class Partnership {
 
     private void review(Link peer, Link third, int leader) {
         int id = peer.peer();
-        boolean isDark = !third.everHeard() || third.outOfTouchNs() >= DARK_AFTER_NS;
+        boolean isDark = !third.everHeard() || third.outOfTouchNs() >= pairAfterNs;
         if (isDark != dark[third.peer()]) {
             dark[third.peer()] = isDark;
             peer.announce();
         }
-        if (partner == id && !isWithdrawing() && third.inTouch()) {
+        if (partner == id && !isWithdrawing() && !holdsNoMore && third.inTouch()) {
             withdraw();
         }
         if (!standing.verified() || !worksWith(id)) {
             return;
         }
         LogEnd offered = heard[id].offer();
-        if (offered != null && heldFrom != id && !holdsNoMore && log.end().compareTo(offered) >= 0) {
+        // A promise that is held already may be all that lets its maker restart, so another does not displace it.
+        if (offered != null && heldFrom == NOBODY && !holdsNoMore && log.end().compareTo(offered) >= 0) {
             hold(id);
             announce();
         }
-        // A voter that was cut off itself, and hears one peer before the other, must not take the second for dark.
-        boolean needed = offer == null && dark[third.peer()] && peer.audible() && heard[id].missesThird();
+        boolean peerIsStopping = heard[id].seenSerial() == PairState.HOLDS_NO_MORE;
+        if (heldFrom == id && peerIsStopping && !heldFromHasStopped) {
+            heldFromHasStopped = true;
+            announce();
+        }
+        // A voter that was cut off itself, and hears one peer before the other, must not take the second for dark. One
+        // that
+        // is stopping does not wait, as its promise costs nothing and lets it start again.
+        boolean thirdIsAway = holdsNoMore ? !third.inTouch() : dark[third.peer()] && heard[id].missesThird();
+        boolean needed = offer == null && thirdIsAway && peer.audible();
         // The promise waits until this voter's log has an entry of the current term. From then on, no vote that it gave
         // earlier can elect a leader without the partner.
         if (needed
                 && leader != NOBODY
                 && leader != third.peer()
                 && log.end().term() == standing.term()
-                && heard[id].seenSerial() != PairState.HOLDS_NO_MORE) {
+                && !peerIsStopping) {
             promise(id, third.peer());
         }
     }
@@ -226,6 +237,9 @@ final class Partnership {
     }
 
     private void unbind(String why) {
+        if (hasMadeFinalPromise()) {
+            return;
+        }
         partner = NOBODY;
         host.onEvent("no longer paired: " + why);
         withdraw();

@@ -118,6 +118,11 @@ final class Progress {
         quietSince = clock.now();
     }
 
+    /** It has voted, or acknowledged past the stage of probing. */
+    boolean knowsItsFloor() {
+        return matchIndex != UNKNOWN;
+    }
+
     boolean needsSnapshot() {
         return matchIndex != UNKNOWN && matchIndex < log.baseIndex();
     }

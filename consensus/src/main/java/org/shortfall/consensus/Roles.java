@@ -167,7 +167,8 @@ final class Roles {
             leadership.advance();
             handOverIfReady(leadership.handOver());
         }
-        if (isElecting() && election.advance(!fetch.installing(), following != null)) {
+        boolean canLead = !fetch.installing() && !voter.partnership().hasMadeFinalPromise();
+        if (isElecting() && election.advance(canLead, following != null)) {
             takeOffice();
         }
         voter.partnership().advance(isElecting() ? NOBODY : leader);

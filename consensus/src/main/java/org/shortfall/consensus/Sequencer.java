@@ -147,6 +147,14 @@ public final class Sequencer {
         voter.standing().setReadyToLead(ready);
     }
 
+    /**
+     * While its state machine is far behind its log, this voter would stall the shard if it led. So it wins an election only
+     * by a longer log, and then hands over.
+     */
+    public void setReplaying(boolean replaying) {
+        voter.standing().setReplaying(replaying);
+    }
+
     public int leader() {
         return roles.leader();
     }

@@ -3,7 +3,7 @@ package org.shortfall.consensus;
 import java.util.List;
 
 /**
- * Who a voter is, and its bounds on memory.
+ * Who a voter is, its bounds on memory, and when it pairs.
  *
  * @param self 0, 1 or 2
  * @param priorities one for each voter; leadership moves to a higher one, and the first of equals wins a tie
@@ -12,6 +12,7 @@ import java.util.List;
  * @param maxLogBytes the log since the latest snapshot at which the log stops growing until the next snapshot
  * @param slackBytes how much of the log behind the latest snapshot is always kept
  * @param maxRetainedBytes how much of the log behind the latest snapshot may be kept for a peer that is catching up
+ * @param pairAfterNs how long the third member must be out of touch before the other two form a {@link Partnership}
  */
 public record Settings(
         int self,
@@ -20,8 +21,16 @@ public record Settings(
         long maxUncommittedBytes,
         long maxLogBytes,
         long slackBytes,
-        long maxRetainedBytes) {
+        long maxRetainedBytes,
+        long pairAfterNs) {
     public static final int VOTERS = 3;
+
+    /**
+     * Longer than the pauses and blips of a healthy site, because it can't replace either of the others while they are
+     * paired. Those are far more common than a crash in an outage's first seconds.
+     */
+    public static final long PAIR_AFTER_NS = 10_000 * AwakeClock.MS;
+
     private static final long MIB = 1 << 20;
 
     public Settings {
@@ -37,7 +46,7 @@ public record Settings(
 
     /** Bounds that suit a snapshot every 100 MB and a far link of 35 ms. */
     public static Settings of(int self, List<Integer> priorities) {
-        return new Settings(self, priorities, 8 * MIB, 16 * MIB, 512 * MIB, 32 * MIB, 512 * MIB);
+        return new Settings(self, priorities, 8 * MIB, 16 * MIB, 512 * MIB, 32 * MIB, 512 * MIB, PAIR_AFTER_NS);
     }
 
     int[] peers() {

@@ -22,6 +22,7 @@ final class Standing {
     private Trust trust;
     private boolean retiring;
     private boolean readyToLead = true;
+    private boolean replaying;
     private boolean detoured;
     private long detouredAt;
     private long diskSlowAt = AwakeClock.NEVER;
@@ -128,6 +129,10 @@ final class Standing {
         readyToLead = ready;
     }
 
+    void setReplaying(boolean isReplaying) {
+        replaying = isReplaying;
+    }
+
     boolean readyToLead() {
         return readyToLead && !detoured;
     }
@@ -145,6 +150,6 @@ final class Standing {
 
     boolean willingToLead() {
         boolean lastingDetour = detoured && clock.since(detouredAt) >= LASTING_DETOUR_NS;
-        return !retiring && !lastingDetour && clock.since(diskSlowAt) >= SLOW_DISK_MEMORY_NS;
+        return !retiring && !replaying && !lastingDetour && clock.since(diskSlowAt) >= SLOW_DISK_MEMORY_NS;
     }
 }

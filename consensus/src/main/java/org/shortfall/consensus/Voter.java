@@ -29,7 +29,7 @@ record Voter(
         }
         long boot = random.nextLong();
         List<Link> links = new ArrayList<>();
-        Partnership partnership = new Partnership(links, standing, log, host);
+        Partnership partnership = new Partnership(links, standing, log, host, settings.pairAfterNs());
         for (int peer : settings.peers()) {
             links.add(new Link(peer, boot, host, clock, standing, disk, partnership, random));
         }

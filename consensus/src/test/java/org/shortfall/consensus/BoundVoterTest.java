@@ -7,8 +7,10 @@ import static org.shortfall.consensus.SimCluster.C;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.shortfall.consensus.Message.Ack;
 import org.shortfall.consensus.Message.Append;
 import org.shortfall.consensus.Message.Notice;
+import org.shortfall.consensus.Message.Stage;
 import org.shortfall.consensus.Message.Vote;
 
 /** The parts of the pair rule that only a delayed message, or a rare order of them, puts to the test. */
@@ -70,10 +72,43 @@ class BoundVoterTest {
         assertThat(peers.pairStateFor(B).vouches()).isFalse();
     }
 
+    @Test
+    void aFinalPromiseOutlastsTheThirdsReturnAndItsHoldersRestart() {
+        followBWhileCIsDark(3);
+        voter.retire();
+        long serial = peers.pairStateFor(B).serial();
+        peers.greet(C, 3, PairState.NONE);
+        peers.greet(B, 3, new PairState(1, null, PairState.HOLDS_NO_MORE, false, false, false));
+        peers.restart(B);
+        assertThat(voter.status().partner()).isEqualTo(B);
+        assertThat(peers.pairStateFor(C).serial()).isEqualTo(serial);
+    }
+
+    @Test
+    void aVoterWhosePromiseIsFinalWinsNoElection() {
+        followBWhileCIsDark(3);
+        voter.retire();
+        peers.waitMs(200);
+        peers.deliver(B, 9, VOTE);
+        assertThat(voter.isLeader()).isFalse();
+    }
+
+    @Test
+    void aLeaderTellsABootWhatIsDurableOnlyOnceItKnowsItsFloor() {
+        voter.attest();
+        peers.deliver(B, 4, VOTE);
+        peers.waitMs(50);
+        assertThat(peers.toldDurableIndex(B)).isEqualTo(2);
+        assertThat(peers.toldDurableIndex(C)).isZero();
+        peers.deliver(C, 4, new Ack(1, 0, 0, 0, 0, 0, Stage.UNVERIFIED, false));
+        peers.waitMs(50);
+        assertThat(peers.toldDurableIndex(C)).isEqualTo(2);
+    }
+
     private void followBWhileCIsDark(long term) {
         voter.attest();
         peers.greet(B, term, MISSES_C);
-        for (int heartbeat = 0; heartbeat < 60; heartbeat++) {
+        for (int heartbeat = 0; heartbeat < 1010; heartbeat++) {
             peers.deliver(B, term, new Notice(0, 0));
             peers.waitMs(10);
         }

@@ -23,6 +23,26 @@ class ElectionTest {
     }
 
     @Test
+    void aVoterThatIsStillReplayingLosesToOneWithTheSameLog() {
+        cluster.runMs(100);
+        cluster.sequencer(B).setReplaying(true);
+        cluster.crash(A);
+        cluster.await("a leader", 200, () -> cluster.leader() != Sequencer.NOBODY);
+        assertThat(cluster.leader()).isEqualTo(C);
+    }
+
+    @Test
+    void aVoterThatIsStillReplayingAndWinsByItsLongerLogHandsOverAtOnce() {
+        cluster.sequencer(B).setReplaying(true);
+        cluster.network.cutOneWay(A, C);
+        cluster.propose();
+        cluster.runMs(10);
+        cluster.crash(A);
+        cluster.await("the longer log to win", 200, () -> cluster.leader() == B);
+        cluster.await("a hand-over", 200, () -> cluster.leader() == C);
+    }
+
+    @Test
     void survivorsWithDifferentTermsStillElect() {
         cluster.network.isolate(C);
         for (int election = 0; election < 3; election++) {

@@ -99,6 +99,33 @@ class PairTest {
 
     @ParameterizedTest
     @ValueSource(ints = {A, B})
+    void aPartnerThatWasStoppedOnPurposeLetsTheThirdReturnWithAnyDisk(int stopped) {
+        cluster.crash(C);
+        cluster.node(stopped).run(cluster.sequencer(stopped)::retire);
+        cluster.runMs(50);
+        cluster.crash(stopped);
+        cluster.runMs(1000);
+        cluster.network.heal();
+        cluster.restartWith(C, SimDisk.empty());
+        assertThat(cluster.acceptsWrites()).isTrue();
+        cluster.start(stopped);
+        cluster.awaitHealthy();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {A, B})
+    void aThirdThatReturnsAndGoesWhileOneOfThePairIsDownStrandsNobody(int lost) {
+        cluster.crash(lost);
+        cluster.network.heal();
+        cluster.runMs(1500);
+        cluster.crash(C);
+        cluster.runMs(1000);
+        cluster.start(lost);
+        assertThat(cluster.acceptsWrites()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {A, B})
     void oneAttestationReplacesALostPartnerWithTheThirdWhateverItsDisk(int lost) {
         int left = A + B - lost;
         cluster.crash(lost);
@@ -117,14 +144,12 @@ class PairTest {
     }
 
     @Test
-    void anAttestationDoesNotCoverALaterBootOfTheThird() {
+    void anAttestationCoversALaterBootOfTheThird() {
         cluster.crash(A, C);
         cluster.runMs(400);
         cluster.node(B).run(cluster.sequencer(B)::attest);
         cluster.network.heal();
         cluster.start(C);
-        assertThat(cluster.acceptsWrites()).isFalse();
-        cluster.node(B).run(cluster.sequencer(B)::attest);
         assertThat(cluster.acceptsWrites()).isTrue();
     }
 

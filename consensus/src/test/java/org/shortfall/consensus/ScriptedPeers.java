@@ -10,6 +10,7 @@ final class ScriptedPeers implements Host {
     final Sequencer sequencer;
 
     private final Hello[] greetings = new Hello[3];
+    private final long[] toldDurable = new long[3];
     private long lastWrite;
     private long nowNs;
 
@@ -41,6 +42,16 @@ final class ScriptedPeers implements Host {
         sequencer.onMessage(peer, ByteBuffer.wrap(WireWriter.join(new Envelope(0, 0, hello).encode())), ++nowNs);
     }
 
+    /** The peer's next boot makes itself known, and says no more. */
+    void restart(int peer) {
+        Hello hello = new Hello(peer + 10, 0, greetings[peer].nonce(), true, Trust.UNVERIFIED, false, PairState.NONE);
+        sequencer.onMessage(peer, ByteBuffer.wrap(WireWriter.join(new Envelope(0, 0, hello).encode())), ++nowNs);
+    }
+
+    long toldDurableIndex(int peer) {
+        return toldDurable[peer];
+    }
+
     void greet(int from, long term, PairState pairState) {
         deliver(from, term, new Hello(from, 0, 0, false, Trust.VERIFIED, true, pairState));
     }
@@ -69,8 +80,11 @@ final class ScriptedPeers implements Host {
 
     @Override
     public void send(int to, List<byte[]> parts, boolean urgent) {
-        if (Envelope.decode(ByteBuffer.wrap(WireWriter.join(parts))).message() instanceof Hello hello) {
-            greetings[to] = hello;
+        switch (Envelope.decode(ByteBuffer.wrap(WireWriter.join(parts))).message()) {
+            case Hello hello -> greetings[to] = hello;
+            case Message.Heartbeat heartbeat ->
+                toldDurable[to] = heartbeat.notice().durableIndex();
+            default -> {}
         }
     }
 

@@ -38,9 +38,9 @@ final class SimCluster {
         network = new SimNetwork(time, random.split());
     }
 
-    /** Bounds so small that every one of them is reached within a short run. */
+    /** Bounds and a wait for the pair so small that every one of them is reached within a short run. */
     SimCluster withSmallBounds() {
-        settings = id -> new Settings(id, PRIORITIES, 8_000, 16_000, 100_000, 2_000, 200_000);
+        settings = id -> new Settings(id, PRIORITIES, 8_000, 16_000, 100_000, 2_000, 200_000, 500 * MS);
         entriesPerSnapshot = 100;
         return this;
     }

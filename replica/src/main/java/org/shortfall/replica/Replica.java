@@ -249,6 +249,7 @@ public final class Replica {
         warmUp.review(nowNs);
         forks.review(nowNs);
         sequencer.setReadyToLead(progress.isServing(nowNs));
+        sequencer.setReplaying(progress.readable() == null);
         if (sequencer.commitIndex() != lastCommitIndex || applier.appliedIndex() < lastCommitIndex) {
             lastCommitIndex = sequencer.commitIndex();
             busyUntilNs = nowNs + BUSY_FOR_NS;

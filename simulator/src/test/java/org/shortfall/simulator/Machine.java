@@ -108,7 +108,9 @@ final class Machine implements Environment {
     }
 
     private ReplicaSettings settings() {
-        Settings sequencer = new Settings(site, List.of(1, 1, 0), 64 * KIB, 64 * KIB, 8192 * KIB, 2 * KIB, 1024 * KIB);
+        // The pair forms early, so that short runs meet it often.
+        Settings sequencer = new Settings(
+                site, List.of(1, 1, 0), 64 * KIB, 64 * KIB, 8192 * KIB, 2 * KIB, 1024 * KIB, 500 * Timeline.MS);
         return new ReplicaSettings(
                 1, NAMES.get(site), NAMES, sequencer, snapshotEveryBytes, Limits.DEFAULT_FEED_CLOCK_ERROR_NS);
     }

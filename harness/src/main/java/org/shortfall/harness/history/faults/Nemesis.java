@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.NodeConfig;
+import org.shortfall.consensus.Settings;
 import org.shortfall.harness.history.clients.Scene;
 import org.shortfall.harness.history.judge.Isolation;
 import org.shortfall.harness.local.LocalCluster;
@@ -172,7 +173,7 @@ public final class Nemesis {
     }
 
     private void restartInTurn(List<String> survivors) throws IOException {
-        scene.sleep(SECOND);
+        scene.sleep(Settings.PAIR_AFTER_NS + SECOND);
         for (int restarts = random.nextInt(1, 4); restarts > 0; restarts--) {
             NodeProcess victim = anyNodeAt(survivors.get(random.nextInt(survivors.size())));
             NodeConfig node = victim.node();

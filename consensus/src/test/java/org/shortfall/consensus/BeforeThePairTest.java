@@ -1,0 +1,62 @@
+package org.shortfall.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.consensus.Sequencer.NOBODY;
+import static org.shortfall.consensus.SimCluster.A;
+import static org.shortfall.consensus.SimCluster.B;
+import static org.shortfall.consensus.SimCluster.C;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An outage's first seconds, with the settings that a node has. Each test starts as C is cut off. */
+class BeforeThePairTest {
+    private final SimCluster cluster = new SimCluster(2).started();
+
+    BeforeThePairTest() {
+        cluster.network.isolate(C);
+    }
+
+    @Test
+    void thePairFormsAfterTenSeconds() {
+        cluster.runMs(9_000);
+        assertThat(cluster.status(A).partner()).isEqualTo(NOBODY);
+        cluster.runMs(1_100);
+        assertThat(cluster.status(A).partner()).isEqualTo(B);
+        assertThat(cluster.status(B).partner()).isEqualTo(A);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {A, B})
+    void aSiteThatWasAwayForSecondsStandsInForOneThatIsLostAsItReturns(int lost) {
+        cluster.runMs(9_000);
+        cluster.crash(lost);
+        cluster.network.heal();
+        assertThat(cluster.acceptsWrites()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {A, B})
+    void aSurvivorThatIsStoppedOnPurposeCanStartAgain(int stopped) {
+        stopAfterASecond(stopped);
+        cluster.restartWith(stopped, SimDisk.empty());
+        assertThat(cluster.acceptsWrites()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {A, B})
+    void aSurvivorThatIsStoppedOnPurposeLetsTheThirdRestart(int stopped) {
+        stopAfterASecond(stopped);
+        cluster.network.heal();
+        cluster.restart(C);
+        assertThat(cluster.acceptsWrites()).isTrue();
+    }
+
+    private void stopAfterASecond(int id) {
+        cluster.runMs(1000);
+        cluster.node(id).run(cluster.sequencer(id)::retire);
+        cluster.runMs(50);
+        cluster.crash(id);
+    }
+}
