@@ -29,7 +29,7 @@ final class Races {
                             index,
                             ShortfallException.unavailable(
                                     "this change of " + subject.name()
-                                            + " was held up, and a later one stands: send it again only if it is still wanted"));
+                                            + " was held up, and another that may be later stands: send it again only if it is still wanted"));
                 }
             }
 

@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
 /** One call's inputs on their way. It takes stamps from a shard once, however many batches it needs. */
 final class Sending {
     /** A caller may have given up after this long, even if nothing shows it. Failovers are shorter. */
-    private static final long HELD_UP_NS = TimeUnit.MILLISECONDS.toNanos(500);
+    static final long HELD_UP_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
     final Caller caller;
 

@@ -112,7 +112,7 @@ class FirmOrderTest {
         admin.submit(rate("HELD", 50)).join();
         try (ShortfallClient paused = open(Duration.ofMinutes(1))) {
             assertThatThrownBy(paused.submitAll(List.of(rate("HELD", 10)), () -> sentNs)::join)
-                    .hasMessageContaining("a later one stands");
+                    .hasMessageContaining("another that may be later stands");
             assertThat(paused.submitAll(List.of(Instrument.stock("UNTOUCHED", ONE)), () -> sentNs)
                             .join())
                     .extracting(Ack::outcome)
