@@ -75,7 +75,7 @@ public final class Audit {
     public Census recompute() {
         try (ScratchSpill spill = new ScratchSpill(scratch, Runnable::run)) {
             Reconstruction reconstruction =
-                    new Reconstruction(history.identity().shard(), _ -> true, spill);
+                    new Reconstruction(history, _ -> true, spill);
             play(reconstruction, Long.MAX_VALUE, Long.MAX_VALUE);
             return reconstruction.census(EVERY_CORE);
         }
@@ -195,7 +195,7 @@ public final class Audit {
     private Pass visitInOnePass(Predicate<String> chosen, Stops stops) {
         try (ScratchSpill spill = new ScratchSpill(scratch, Runnable::run)) {
             Reconstruction reconstruction =
-                    new Reconstruction(history.identity().shard(), chosen, spill);
+                    new Reconstruction(history, chosen, spill);
             reconstruction.observe(position -> stops.arrive(position, reconstruction));
             boolean endedAtGap = play(reconstruction, stops.nextPosition(), stops.lastPosition());
             long reached = reconstruction.state().tag().position();

@@ -90,6 +90,6 @@ record JournalTimes(History history, Spill spill, Recording recording) {
     }
 
     private Reconstruction empty() {
-        return new Reconstruction(history.identity().shard(), _ -> false, spill);
+        return new Reconstruction(history, _ -> false, spill);
     }
 }

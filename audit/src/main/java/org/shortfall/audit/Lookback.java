@@ -16,7 +16,7 @@ record Lookback(History history, Spill spill, Recording recording) {
     LaterPostings gather(Supplier<LaterPostings> empty, long position) {
         LaterPostings later = empty.get();
         for (long start = position; start >= 0; ) {
-            ShardState state = new Reconstruction(history.identity().shard(), _ -> false, spill).state();
+            ShardState state = new Reconstruction(history, _ -> false, spill).state();
             try (Replay replay = open(start, later)) {
                 recording.restore(replay, state);
                 if (state.follow(later, position)) {

@@ -1,5 +1,6 @@
 package org.shortfall.audit;
 
+import org.shortfall.storage.History;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -56,9 +57,10 @@ final class Reconstruction implements Effects {
     private @Nullable List<Payment> payments;
     private @Nullable BookingLog bookings;
 
-    Reconstruction(int shard, Predicate<String> chosen, Spill spill) {
+    Reconstruction(History history, Predicate<String> chosen, Spill spill) {
         this.chosen = chosen;
-        state = new ShardState(shard, this, spill);
+        state = new ShardState(history.identity().shard(), this, spill);
+state.setSkipMarkers(history.skipMarkers());
     }
 
     ShardState state() {

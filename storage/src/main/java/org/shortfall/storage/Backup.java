@@ -33,7 +33,8 @@ public final class Backup {
                             backup.to.subfolder(DataFolder.FILL_INDEX))
                     .copyIndex();
         }
-        backup.copyIfStillThere(IdentityFile.NAME);
+        SkipMarkers.in(from).forEach(backup::copyIfStillThere);
+backup.copyIfStillThere(IdentityFile.NAME);
     }
 
     /** The newest segment goes first, as the node may drop the oldest meanwhile, and write over them. */

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the history in a data folder, an archive, or both. It changes nothing, so the node may be running. */
 public final class History {
     private final FolderIdentity identity;
+private final List<String> skipMarkers;
     /** Oldest first. */
     private final List<Stretch> stretches;
 
@@ -31,7 +32,7 @@ public final class History {
 
     private record Start(SnapshotFile snapshot, Stretch stretch) {}
 
-    private History(FolderIdentity identity, List<Stretch> stretches) {
+    private History(Disk folder, FolderIdentity identity, List<Stretch> stretches) { skipMarkers = SkipMarkers.in(folder);
         this.identity = identity;
         this.stretches = stretches;
     }
@@ -45,7 +46,7 @@ public final class History {
     public static History open(Disk folder, @Nullable Disk archive) {
         IdentityFile found = IdentityFile.read(requireIdentity(folder));
         if (found.origin() == Origin.ARCHIVE) {
-            return new History(
+            return new History(folder, 
                     found.identity(),
                     ArchiveRun.list(folder).stream().map(Stretch::of).toList());
         }
@@ -62,10 +63,12 @@ public final class History {
             }
         }
         stretches.add(own);
-        return new History(found.identity(), stretches);
+        return new History(folder, found.identity(), stretches);
     }
 
-    public FolderIdentity identity() {
+    public List<String> skipMarkers() { return skipMarkers; }
+
+public FolderIdentity identity() {
         return identity;
     }
 

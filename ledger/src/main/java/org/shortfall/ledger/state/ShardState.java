@@ -40,6 +40,7 @@ public final class ShardState {
     private final Postings fills = new Postings(Postings.Type.FILLS, 0);
     private final Effects effects;
     private final Ticks ticks;
+private final Skips skips;
     private final PostingsApplier postingsApplier;
     private final RecordsApplier recordsApplier;
     private final SectionRestorer snapshotReader;
@@ -48,6 +49,7 @@ public final class ShardState {
         this.effects = effects;
         sections = new Sections(shard, effects, spill);
         ticks = new Ticks(sections, effects);
+skips = new Skips(sections);
         actions = new Actions(sections, effects);
         Bookings bookings = new Bookings(sections, effects);
         Reports reports = new Reports(sections, bookings);
@@ -107,7 +109,10 @@ public final class ShardState {
         return soFar != null;
     }
 
-    public void apply(ByteBuffer body) {
+    /** See {@link Skips}. */
+public void setSkipMarkers(List<String> markers) { skips.setMarkers(markers); }
+
+public void apply(ByteBuffer body) {
         finishFork();
         judge(body);
     }
@@ -135,10 +140,12 @@ public final class ShardState {
             return Verdicts.ofUnreadableBody("the batch can't be read: " + e.getMessage());
         }
         Verdicts verdicts = new Verdicts(body.inputCount());
-        apply(body, verdicts);
-        if (body instanceof EntryTime) {
-            return verdicts;
-        }
+        long before = sections.progress.position();
+try { if (!skips.skip(body, bytes, verdicts)) { apply(body, verdicts); finish(body); } }
+catch (RuntimeException | StackOverflowError e) { throw skips.explain(body, bytes, before, e); }
+return verdicts; }
+
+private void finish(Body body) { if (body instanceof EntryTime) { return; }
         // An epoch or a fill may have made a split take effect.
         recordsApplier.retryReleased();
         sections.repricing.refresh();
@@ -146,7 +153,6 @@ public final class ShardState {
         sections.prices.unmentioned.tellDesk();
         sections.prices.redefinedHoldings.flag();
         sections.doubts.tellBooks();
-        return verdicts;
     }
 
     private void apply(Body body, Verdicts verdicts) {

@@ -1,0 +1,86 @@
+package org.shortfall.ledger.state;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Set;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.model.NumberedId;
+import org.shortfall.protocol.Body;
+import org.shortfall.protocol.Comparisons;
+import org.shortfall.protocol.NameSpace;
+import org.shortfall.protocol.Postings;
+import org.shortfall.protocol.Records;
+import org.shortfall.protocol.Timed;
+import org.shortfall.protocol.Translated;
+
+/**
+ * An operator's way past a batch that a bug keeps every replica from applying. A marker names the batch by its position
+ * and its checksum, so one that is mistyped, or left from another history, skips nothing.
+ */
+final class Skips {
+    private static final Verdict SKIPPED = Verdict.refused("an operator had its batch skipped");
+
+    private final Sections state;
+    private Set<String> markers = Set.of();
+
+    Skips(Sections state) {
+        this.state = state;
+    }
+
+    void setMarkers(List<String> names) {
+        markers = Set.copyOf(names);
+    }
+
+    /** Refuses each input if the batch is marked, and says whether it is. They take their positions all the same. */
+    boolean skip(Body body, ByteBuffer bytes, Verdicts verdicts) {
+        if (markers.isEmpty() || !markers.contains(marker(state.progress.position(), bytes))) {
+            return false;
+        }
+        for (int input = 0; input < body.inputCount(); input++) {
+            state.progress.nextInput();
+            verdicts.set(input, SKIPPED, Names.UNKNOWN);
+        }
+        return true;
+    }
+
+    /** What stops a replica that failed to apply the body after this position. */
+    IllegalStateException explain(Body body, ByteBuffer bytes, long before, Throwable failure) {
+        String message = "the journal after position " + before + " can't be applied (" + failure + ")";
+        int last = body.inputCount() - 1;
+        String input = last < 0 ? null : describe(body, Math.clamp(state.progress.position() - before - 1, 0, last));
+        return new IllegalStateException(
+                input == null
+                        ? message
+                        : "%s. It had reached %s. See the runbook on the marker %s"
+                                .formatted(message, input, marker(before, bytes)),
+                failure);
+    }
+
+    /** Null for a body that is never skipped, as later ones build on it or its sender would only repeat it. */
+    private @Nullable String describe(Body body, int row) {
+        return switch (body) {
+            case Timed timed -> describe(timed.body(), row);
+            case Translated translated -> describe(translated.postings(), row);
+            case Records records -> records.inputs().get(row).toString();
+            case Comparisons comparisons -> comparisons.inputs().get(row).toString();
+            case Postings postings ->
+                postings.type() == Postings.Type.FILLS
+                        ? new NumberedId(name(postings, NameSpace.SOURCE, row), postings.sequence(row)).toString()
+                        : "an opening position of account " + name(postings, NameSpace.ACCOUNT, row);
+            default -> null;
+        };
+    }
+
+    private String name(Postings postings, NameSpace space, int row) {
+        int ref = postings.ref(space, row);
+        Names table = space == NameSpace.SOURCE ? state.names.sources() : state.names.accounts();
+        return ref < 0 ? postings.literal(ref) : ref < table.size() ? table.name(ref) : "unknown";
+    }
+
+    private static String marker(long before, ByteBuffer bytes) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes.duplicate());
+        return "skip-%d-%08x".formatted(before, checksum.getValue());
+    }
+}
