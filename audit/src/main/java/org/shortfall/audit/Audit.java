@@ -74,8 +74,7 @@ public final class Audit {
     /** Every account, at the last position that the files show as committed. */
     public Census recompute() {
         try (ScratchSpill spill = new ScratchSpill(scratch, Runnable::run)) {
-            Reconstruction reconstruction =
-                    new Reconstruction(history, _ -> true, spill);
+            Reconstruction reconstruction = new Reconstruction(history, _ -> true, spill);
             play(reconstruction, Long.MAX_VALUE, Long.MAX_VALUE);
             return reconstruction.census(EVERY_CORE);
         }
@@ -194,8 +193,7 @@ public final class Audit {
 
     private Pass visitInOnePass(Predicate<String> chosen, Stops stops) {
         try (ScratchSpill spill = new ScratchSpill(scratch, Runnable::run)) {
-            Reconstruction reconstruction =
-                    new Reconstruction(history, chosen, spill);
+            Reconstruction reconstruction = new Reconstruction(history, chosen, spill);
             reconstruction.observe(position -> stops.arrive(position, reconstruction));
             boolean endedAtGap = play(reconstruction, stops.nextPosition(), stops.lastPosition());
             long reached = reconstruction.state().tag().position();

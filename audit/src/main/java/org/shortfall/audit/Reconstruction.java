@@ -1,6 +1,5 @@
 package org.shortfall.audit;
 
-import org.shortfall.storage.History;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -37,6 +36,7 @@ import org.shortfall.model.Quantity;
 import org.shortfall.model.Tag;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.Epoch;
+import org.shortfall.storage.History;
 
 /**
  * Chosen accounts, rebuilt from the journal. A {@link Book} only stores their cash and lots: it is never told a mark or
@@ -60,7 +60,7 @@ final class Reconstruction implements Effects {
     Reconstruction(History history, Predicate<String> chosen, Spill spill) {
         this.chosen = chosen;
         state = new ShardState(history.identity().shard(), this, spill);
-state.setSkipMarkers(history.skipMarkers());
+        state.setSkipMarkers(history.skipMarkers());
     }
 
     ShardState state() {

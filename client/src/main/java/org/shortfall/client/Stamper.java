@@ -95,12 +95,17 @@ final class Stamper {
                 .distinct()
                 .toList();
         long sinceNs = held.element().sinceNs;
-long askedNs = System.nanoTime();
-var _ = request(sinceNs)
-// Slow stamps may date from any moment of the wait, so dating them back could put them long before the call.
-.thenCompose(run -> run.givenNs - askedNs > Sending.HELD_UP_NS ? request(sinceNs) : CompletableFuture.completedFuture(run))
-.thenCompose(run -> Gathered.all(sendings.stream().map(sending -> sending.caller.isWaiting().toCompletableFuture()).toList())
-.thenAcceptAsync(waiting -> share(run, sendings, waiting), loop))
+        long askedNs = System.nanoTime();
+        var _ = request(sinceNs)
+                // Slow stamps may date from any moment of the wait, so dating them back could put them long before the
+                // call.
+                .thenCompose(run -> run.givenNs - askedNs > Sending.HELD_UP_NS
+                        ? request(sinceNs)
+                        : CompletableFuture.completedFuture(run))
+                .thenCompose(run -> Gathered.all(sendings.stream()
+                                .map(sending -> sending.caller.isWaiting().toCompletableFuture())
+                                .toList())
+                        .thenAcceptAsync(waiting -> share(run, sendings, waiting), loop))
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
                         sendings.forEach(sending -> sending.stamps.put(router.shard(), failing(failure)));
@@ -108,12 +113,13 @@ var _ = request(sinceNs)
                     asking = false;
                     release();
                 });
-        }
+    }
 
-private CompletableFuture<Run> request(long sinceNs) {
-CompletableFuture<Receipt> given = new CompletableFuture<>();
-router.start(new BodyCall(new StampRequest(0), Gathered.into(given)), sinceNs);
-return given.thenApply(receipt -> new Run(receipt.number(), System.nanoTime())); }
+    private CompletableFuture<Run> request(long sinceNs) {
+        CompletableFuture<Receipt> given = new CompletableFuture<>();
+        router.start(new BodyCall(new StampRequest(0), Gathered.into(given)), sinceNs);
+        return given.thenApply(receipt -> new Run(receipt.number(), System.nanoTime()));
+    }
 
     private void share(Run run, List<Sending> sendings, List<Boolean> waiting) {
         for (int i = 0; i < sendings.size(); i++) {

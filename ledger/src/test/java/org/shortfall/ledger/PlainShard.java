@@ -162,7 +162,8 @@ public final class PlainShard {
             }
             conflicts
                     .computeIfAbsent(((Input.ForAccount) input).account(), _ -> new TreeSet<>())
-                    .add(Repeats.reason(Reason.Cause.CONFLICT, new NumberedId(source, sequence), input));
+                    .add(Repeats.reason(Reason.Cause.CONFLICT, new NumberedId(source, sequence), input)
+                            .worded());
             return CONFLICT;
         }
         if (input instanceof Fill f && instruments.containsKey(f.instrument()) && !admits(f.instrument(), f.price())) {

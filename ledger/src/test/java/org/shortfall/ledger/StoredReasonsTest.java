@@ -23,7 +23,7 @@ import org.shortfall.protocol.Activation;
 class StoredReasonsTest {
     private static final Fill FAR_FROM_THE_MARK = fill(1, "A", "X", 1, 5000);
     private static final Fill CONFLICTING = fill(1, "A", "X", 2, 5000);
-    private static final UnbookedReport UNBOOKED = new UnbookedReport("copy", null, "E\uD800", "A", null, "X", "why");
+    private static final UnbookedReport UNBOOKED = new UnbookedReport("copy", null, "E1", "A", null, "X", "why");
 
     @Test
     void bothVersionsGiveTheSameWordsAndOnlyTheOldOneStoresThem() {

@@ -34,7 +34,7 @@ public final class Backup {
                     .copyIndex();
         }
         SkipMarkers.in(from).forEach(backup::copyIfStillThere);
-backup.copyIfStillThere(IdentityFile.NAME);
+        backup.copyIfStillThere(IdentityFile.NAME);
     }
 
     /** The newest segment goes first, as the node may drop the oldest meanwhile, and write over them. */

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the history in a data folder, an archive, or both. It changes nothing, so the node may be running. */
 public final class History {
     private final FolderIdentity identity;
-private final List<String> skipMarkers;
+    private final List<String> skipMarkers;
     /** Oldest first. */
     private final List<Stretch> stretches;
 
@@ -32,7 +32,8 @@ private final List<String> skipMarkers;
 
     private record Start(SnapshotFile snapshot, Stretch stretch) {}
 
-    private History(Disk folder, FolderIdentity identity, List<Stretch> stretches) { skipMarkers = SkipMarkers.in(folder);
+    private History(Disk folder, FolderIdentity identity, List<Stretch> stretches) {
+        skipMarkers = SkipMarkers.in(folder);
         this.identity = identity;
         this.stretches = stretches;
     }
@@ -46,7 +47,8 @@ private final List<String> skipMarkers;
     public static History open(Disk folder, @Nullable Disk archive) {
         IdentityFile found = IdentityFile.read(requireIdentity(folder));
         if (found.origin() == Origin.ARCHIVE) {
-            return new History(folder, 
+            return new History(
+                    folder,
                     found.identity(),
                     ArchiveRun.list(folder).stream().map(Stretch::of).toList());
         }
@@ -66,9 +68,11 @@ private final List<String> skipMarkers;
         return new History(folder, found.identity(), stretches);
     }
 
-    public List<String> skipMarkers() { return skipMarkers; }
+    public List<String> skipMarkers() {
+        return skipMarkers;
+    }
 
-public FolderIdentity identity() {
+    public FolderIdentity identity() {
         return identity;
     }
 

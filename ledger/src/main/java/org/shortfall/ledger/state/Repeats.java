@@ -1,5 +1,8 @@
 package org.shortfall.ledger.state;
 
+import org.shortfall.ledger.doubts.Phrase;
+import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.identity.Identities;
 import org.shortfall.ledger.identity.Sight;
 import org.shortfall.model.Amendment;
@@ -10,7 +13,6 @@ import org.shortfall.model.FillCorrection;
 import org.shortfall.model.Input;
 import org.shortfall.model.NumberedId;
 import org.shortfall.model.Outcome;
-import org.shortfall.model.Quantity;
 import org.shortfall.model.Reason;
 import org.shortfall.model.ReportId;
 import org.shortfall.model.RuleChange;
@@ -56,7 +58,7 @@ public final class Repeats {
     }
 
     Verdict unchecked(Amendment.OfFill amendment) {
-        Reason reason = reason(Reason.Cause.UNCHECKED_BUST, amendment.id(), amendment);
+        StoredReason reason = reason(Reason.Cause.UNCHECKED_BUST, amendment.id(), amendment);
         state.doubts.raiseUntilBooked(accountOf(amendment), reason, amendment.id());
         return Verdict.refused(NOT_COMPARED + ", so nothing was undone: book the difference as a new fill");
     }
@@ -74,29 +76,35 @@ public final class Repeats {
     }
 
     /** The reason holds the content, so that a dismissal silences only repeats of the input that the operator saw. */
-    public static Reason reason(Reason.Cause cause, ReportId id, Input input) {
-        Reason reason = Reason.of(cause).withInput(id.toString());
+    public static StoredReason reason(Reason.Cause cause, ReportId id, Input input) {
+        StoredReason reason = StoredReason.of(cause).withInput(id);
         return switch (input) {
-            case Trade trade ->
-                reason.withInstrument(trade.instrument())
-                        .withDetail(figures(trade.exactQuantity(), trade.price())
-                                + (trade.book().isEmpty() ? "" : " in book " + trade.book()));
+            case Trade trade -> reason.withInstrument(trade.instrument()).withDetail(contentOf(trade));
             case CashMovement cash ->
                 reason.withDetail(
-                        "cash of " + cash.amount().stripTrailingZeros().toPlainString() + " " + cash.currency());
+                        Wording.CASH, cash.amount().stripTrailingZeros().toPlainString(), cash.currency());
             case FillCorrection correction ->
-                reason.withDetail("corrects " + correction.target() + " to "
-                        + figures(correction.exactQuantity(), correction.price()));
+                reason.withDetail(
+                        Wording.CORRECTION,
+                        correction.target(),
+                        correction.exactQuantity(),
+                        Decimals.format(correction.price()));
             case ExecutionCorrection correction ->
-                reason.withDetail("corrects " + correction.refExecId() + " to "
-                        + figures(correction.exactSize(), correction.price()));
-            case Amendment bust -> reason.withDetail("busts " + bust.target());
+                reason.withDetail(
+                        Wording.CORRECTION,
+                        correction.refExecId(),
+                        correction.exactSize(),
+                        Decimals.format(correction.price()));
+            case Amendment bust -> reason.withDetail(Wording.BUST, bust.target());
             default -> reason;
         };
     }
 
-    private static String figures(Quantity quantity, long price) {
-        return quantity + " at " + Decimals.format(price);
+    private static Phrase contentOf(Trade trade) {
+        String price = Decimals.format(trade.price());
+        return trade.book().isEmpty()
+                ? Phrase.of(Wording.TRADE, trade.exactQuantity(), price)
+                : Phrase.of(Wording.TRADE_IN_BOOK, trade.exactQuantity(), price, trade.book());
     }
 
     private Question question(NumberedId id, int fingerprint, Input input) {

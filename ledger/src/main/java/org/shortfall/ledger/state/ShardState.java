@@ -40,7 +40,7 @@ public final class ShardState {
     private final Postings fills = new Postings(Postings.Type.FILLS, 0);
     private final Effects effects;
     private final Ticks ticks;
-private final Skips skips;
+    private final Skips skips;
     private final PostingsApplier postingsApplier;
     private final RecordsApplier recordsApplier;
     private final SectionRestorer snapshotReader;
@@ -49,7 +49,7 @@ private final Skips skips;
         this.effects = effects;
         sections = new Sections(shard, effects, spill);
         ticks = new Ticks(sections, effects);
-skips = new Skips(sections);
+        skips = new Skips(sections);
         actions = new Actions(sections, effects);
         Bookings bookings = new Bookings(sections, effects);
         Reports reports = new Reports(sections, bookings);
@@ -110,9 +110,11 @@ skips = new Skips(sections);
     }
 
     /** See {@link Skips}. */
-public void setSkipMarkers(List<String> markers) { skips.setMarkers(markers); }
+    public void setSkipMarkers(List<String> markers) {
+        skips.setMarkers(markers);
+    }
 
-public void apply(ByteBuffer body) {
+    public void apply(ByteBuffer body) {
         finishFork();
         judge(body);
     }
@@ -141,11 +143,21 @@ public void apply(ByteBuffer body) {
         }
         Verdicts verdicts = new Verdicts(body.inputCount());
         long before = sections.progress.position();
-try { if (!skips.skip(body, bytes, verdicts)) { apply(body, verdicts); finish(body); } }
-catch (RuntimeException | StackOverflowError e) { throw skips.explain(body, bytes, before, e); }
-return verdicts; }
+        try {
+            if (!skips.skip(body, bytes, verdicts)) {
+                apply(body, verdicts);
+                finish(body);
+            }
+        } catch (RuntimeException | StackOverflowError e) {
+            throw skips.explain(body, bytes, before, e);
+        }
+        return verdicts;
+    }
 
-private void finish(Body body) { if (body instanceof EntryTime) { return; }
+    private void finish(Body body) {
+        if (body instanceof EntryTime) {
+            return;
+        }
         // An epoch or a fill may have made a split take effect.
         recordsApplier.retryReleased();
         sections.repricing.refresh();

@@ -1,6 +1,8 @@
 package org.shortfall.ledger.state;
 
 import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.reports.Kept;
 import org.shortfall.model.Amendment;
 import org.shortfall.model.Reason;
@@ -23,11 +25,8 @@ record StatedTrades(Sections state) {
                         && !explainsABreak(account, booked, corrected))) {
             return false;
         }
-        Reason reason = Repeats.reason(Reason.Cause.UNCHECKED_BUST, amendment.id(), amendment);
-        state.doubts.raise(
-                account,
-                reason.withDetail(reason.detail()
-                        + ", and the account's statement may allow for that: reconcile it, and dismiss this"));
+        StoredReason reason = Repeats.reason(Reason.Cause.UNCHECKED_BUST, amendment.id(), amendment);
+        state.doubts.raise(account, reason.withDetail(Wording.MAY_BE_IN_STATEMENT, reason.detail()));
         return true;
     }
 

@@ -3,8 +3,10 @@ package org.shortfall.replica.room;
 import java.util.List;
 import org.shortfall.model.Account;
 import org.shortfall.model.AccountChange;
+import org.shortfall.model.Alias;
 import org.shortfall.model.CloseSource;
 import org.shortfall.model.Dismissal;
+import org.shortfall.model.Dividend;
 import org.shortfall.model.Expiry;
 import org.shortfall.model.GapDismissal;
 import org.shortfall.model.Input;
@@ -17,6 +19,8 @@ import org.shortfall.model.PriceRelease;
 import org.shortfall.model.RevokeToken;
 import org.shortfall.model.Scenarios;
 import org.shortfall.model.SettledRange;
+import org.shortfall.model.Split;
+import org.shortfall.model.SymbolChange;
 import org.shortfall.model.TermsDismissal;
 import org.shortfall.model.Tick;
 import org.shortfall.protocol.Body;
@@ -59,6 +63,11 @@ final class Essentials {
             case Instrument terms -> has(known, NameSpace.INSTRUMENT, terms.instrument());
             case InstrumentChange change -> has(known, NameSpace.INSTRUMENT, change.instrument());
             case Scenarios scenarios -> has(known, NameSpace.INSTRUMENT, scenarios.instrument());
+            // The market's prices follow these whether the shard does or not.
+            case Split split -> has(known, NameSpace.INSTRUMENT, split.instrument());
+            case Dividend dividend -> has(known, NameSpace.INSTRUMENT, dividend.instrument());
+            case SymbolChange change -> has(known, NameSpace.INSTRUMENT, change.instrument());
+            case Alias alias -> has(known, NameSpace.INSTRUMENT, alias.instrument());
             default -> false;
         };
     }

@@ -161,7 +161,7 @@ public final class ShardRoom {
     private static Failure full(String resource, String nodes) {
         return new Failure(
                 Failure.Cause.FULL,
-                "the %s is nearly full at %s, so the shard takes only prices and inputs that free room"
+                "the %s is nearly full at %s, so the shard takes only prices, corporate actions and inputs that free room"
                         .formatted(resource, nodes));
     }
 

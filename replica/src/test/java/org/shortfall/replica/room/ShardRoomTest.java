@@ -17,8 +17,10 @@ import org.shortfall.ledger.LedgerListener;
 import org.shortfall.ledger.reports.Spill;
 import org.shortfall.ledger.state.NameTables;
 import org.shortfall.model.Account;
+import org.shortfall.model.Alias;
 import org.shortfall.model.CloseSource;
 import org.shortfall.model.Dismissal;
+import org.shortfall.model.Dividend;
 import org.shortfall.model.Expiry;
 import org.shortfall.model.Fill;
 import org.shortfall.model.FillBust;
@@ -27,6 +29,8 @@ import org.shortfall.model.Instrument;
 import org.shortfall.model.Method;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.SettledRange;
+import org.shortfall.model.Split;
+import org.shortfall.model.SymbolChange;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.Body;
@@ -164,6 +168,10 @@ class ShardRoomTest {
         Body essential = records(
                 new Tick("ACME", 1, 1),
                 new Expiry("ACME", 1),
+                Split.now("actions", 1, "ACME", 2, 1, 1),
+                new Dividend("actions", 2, "ACME", 1, 1),
+                new SymbolChange("ACME", "APEX"),
+                new Alias("ACME", "ACME.N"),
                 new CloseSource("venue"),
                 new SettledRange("venue", 0, 9),
                 new Dismissal("A", 2, "me", "why"),
