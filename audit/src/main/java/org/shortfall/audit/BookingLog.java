@@ -13,6 +13,7 @@ import org.shortfall.margin.Terms;
 import org.shortfall.model.Activity;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Instrument;
+import org.shortfall.model.Multiplier;
 import org.shortfall.model.Tag;
 
 /** What a replay books to its one account, under the names of the time. It keeps the first items, and sums of all. */
@@ -31,15 +32,15 @@ final class BookingLog {
         this.limit = limit;
     }
 
-    void traded(Activity.Type type, int book, int instrument, Terms terms, BigDecimal quantity, long price) {
+    void traded(Activity.Type type, int book, int instrument, Multiplier multiplier, BigDecimal quantity, long price) {
+        int currency = state.presentMarket().listing(instrument).terms().currency();
         String name = state.names().instruments().name(instrument);
         BigDecimal each = Decimals.toBigDecimal(price);
-        BigDecimal amount = quantity.multiply(terms.multiplier().toBigDecimal())
-                .multiply(each)
-                .negate();
+        BigDecimal amount =
+                quantity.multiply(multiplier.toBigDecimal()).multiply(each).negate();
         proceeds.merge(
                 name,
-                new Proceeds(terms.currency(), amount),
+                new Proceeds(currency, amount),
                 (sum, one) -> new Proceeds(one.currency, sum.amount.add(one.amount)));
         if (total++ < limit) {
             items.add(new Activity.Item(
@@ -50,7 +51,7 @@ final class BookingLog {
                     Decimals.shortest(quantity),
                     Decimals.shortest(each),
                     Decimals.shortest(amount),
-                    currency(terms.currency())));
+                    currency(currency)));
         }
     }
 

@@ -27,11 +27,11 @@ import org.shortfall.ledger.state.Names;
 import org.shortfall.ledger.state.ShardState;
 import org.shortfall.margin.Book;
 import org.shortfall.margin.Holdings;
-import org.shortfall.margin.Lot;
 import org.shortfall.margin.Reference;
 import org.shortfall.margin.Terms;
 import org.shortfall.model.Activity;
 import org.shortfall.model.Method;
+import org.shortfall.model.Multiplier;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Tag;
 import org.shortfall.model.Version;
@@ -210,15 +210,26 @@ final class Reconstruction implements Effects {
     public void trade(int account, int book, int instrument, long millionths, long price) {
         if (keeps(account)) {
             store.fill(account, book, instrument, millionths, price);
-            if (bookings != null) {
-                bookings.traded(
-                        Activity.Type.FILL,
-                        book,
-                        instrument,
-                        termsOf(instrument),
-                        Quantity.toBigDecimal(millionths),
-                        price);
-            }
+            logFill(
+                    book,
+                    instrument,
+                    millionths,
+                    price,
+                    store.market().listing(instrument).terms().multiplier());
+        }
+    }
+
+    @Override
+    public void tradingBeforeSplit(
+            int account, int book, int instrument, long millionths, long price, Multiplier multiplier) {
+        if (keeps(account)) {
+            logFill(book, instrument, millionths, price, multiplier);
+        }
+    }
+
+    private void logFill(int book, int instrument, long millionths, long price, Multiplier multiplier) {
+        if (bookings != null) {
+            bookings.traded(Activity.Type.FILL, book, instrument, multiplier, Quantity.toBigDecimal(millionths), price);
         }
     }
 
@@ -264,20 +275,30 @@ final class Reconstruction implements Effects {
             BitSet instrument = new BitSet();
             instrument.set(settlement.instrument());
             for (Book.Holder holder : store.holders(instrument)) {
-                Lot lot = holder.lot();
-                bookings.traded(
-                        Activity.Type.EXPIRY,
-                        lot.book(),
-                        lot.instrument(),
-                        termsOf(lot.instrument()),
-                        lot.quantity().negate(),
-                        settlement.price());
+                logExpiry(holder.lot().book(), holder.lot().quantity(), settlement);
             }
+            // A late trade must find the lots closed, or they would be logged twice.
+            closeExpired();
         }
     }
 
-    private Terms termsOf(int instrument) {
-        return store.market().listing(instrument).terms();
+    @Override
+    public void settlingLate(int account, int book, Settlement settlement) {
+        if (keeps(account)) {
+            logExpiry(book, store.quantity(account, book, settlement.instrument()), settlement);
+        }
+    }
+
+    private void logExpiry(int book, BigDecimal held, Settlement settlement) {
+        if (bookings != null) {
+            bookings.traded(
+                    Activity.Type.EXPIRY,
+                    book,
+                    settlement.instrument(),
+                    settlement.multiplier(),
+                    held.negate(),
+                    settlement.price());
+        }
     }
 
     @Override

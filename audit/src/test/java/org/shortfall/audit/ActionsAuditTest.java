@@ -80,6 +80,32 @@ class ActionsAuditTest {
     }
 
     @Test
+    void activityAndWhyHaveEachLateFillOnce(@TempDir Path late) {
+        try (NodeFiles files = new NodeFiles(late, StorageOptions.DEFAULTS)) {
+            files.commit(new Records(
+                    1,
+                    List.of(
+                            stock("ACME", 300),
+                            Instrument.future("OIL", 70 * ONE, 10, ONE),
+                            account("A", 0),
+                            new Fill("venue", 1, "A", "", "OIL", 1, 70 * ONE, 10),
+                            new Fill("venue", 2, "A", "", "ACME", 5, 100 * ONE, 60),
+                            Split.now("actions", 1, "ACME", 3, 1, 50),
+                            new Expiry("OIL", 71 * ONE),
+                            new Fill("venue", 3, "A", "", "ACME", 1000, 297 * ONE, 40),
+                            new Fill("venue", 4, "A", "", "OIL", 2, 68 * ONE, 40))));
+        }
+        Audit files = Audit.of(late, null);
+        assertThat(files.activity("A", 5, 9, 10).items())
+                .map(item -> "%s %s %s %s".formatted(item.type(), item.instrument(), item.quantity(), item.amount()))
+                .containsExactly(
+                        "EXPIRY OIL -1 710", "FILL ACME 1000 -297000", "FILL OIL 2 -1360", "EXPIRY OIL -2 1420");
+        assertThat(files.why("A", 7, 9).instruments())
+                .map(mover -> mover.instrument() + " " + mover.equity())
+                .containsExactlyInAnyOrder("ACME 3000.00", "OIL 60.00");
+    }
+
+    @Test
     void aSplitOptionMayMoveToAnUnderlyingThatIsNewerThanTheStart(@TempDir Path renamed) {
         try (NodeFiles files = new NodeFiles(renamed, StorageOptions.DEFAULTS)) {
             files.commit(new Records(

@@ -27,7 +27,11 @@ record Objector(Sections state, Partitions partitions) {
         for (int row = 0; row < inputs.size(); row++) {
             Input input = inputs.get(row);
             String objection = input instanceof Dividend dividend ? state.payer.objection(dividend) : null;
-            Instrument redefined = Redefinitions.changedBy(input, this::terms);
+            Instrument redefined = Redefinitions.changedBy(
+                    input,
+                    this::terms,
+                    (name, stated) -> state.adjustments.inPresentShares(
+                            state.names.instruments().id(name), stated));
             if (objection != null) {
                 objections.put(row, objection);
             } else if (redefined != null) {

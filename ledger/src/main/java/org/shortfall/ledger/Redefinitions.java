@@ -1,5 +1,6 @@
 package org.shortfall.ledger;
 
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Input;
@@ -10,25 +11,38 @@ import org.shortfall.model.Multiplier;
 
 /** Tells the changes of terms that would make a holding another thing: a new kind, multiplier or currency. */
 public final class Redefinitions {
+    private record Stated(
+            String name,
+            @Nullable Kind kind,
+            @Nullable Multiplier multiplier,
+            @Nullable String currency) {}
+
     private Redefinitions() {}
 
-    /** The present terms of the instrument that the input changes so, or null. */
-    public static @Nullable Instrument changedBy(Input input, Function<String, @Nullable Instrument> defined) {
-        return switch (input) {
+    /**
+     * The present terms of the instrument that the input changes so, or null.
+     *
+     * @param restated what a multiplier that is stated for a defined instrument means now
+     */
+    public static @Nullable Instrument changedBy(
+            Input input,
+            Function<String, @Nullable Instrument> defined,
+            BiFunction<String, Multiplier, Multiplier> restated) {
+        Stated stated = switch (input) {
             case Instrument given ->
-                ifChanged(defined.apply(given.instrument()), given.kind(), given.exactMultiplier(), given.currency());
+                new Stated(given.instrument(), given.kind(), given.exactMultiplier(), given.currency());
             case InstrumentChange change ->
-                ifChanged(defined.apply(change.instrument()), change.kind(), change.multiplier(), change.currency());
+                new Stated(change.instrument(), change.kind(), change.multiplier(), change.currency());
             default -> null;
         };
-    }
-
-    private static @Nullable Instrument ifChanged(
-            @Nullable Instrument old, @Nullable Kind kind, @Nullable Multiplier multiplier, @Nullable String currency) {
-        boolean changes = old != null
-                && (differs(kind, old.kind())
-                        || differs(multiplier, old.exactMultiplier())
-                        || differs(currency, old.currency()));
+        Instrument old = stated == null ? null : defined.apply(stated.name);
+        if (stated == null || old == null) {
+            return null;
+        }
+        Multiplier multiplier = stated.multiplier == null ? null : restated.apply(stated.name, stated.multiplier);
+        boolean changes = differs(stated.kind, old.kind())
+                || differs(multiplier, old.exactMultiplier())
+                || differs(stated.currency, old.currency());
         return changes ? old : null;
     }
 

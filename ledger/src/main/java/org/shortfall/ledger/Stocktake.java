@@ -187,8 +187,7 @@ public final class Stocktake {
 
     private Article article(int id, LaterPostings later) {
         // No statement can name an id that is only another's alias, or was merged into another.
-        String name =
-                names.instruments().survivor(id) == id ? names.instruments().name(id) : "";
+        String name = names.instruments().survives(id) ? names.instruments().name(id) : "";
         if (!market.isListed(id)) {
             return new Article(name, Use.UNDEFINED, null);
         }

@@ -12,16 +12,19 @@ import static org.shortfall.model.Outcome.DUPLICATE;
 import static org.shortfall.model.Outcome.SAVED;
 
 import java.util.Collections;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.state.Suspended;
 import org.shortfall.margin.MarkedTerms;
 import org.shortfall.model.Fill;
 import org.shortfall.model.FillBust;
+import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
 import org.shortfall.model.OpeningPosition;
@@ -31,6 +34,7 @@ import org.shortfall.model.Reason;
 import org.shortfall.model.Scenarios;
 import org.shortfall.model.Split;
 import org.shortfall.model.Version;
+import org.shortfall.protocol.Activation;
 
 /** Splits, against figures worked out on paper. */
 class SplitTest {
@@ -129,6 +133,26 @@ class SplitTest {
         assertThat(call.scenarios()).containsOnly(price(gain));
         assertThat(desk.cash("A")).isEqualByComparingTo(cash);
         assertThat(desk.equity("A")).isEqualByComparingTo("1800");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"strike=120", "strike=120 multiplier=100", "multiplier=100", "strike=80 multiplier=150"})
+    void aRowFromBeforeASplitOfVersionOneChangesNothingAfterTheUpgrade(String columns) {
+        desk = desk(Version.V1);
+        hold("A", "CALL", 3);
+        desk.clock(60);
+        desk.send(split(3, 2, 50));
+        desk.rig.apply(new Activation(Version.CURRENT));
+        Input row = Rows.terms("CALL " + columns);
+
+        assertThat(desk.rig.<List<String>>await(done -> desk.rig.ledger.objections(List.of(row), done)))
+                .isEmpty();
+        assertThat(desk.send(row)).isEqualTo(DUPLICATE);
+        assertThat(desk.listing("CALL").terms().multiplier().wholeExact()).isEqualTo(150);
+        assertThat(desk.listing("CALL").terms().strike()).isEqualTo(price("80"));
+        assertThat(desk.rig.<List<String>>await(
+                        done -> desk.rig.ledger.objections(List.of(Rows.terms("CALL multiplier=10")), done)))
+                .hasSize(1);
     }
 
     @ParameterizedTest

@@ -9,8 +9,12 @@ import static org.shortfall.ledger.Rows.terms;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.shortfall.ledger.state.InstrumentNames;
 import org.shortfall.model.Alias;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionBust;
@@ -46,6 +50,43 @@ class SymbolChangeTest {
         assertSoldOut();
         assertThat(desk.send(RENAMED)).isEqualTo(Outcome.DUPLICATE);
         assertThat(desk.rig.ledger.names().instruments().aliases()).isEqualTo(Map.of("FB", "META"));
+    }
+
+    @Test
+    @Timeout(60)
+    void aFillIsStillRecognisedAtTheEndOfALongChainOfMergers() {
+        int length = 25_000;
+        Fill first = new Fill("desk", 1, "A", "", "N0", 1, price("1"), SECOND);
+        desk.rig.apply(Inputs.stock("N0", 1), first);
+        for (int from = 0; from < length; from += 250) {
+            // Each name is then given to a stock that has no part in the chain.
+            desk.rig.apply(IntStream.range(from, from + 250)
+                    .boxed()
+                    .<Input>flatMap(i -> Stream.of(
+                            Inputs.stock("N" + (i + 1), 1),
+                            Inputs.stock("Z" + i, 1),
+                            new Alias("N" + (i + 1), "N" + i),
+                            new Alias("Z" + i, "N" + i)))
+                    .toArray(Input[]::new));
+        }
+        desk.restart();
+
+        assertThat(desk.send(first)).isEqualTo(Outcome.DUPLICATE);
+        assertThat(desk.quantity("A", "N" + length)).isOne();
+        InstrumentNames names = desk.rig.ledger.names().instruments();
+        assertThat(names.frozen().survivor(names.spellings().id("N0"))).isEqualTo(names.id("N" + length));
+    }
+
+    @Test
+    void anInstrumentHasAtMostAHundredNames() {
+        desk.send(Inputs.stock("OTHER", 100));
+        IntStream.range(1, 100)
+                .forEach(i -> assertThat(desk.send(new Alias("FB", "FB" + i))).isEqualTo(Outcome.SAVED));
+        desk.restart();
+        assertThat(desk.refusal(new Alias("FB", "FB100"))).isEqualTo("FB would have more than 100 names");
+        assertThat(desk.refusal(new Alias("OTHER", "FB"))).isEqualTo("OTHER would have more than 100 names");
+        assertThat(desk.send(new Alias("OTHER", "FB1"))).isEqualTo(Outcome.SAVED);
+        assertThat(desk.send(new Alias("FB", "FB100"))).isEqualTo(Outcome.SAVED);
     }
 
     @Test

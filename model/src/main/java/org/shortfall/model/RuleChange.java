@@ -9,6 +9,9 @@ import static org.shortfall.model.Version.V3;
  */
 public enum RuleChange {
     // Names and identity.
+    LIMITED_NAMES(V3, "An instrument can have only so many names."),
+    RELOAD_KEEPS_MULTIPLIER(
+            V3, "A multiplier that a split replaced stands for the present one, whatever the row's strike."),
     CODED_REASONS(V3, "The state holds a reason as its cause and arguments, and not as a sentence."),
 
     // Fills and the index of fills.

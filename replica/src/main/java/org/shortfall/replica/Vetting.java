@@ -71,7 +71,8 @@ final class Vetting {
                 || Redefinitions.changedBy(
                                 input,
                                 name -> ledger.terms(
-                                        ledger.names().instruments().id(name)))
+                                        ledger.names().instruments().id(name)),
+                                (_, stated) -> stated)
                         != null;
     }
 }

@@ -115,7 +115,7 @@ public record Conversion(
         return quantity(held).multiply(multiplierAfter().toBigDecimal());
     }
 
-    private Multiplier multiplierAfter() {
+    Multiplier multiplierAfter() {
         return before.kind().isOption() ? ratio.optionMultiplier(before.exactMultiplier()) : before.exactMultiplier();
     }
 }

@@ -2,6 +2,7 @@ package org.shortfall.ledger.actions;
 
 import java.util.function.LongConsumer;
 import java.util.function.LongToIntFunction;
+import java.util.stream.LongStream;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
@@ -24,10 +25,26 @@ final class FillChains {
     /** Links the fills numbered from {@code first} up to but not including {@code end}. */
     void extend(long first, long end, LongToIntFunction instrumentOf) {
         for (long fill = Math.max(first, linkedUpTo); fill < end; fill++) {
-            long previous = latest.put(instrumentOf.applyAsInt(fill), fill);
-            steps[(int) (fill % steps.length)] = previous < first ? 0 : (int) (fill - previous);
+            link(fill, instrumentOf.applyAsInt(fill), first);
         }
         linkedUpTo = end;
+    }
+
+    /** Makes one instrument's fills another's, among that one's own. */
+    void merge(int from, int into, long first) {
+        if (latest.get(from) >= first) {
+            LongStream.Builder fills = LongStream.builder();
+            forEach(from, first, fills);
+            forEach(into, first, fills);
+            latest.remove(from);
+            latest.remove(into);
+            fills.build().sorted().forEach(fill -> link(fill, into, first));
+        }
+    }
+
+    private void link(long fill, int instrument, long first) {
+        long previous = latest.put(instrument, fill);
+        steps[(int) (fill % steps.length)] = previous < first ? 0 : (int) (fill - previous);
     }
 
     /** Visits an instrument's fills, from the latest back to number {@code first}. */

@@ -14,7 +14,7 @@ import org.shortfall.model.Multiplier;
  * from before each ex time, so the order of arrival does not matter.
  */
 public record PaidDividends(
-        List<Dividend> dividends,
+        DividendTotals totals,
         Multiplier multiplier,
         @Nullable SplitHistory splits) {
     /** What a lot receives if it is held from this time on. Its quantity is in the shares of that time. */
@@ -35,13 +35,18 @@ public record PaidDividends(
      *     depends on the rest of the lot
      */
     public BigDecimal onTrade(List<BigDecimal> byEra, long timeNs) {
-        return dividends.stream()
-                .filter(dividend -> timeNs < dividend.exTimeNs())
-                .map(dividend -> {
-                    int later = splits == null ? 0 : splits.eraAt(dividend.exTimeNs()) - splits.eraAt(timeNs);
-                    return worth(dividend, byEra.get(later), dividend.exTimeNs());
-                })
-                .reduce(BigDecimal.ZERO, BigDecimal::add);
+        List<Conversion> later = splits == null ? List.of() : splits.since(splits.eraAt(timeNs));
+        BigDecimal owed = BigDecimal.ZERO;
+        BigDecimal before = totals.upTo(timeNs);
+        for (int era = 0; era <= later.size(); era++) {
+            BigDecimal byEnd = totals.upTo(era < later.size() ? later.get(era).effectiveNs() - 1 : Long.MAX_VALUE);
+            if (byEnd.compareTo(before) != 0) {
+                owed = owed.add(
+                        byEra.get(era).multiply(multiplier.toBigDecimal()).multiply(byEnd.subtract(before)));
+            }
+            before = byEnd;
+        }
+        return owed;
     }
 
     /** What a dividend pays on a quantity that is in the shares of another time. */

@@ -108,14 +108,10 @@ public final class RecentFills implements Section {
 
     /** These instruments' fills that are dated at this time or later, oldest first. */
     public List<Trade> since(long timeNs, BitSet instruments) {
-        long first = (pagesTurned - fullPages) * PAGE_FILLS;
-        FillChains linked = chains == null ? new FillChains(RING_PAGES * PAGE_FILLS) : chains;
-        chains = linked;
-        linked.extend(
-                first, pagesTurned * PAGE_FILLS + end / WIDTH, fill -> (int) pageOf(fill)[rowOf(fill) + INSTRUMENT]);
+        FillChains linked = linked();
         LongStream.Builder found = LongStream.builder();
         instruments.stream()
-                .forEach(instrument -> linked.forEach(instrument, first, fill -> {
+                .forEach(instrument -> linked.forEach(instrument, oldest(), fill -> {
                     if (pageOf(fill)[rowOf(fill) + TIME] >= timeNs
                             && isOwnAccount.test((int) pageOf(fill)[rowOf(fill)])) {
                         found.add(fill);
@@ -127,8 +123,26 @@ public final class RecentFills implements Section {
                 .toList();
     }
 
+    private FillChains linked() {
+        if (chains == null) {
+            chains = new FillChains(RING_PAGES * PAGE_FILLS);
+        }
+        chains.extend(
+                oldest(), pagesTurned * PAGE_FILLS + end / WIDTH, fill -> (int) pageOf(fill)[rowOf(fill) + INSTRUMENT]);
+        return chains;
+    }
+
+    /** The number of the oldest fill that is kept. */
+    private long oldest() {
+        return (pagesTurned - fullPages) * PAGE_FILLS;
+    }
+
     private long[] pageOf(long fill) {
-        return ring.read((int) (fill / PAGE_FILLS % RING_PAGES));
+        return ring.read(pageIndex(fill));
+    }
+
+    private static int pageIndex(long fill) {
+        return (int) (fill / PAGE_FILLS % RING_PAGES);
     }
 
     private static int rowOf(long fill) {
@@ -263,13 +277,9 @@ public final class RecentFills implements Section {
 
     /** For an instrument that has been merged into another. */
     public void replaceInstrument(int from, int into) {
-        for (int age = 0; age <= fullPages; age++) {
-            long[] rows = ring.write(Math.floorMod(page - age, RING_PAGES));
-            for (int at = INSTRUMENT; at < (age == 0 ? end : rows.length); at += WIDTH) {
-                rows[at] = rows[at] == from ? into : rows[at];
-            }
-        }
+        FillChains linked = linked();
+        linked.forEach(from, oldest(), fill -> ring.write(pageIndex(fill))[rowOf(fill) + INSTRUMENT] = into);
+        linked.merge(from, into, oldest());
         noteForgotten(into, forgottenUntilNs(from));
-        chains = null;
     }
 }

@@ -9,6 +9,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Multiplier;
+import org.shortfall.model.RuleChange;
+import org.shortfall.model.Version;
 
 /**
  * An instrument's splits, oldest first. They cut time into eras: era 0 ends with the first split, and the last era is
@@ -129,10 +131,10 @@ public record SplitHistory(List<Conversion> conversions, List<Quote> quotes) {
     }
 
     /**
-     * Terms carry no date, so a file from before a split is known by its figures: a strike, deliverable or liquid
+     * Terms carry no date, so a file from before a split is known by its figures: a strike, multiplier, deliverable or liquid
      * quantity that a split has replaced. The opening price of an instrument that has split counts no more.
      */
-    public Instrument inPresentShares(Instrument given, Instrument present) {
+    public Instrument inPresentShares(Instrument given, Instrument present, Version version) {
         Instrument sized =
                 given.strike() == present.strike() && given.exactMultiplier().equals(present.exactMultiplier())
                         ? given
@@ -143,10 +145,20 @@ public record SplitHistory(List<Conversion> conversions, List<Quote> quotes) {
         return Conversion.resized(
                 given,
                 present.price(),
-                sized.exactMultiplier(),
+                version.has(RuleChange.RELOAD_KEEPS_MULTIPLIER)
+                        ? inPresentShares(given.exactMultiplier(), present)
+                        : sized.exactMultiplier(),
                 sized.strike(),
                 liquid.liquidQuantity(),
                 deliverable(given, present));
+    }
+
+    /** A multiplier that a split has replaced stands for the present one. Only version 1's splits replaced any. */
+    public Multiplier inPresentShares(Multiplier given, Instrument present) {
+        boolean replaced = conversions.stream()
+                .anyMatch(conversion -> conversion.before().exactMultiplier().equals(given)
+                        && !conversion.multiplierAfter().equals(given));
+        return replaced ? present.exactMultiplier() : given;
     }
 
     private @Nullable Multiplier deliverable(Instrument given, Instrument present) {
@@ -174,7 +186,7 @@ public record SplitHistory(List<Conversion> conversions, List<Quote> quotes) {
         return gains;
     }
 
-    private List<Conversion> since(int era) {
+    List<Conversion> since(int era) {
         return conversions.subList(era, presentEra());
     }
 }

@@ -13,6 +13,8 @@ import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.model.Instrument;
+import org.shortfall.model.Multiplier;
+import org.shortfall.model.Version;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.Smile;
 
@@ -106,7 +108,12 @@ public final class Adjustments implements Section {
     }
 
     /** Terms as given, unless they are plainly from before a split. */
-    Instrument inPresentShares(int id, Instrument given) {
+    Instrument inPresentShares(int id, Instrument given, Version version) {
+        SplitHistory splits = of(id).splits();
+        return splits == null ? given : splits.inPresentShares(given, instruments.given(id), version);
+    }
+
+    public Multiplier inPresentShares(int id, Multiplier given) {
         SplitHistory splits = of(id).splits();
         return splits == null ? given : splits.inPresentShares(given, instruments.given(id));
     }

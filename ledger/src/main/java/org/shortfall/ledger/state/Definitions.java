@@ -99,7 +99,8 @@ final class Definitions {
             state.expired.giveSpareIdTo(sent.instrument());
         }
         int id = names.intern(sent.instrument());
-        Instrument given = state.adjustments.inPresentShares(id, sent.asIn(state.versions.active()));
+        Version version = state.versions.active();
+        Instrument given = state.adjustments.inPresentShares(id, sent.asIn(version), version);
         Definition old = instruments.find(id);
         Verdict refusal = refusal(given, old);
         if (refusal != null) {
@@ -130,7 +131,7 @@ final class Definitions {
                 names.intern(riskClass);
             }
             int id = names.id(given.instrument());
-            instruments.define(id, state.adjustments.inPresentShares(id, given));
+            instruments.define(id, state.adjustments.inPresentShares(id, given, state.versions.active()));
             met.accept(Need.instrument(id));
         } else {
             suspense.add(position, given, need);

@@ -9,10 +9,12 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.actions.DividendTotals;
 import org.shortfall.ledger.actions.PaidDividends;
 import org.shortfall.ledger.actions.Quote;
 import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.actions.SplitHistory;
+import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.state.CutOffs.Closed;
 import org.shortfall.ledger.state.Dividends.Entry;
 import org.shortfall.margin.Book;
@@ -32,9 +34,9 @@ public final class DividendPayer {
     private final Effects effects;
 
     /** What one instrument's holders are paid, or give back. */
-    private record Payment(PaidDividends terms, int currency, boolean reversed) {
+    private record Payment(List<Dividend> dividends, PaidDividends terms, int currency, boolean reversed) {
         BigDecimal on(Closed closed, BigDecimal quantity, long sharesOfNs, long heldSinceNs) {
-            BigDecimal amount = terms.dividends().stream()
+            BigDecimal amount = dividends.stream()
                     .filter(dividend -> heldSinceNs >= dividend.exTimeNs() && !closed.coversCash(dividend.exTimeNs()))
                     .map(dividend -> terms.worth(dividend, quantity, sharesOfNs))
                     .reduce(BigDecimal.ZERO, BigDecimal::add);
@@ -116,7 +118,7 @@ public final class DividendPayer {
 
     /** A split that comes late changes what was held at the ex times after it. */
     void around(int stock, long effectiveNs, Runnable split) {
-        List<Entry> later = dividends.paidOn(stock).dividends().stream()
+        List<Entry> later = dividends.paid(stock).stream()
                 .filter(dividend -> dividend.exTimeNs() >= effectiveNs)
                 .map(dividend -> new Entry(stock, dividend))
                 .toList();
@@ -168,9 +170,9 @@ public final class DividendPayer {
     }
 
     private Payment payment(int instrument, List<Dividend> chosen, boolean reversed) {
-        PaidDividends all = dividends.paidOn(instrument);
         return new Payment(
-                new PaidDividends(chosen, all.multiplier(), all.splits()),
+                chosen,
+                dividends.valued(instrument, new DividendTotals(chosen)),
                 state.instruments.get(instrument).terms().currency(),
                 reversed);
     }
@@ -184,9 +186,9 @@ public final class DividendPayer {
                 >= entry.dividend().exTimeNs()) {
             state.doubts.raiseOnInstrument(
                     entry.instrument(),
-                    Reason.of(Reason.Cause.LATE_DIVIDEND)
+                    StoredReason.of(Reason.Cause.LATE_DIVIDEND)
                             .withInstrument(entry.dividend().instrument())
-                            .withInput(entry.dividend().id().toString()));
+                            .withInput(entry.dividend().id()));
         }
     }
 

@@ -1,5 +1,6 @@
 package org.shortfall.ledger.state;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -8,7 +9,9 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.actions.DividendTotals;
 import org.shortfall.ledger.actions.PaidDividends;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
@@ -33,6 +36,10 @@ public final class Dividends implements Section {
     private final NavigableSet<Entry> toCome = new TreeSet<>(BY_EX_TIME);
     private final NavigableSet<Entry> paid = new TreeSet<>(BY_EX_TIME);
     private final Map<Integer, List<Dividend>> paidByInstrument = new HashMap<>();
+    /** Worked out when first asked for, and dropped when the instrument pays again. */
+    private final Map<Integer, DividendTotals> totals = new HashMap<>();
+
+    private final Int2IntCounterMap countByInstrument = new Int2IntCounterMap(0);
     private long latestPaidNs = Long.MIN_VALUE;
 
     Dividends(Sections state) {
@@ -45,13 +52,18 @@ public final class Dividends implements Section {
     }
 
     boolean anyOf(int instrument) {
-        return byId.values().stream().anyMatch(entry -> entry.instrument == instrument);
+        return countByInstrument.get(instrument) > 0;
     }
 
     void add(Entry entry) {
-        byId.put(entry.dividend.id(), entry);
+        keep(entry);
         toCome.add(entry);
         announceNext();
+    }
+
+    private void keep(Entry entry) {
+        byId.put(entry.dividend.id(), entry);
+        countByInstrument.incrementAndGet(entry.instrument);
     }
 
     /** Takes out those that have gone ex by this time, earliest first. */
@@ -68,18 +80,18 @@ public final class Dividends implements Section {
     }
 
     void markPaid(Entry entry) {
-        byId.put(entry.dividend.id(), entry);
         paid.add(entry);
-        paidByInstrument.merge(
-                entry.instrument,
-                List.of(entry.dividend),
-                (old, one) -> Stream.concat(old.stream(), one.stream()).toList());
+        paidByInstrument
+                .computeIfAbsent(entry.instrument, _ -> new ArrayList<>())
+                .add(entry.dividend);
+        totals.remove(entry.instrument);
         latestPaidNs = Math.max(latestPaidNs, entry.dividend.exTimeNs());
     }
 
     /** For one that was due and can't be paid. */
     void forget(Entry entry) {
         byId.remove(entry.dividend.id());
+        countByInstrument.decrementAndGet(entry.instrument);
     }
 
     /** Whether a trade of this time may be owed a dividend. A live fill stops here. */
@@ -89,15 +101,28 @@ public final class Dividends implements Section {
 
     /** The latest ex time of those that the instrument has paid, or zero. */
     long latestPaidNs(int instrument) {
-        List<Dividend> dividends = paidByInstrument.get(instrument);
-        return dividends == null
-                ? 0
-                : dividends.stream().mapToLong(Dividend::exTimeNs).max().orElse(0);
+        return totalsOf(instrument).latestNs();
+    }
+
+    /** It holds only until the next is paid. */
+    List<Dividend> paid(int instrument) {
+        return paidByInstrument.getOrDefault(instrument, List.of());
+    }
+
+    private DividendTotals totalsOf(int instrument) {
+        return paidByInstrument.containsKey(instrument)
+                ? totals.computeIfAbsent(instrument, _ -> new DividendTotals(paid(instrument)))
+                : DividendTotals.NONE;
     }
 
     PaidDividends paidOn(int instrument) {
+        return valued(instrument, totalsOf(instrument));
+    }
+
+    /** These dividends, under the instrument's present terms. */
+    PaidDividends valued(int instrument, DividendTotals amounts) {
         return new PaidDividends(
-                paidByInstrument.getOrDefault(instrument, List.of()),
+                amounts,
                 state.instruments.get(instrument).terms().multiplier(),
                 state.adjustments.of(instrument).splits());
     }
@@ -136,6 +161,7 @@ public final class Dividends implements Section {
         boolean isPaid = item.bool();
         Entry entry = new Entry((int) item.varint(), Smile.decode(item.bytes(), Dividend.class));
         if (isPaid) {
+            keep(entry);
             markPaid(entry);
         } else {
             add(entry);

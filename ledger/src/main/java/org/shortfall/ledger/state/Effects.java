@@ -13,6 +13,7 @@ import org.shortfall.margin.Book;
 import org.shortfall.margin.RiskVector;
 import org.shortfall.margin.Terms;
 import org.shortfall.model.Method;
+import org.shortfall.model.Multiplier;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Tag;
 import org.shortfall.model.Version;
@@ -44,6 +45,13 @@ public interface Effects {
 
     /** Adds millionths of a share or contract to a position, and takes the trade's value from cash. */
     void trade(int account, int book, int instrument, long millionths, long price);
+
+    /** Only news: the next {@link #toAccount} books this trade, which is in the shares and multiplier from before a split. */
+    default void tradingBeforeSplit(
+            int account, int book, int instrument, long millionths, long price, Multiplier multiplier) {}
+
+    /** Only news: the next {@link #toAccount} closes a lot that was traded after its instrument had been settled. */
+    default void settlingLate(int account, int book, Settlement settlement) {}
 
     /** Adds to a position and leaves cash alone, if the account's book {@linkplain Book#open allows} it. */
     void opening(int account, int book, int instrument, long millionths);

@@ -9,7 +9,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.shortfall.ledger.snapshot.Items;
@@ -32,6 +31,12 @@ public final class InstrumentNames extends Names {
     /** By spelling, what it meant before, oldest first. */
     private final Map<Integer, List<Integer>> formerMeanings = new ConcurrentHashMap<>();
 
+    /** By instrument, the spellings that mean it, other than the one of its own id. */
+    private final Dependents otherSpellings = new Dependents();
+
+    /** By merged instrument, a later one in its chain of mergers, so that no chain is walked twice. It is not replicated. */
+    private final Map<Integer, Integer> shortcuts = new ConcurrentHashMap<>();
+
     /** By id, the generation that began when its last owner was forgotten. */
     private int[] forgottenIn = {};
 
@@ -52,6 +57,7 @@ public final class InstrumentNames extends Names {
         copy.meanings = meanings.clone();
         copy.symbols = symbols.clone();
         copy.forgottenIn = forgottenIn.clone();
+        copy.formerMeanings.putAll(formerMeanings);
         return copy;
     }
 
@@ -141,19 +147,46 @@ public final class InstrumentNames extends Names {
         return at(meanings, spelling);
     }
 
+    /** Whether the instrument has been neither merged into another nor forgotten. */
+    public boolean survives(int instrument) {
+        return !spellings.isForgotten(instrument) && !isMerged(instrument);
+    }
+
     /** The instrument itself, unless it was merged into another; or {@link #UNKNOWN} if it has been forgotten. */
     public int survivor(int instrument) {
-        if (instrument >= 0 && spellings.isForgotten(instrument)) {
-            return UNKNOWN;
+        int last = instrument;
+        while (isMerged(last)) {
+            last = mergedInto(last);
+        }
+        for (int step = instrument; step != last; ) {
+            int next = mergedInto(step);
+            shortcuts.put(step, last);
+            step = next;
+        }
+        return last >= 0 && spellings.isForgotten(last) ? UNKNOWN : last;
+    }
+
+    private boolean isMerged(int instrument) {
+        return meaning(at(symbols, instrument)) != instrument;
+    }
+
+    /** A symbol leaves its instrument only by a merger, so it went to the survivor, wherever it has gone since. */
+    private int mergedInto(int instrument) {
+        Integer known = shortcuts.get(instrument);
+        if (known != null) {
+            return known;
         }
         int spelling = at(symbols, instrument);
-        if (meaning(spelling) == instrument) {
-            return instrument;
-        }
-        // A symbol leaves its instrument only by a merger, so it went to the survivor, wherever it has gone since.
         List<Integer> former = formerMeanings.getOrDefault(spelling, List.of());
         int next = former.lastIndexOf(instrument) + 1;
-        return survivor(next < former.size() ? former.get(next) : meaning(spelling));
+        return next < former.size() ? former.get(next) : meaning(spelling);
+    }
+
+    /** The spellings that mean this instrument now. On the apply thread. */
+    List<Integer> spellingsOf(int instrument) {
+        List<Integer> found = new ArrayList<>(meaning(instrument) == instrument ? List.of(instrument) : List.of());
+        otherSpellings.forEach(instrument, found::add);
+        return found;
     }
 
     /** Each instrument that a name has meant, the present one first, and those that they were merged into. */
@@ -194,20 +227,21 @@ public final class InstrumentNames extends Names {
     /** Each name that is not its instrument's symbol, with that symbol. */
     public Map<String, String> aliases() {
         Map<String, String> aliases = new TreeMap<>();
-        forEachOtherName((name, spelling) -> aliases.put(name, name(meaning(spelling))));
+        changed(meanings, symbols).forEach(spelling -> aliases.put(spellings.name(spelling), name(meaning(spelling))));
         aliases.entrySet().removeIf(alias -> alias.getKey().equals(alias.getValue()));
         return aliases;
-    }
-
-    /** Every spelling that has been given a meaning, or been replaced as a symbol. */
-    void forEachOtherName(ObjIntConsumer<String> action) {
-        changed(meanings, symbols).forEach(spelling -> action.accept(spellings.name(spelling), spelling));
     }
 
     void setMeaning(int spelling, int instrument) {
         List<Integer> former = new ArrayList<>(formerMeanings.getOrDefault(spelling, List.of()));
         former.add(meaning(spelling));
         formerMeanings.put(spelling, List.copyOf(former));
+        point(spelling, instrument);
+    }
+
+    private void point(int spelling, int instrument) {
+        int old = meaning(spelling);
+        otherSpellings.move(spelling, old == spelling ? UNKNOWN : old, instrument == spelling ? UNKNOWN : instrument);
         meanings = with(meanings, spelling, instrument);
     }
 
@@ -261,7 +295,7 @@ public final class InstrumentNames extends Names {
             @Override
             public void restore(ByteReader item) {
                 int id = (int) item.varint();
-                meanings = with(meanings, id, (int) item.varint());
+                point(id, (int) item.varint());
                 setSymbol(id, (int) item.varint());
                 long count = item.varint();
                 if (count > 0) {

@@ -8,6 +8,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntConsumer;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
@@ -52,6 +54,7 @@ public final class InstrumentTable implements Section {
 
     private final Dependents optionsByUnderlying = new Dependents();
     private final Dependents fundsByClass = new Dependents();
+    private final Dependents byClassOrUnderlying = new Dependents();
     private final ClassGroups groups = new ClassGroups();
     private final BitSet indexes = new BitSet();
 
@@ -186,12 +189,11 @@ public final class InstrumentTable implements Section {
         optionsByUnderlying.forEach(underlying, visitor);
     }
 
-    /** Those that name this as their class or their underlying. It searches every instrument. */
+    /** Those that name this as their class or their underlying, by id. */
     List<Integer> naming(int named) {
-        return listed.stream()
-                .filter(id -> get(id).terms().risk().riskClass() == named || get(id).underlying() == named)
-                .boxed()
-                .toList();
+        Set<Integer> found = new TreeSet<>();
+        byClassOrUnderlying.forEach(named, found::add);
+        return found.stream().filter(listed::get).toList();
     }
 
     int currencyId(String currency) {
@@ -297,6 +299,11 @@ public final class InstrumentTable implements Section {
                 old == null ? Terms.NO_UNDERLYING : old.terms().underlying(),
                 definition.terms().underlying());
         fundsByClass.move(id, old == null ? RiskProfile.NO_CLASS : old.followedClass(), definition.followedClass());
+        byClassOrUnderlying.move(
+                id,
+                old == null ? RiskProfile.NO_CLASS : old.terms().risk().riskClass(),
+                definition.terms().risk().riskClass());
+        byClassOrUnderlying.move(id, old == null ? Terms.NO_UNDERLYING : old.underlying(), definition.underlying());
         groups.define(id, old == null ? null : old.terms(), definition.terms());
         definitions[id] = definition;
         published = definitions;

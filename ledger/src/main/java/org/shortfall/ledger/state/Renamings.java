@@ -13,11 +13,15 @@ import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.SymbolChange;
 import org.shortfall.model.Tick;
 
 /** Takes changes of symbol, and aliases. A name that was defined as an instrument of its own is merged into the other. */
 final class Renamings {
+    /** A merger moves each name of an instrument, so without a limit a chain of them would cost its length squared. */
+    private static final int MOST_NAMES = 100;
+
     private final Sections state;
     private final InstrumentNames names;
     private final InstrumentTable instruments;
@@ -46,7 +50,9 @@ final class Renamings {
             return Verdict.DUPLICATE;
         }
         give(change.newSymbol(), id);
-        state.splitAgreement.rename(names.name(id), change.newSymbol());
+        if (state.calendar.of(id).count() > 0) {
+            state.splitAgreement.rename(names.name(id), change.newSymbol());
+        }
         names.setSymbol(id, names.spellings().id(change.newSymbol()));
         return Verdict.SAVED;
     }
@@ -68,6 +74,11 @@ final class Renamings {
         if (obstacle != null) {
             throw new InvalidInputException("%s is defined as another instrument, which can't be merged into %s: %s"
                     .formatted(name, names.name(id), obstacle));
+        }
+        int count = names.spellingsOf(id).size()
+                + (merges ? names.spellingsOf(other).size() : 1);
+        if (count > MOST_NAMES && state.versions.has(RuleChange.LIMITED_NAMES) && !state.carriage.isTaking()) {
+            throw new InvalidInputException("%s would have more than %d names".formatted(names.name(id), MOST_NAMES));
         }
         int spelling = names.spellings().intern(name);
         boolean wasItsSymbol = other != Names.UNKNOWN && names.name(other).equals(name);
@@ -116,11 +127,8 @@ final class Renamings {
 
     /** {@code from} stays defined, with no name and no holders, as recorded fills and old tags refer to it. */
     private void merge(int from, int into) {
-        names.forEachOtherName((name, spelling) -> {
-            if (names.meaning(spelling) == from) {
-                point(spelling, name, into);
-            }
-        });
+        names.spellingsOf(from)
+                .forEach(spelling -> point(spelling, names.spellings().name(spelling), into));
         effects.toHolders(book -> moveLots(book, from, into));
         state.recentFills.replaceInstrument(from, into);
         state.undated.merged(from, into);

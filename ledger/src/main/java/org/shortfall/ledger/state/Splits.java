@@ -15,6 +15,9 @@ import org.shortfall.ledger.actions.Payouts;
 import org.shortfall.ledger.actions.Ratio;
 import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.actions.SplitHistory;
+import org.shortfall.ledger.doubts.Phrase;
+import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.identity.Sight;
 import org.shortfall.ledger.state.CutOffs.Closed;
 import org.shortfall.margin.Terms;
@@ -102,7 +105,7 @@ public final class Splits {
                 .max()
                 .orElse(0);
         if (latestNs > split.effectiveNs()) {
-            doubt(stock, "a later split took effect here first");
+            doubt(stock, Phrase.of(Wording.LATER_SPLIT_FIRST));
             schedule(split.timed(latestNs, latestNs), stock);
         } else {
             schedule(split, stock);
@@ -116,8 +119,10 @@ public final class Splits {
             if (forgottenNs >= split.effectiveNs()) {
                 doubt(
                         id,
-                        "fills from %s to %s were converted as if they were in the old shares"
-                                .formatted(Times.toInstant(split.effectiveNs()), Times.toInstant(forgottenNs)));
+                        Phrase.of(
+                                Wording.FILLS_IN_OLD_SHARES,
+                                Times.toInstant(split.effectiveNs()),
+                                Times.toInstant(forgottenNs)));
             }
         });
         calendar.add(split);
@@ -127,12 +132,12 @@ public final class Splits {
         }
     }
 
-    private void doubt(int instrument, String why) {
+    private void doubt(int instrument, Phrase why) {
         state.doubts.raiseOnInstrument(
                 instrument,
-                Reason.of(Reason.Cause.LATE_SPLIT)
+                StoredReason.of(Reason.Cause.LATE_SPLIT)
                         .withInstrument(state.names.instruments().name(instrument))
-                        .withDetail(why + ": reconcile its holders, then confirm it"));
+                        .withDetail(why));
     }
 
     private @Nullable String refusalOfStock(String name, int stock) {
@@ -232,8 +237,11 @@ public final class Splits {
         calendar.tookEffect(split);
     }
 
+    /** It is no new trade, so the account's activity does not list it. */
     private void book(RecentFills.Trade trade, long millionths) {
-        effects.trade(trade.account(), trade.book(), trade.instrument(), millionths, trade.price());
+        effects.toAccount(
+                trade.account(),
+                (book, id) -> book.fill(id, trade.book(), trade.instrument(), millionths, trade.price()));
     }
 
     private void convert(int id, Split split) {

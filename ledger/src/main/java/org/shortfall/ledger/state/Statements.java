@@ -2,6 +2,9 @@ package org.shortfall.ledger.state;
 
 import java.util.function.IntFunction;
 import org.shortfall.ledger.actions.SplitHistory;
+import org.shortfall.ledger.doubts.Phrase;
+import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.state.CutOffs.Closed;
 import org.shortfall.model.CutOff;
 import org.shortfall.model.InvalidInputException;
@@ -23,9 +26,9 @@ final class Statements {
 
     private static final Verdict OUTDATED =
             new Verdict(Outcome.CONFLICT, "the account has changed since it was compared: reconcile it again");
-    private static final Reason HALF_ADJUSTED = Reason.of(Reason.Cause.HALF_LOADED)
-            .withInput("a statement's adjustments")
-            .withDetail("if reconcile was interrupted, run it again");
+    private static final StoredReason HALF_ADJUSTED = StoredReason.of(Reason.Cause.HALF_LOADED)
+            .withInput(Phrase.of(Wording.ADJUSTMENTS))
+            .withDetail(Wording.RECONCILE_AGAIN);
 
     private final Sections state;
     private final Trades trades;

@@ -73,6 +73,13 @@ final class Trades {
             Payouts payouts = adjustments.payouts(instrument);
             PaidDividends paid = dividends.paidOn(instrument);
             int era = history.eraAt(timeNs);
+            effects.tradingBeforeSplit(
+                    account,
+                    book,
+                    instrument,
+                    millionths,
+                    price,
+                    history.conversions().get(era).before().exactMultiplier());
             effects.toAccount(account, (target, id) -> {
                 BigDecimal owed = paid.onTrade(payouts.trade(target, id, book, era, millionths, price), timeNs);
                 if (owed.signum() != 0) {
@@ -130,6 +137,7 @@ final class Trades {
     private void closeIfExpired(int account, int book, Adjustment adjustment) {
         Settlement settlement = adjustment.settlement();
         if (settlement != null) {
+            effects.settlingLate(account, book, settlement);
             effects.toAccount(account, (target, id) -> settlement.close(target, id, book));
         }
     }

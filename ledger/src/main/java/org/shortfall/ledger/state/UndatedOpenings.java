@@ -1,6 +1,7 @@
 package org.shortfall.ledger.state;
 
 import java.util.Objects;
+import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.model.CutOff;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
@@ -12,7 +13,7 @@ import org.shortfall.protocol.ByteWriter;
  * so the input is booked, and the account is flagged once.
  */
 public final class UndatedOpenings {
-    private static final Reason DOUBT = Reason.of(Reason.Cause.UNDATED_OPENING);
+    private static final StoredReason DOUBT = StoredReason.of(Reason.Cause.UNDATED_OPENING);
 
     /**
      * What is known of when an account opened. Each time is zero if there is none.

@@ -44,7 +44,7 @@ final class UnsettledExpiries {
                 && state.adjustments.of(definition.terms().underlying()).settlement() != null;
         if ((hasPassed || lostItsUnderlying)
                 && (kind.isOption() || kind == Kind.FUTURE)
-                && state.names.instruments().survivor(id) == id
+                && state.names.instruments().survives(id)
                 && state.adjustments.of(id).settlement() == null) {
             state.doubts.raiseOnInstrument(
                     id,

@@ -51,7 +51,11 @@ class RecentFillsTest {
         for (int count : new int[] {0, 1, 1023, 3000, RecentFills.KEPT - 2000, 5, RecentFills.KEPT + 1024, 70_000}) {
             add(count);
             if (count == 5) {
+                int both =
+                        fills.since(0, only(3)).size() + fills.since(0, only(4)).size();
                 fills.replaceInstrument(4, 3);
+                assertThat(fills.since(0, only(3))).hasSize(both);
+                assertThat(fills.since(0, only(4))).isEmpty();
             }
             long sinceNs = Math.max(1, timeNs - random.nextInt(2 * RecentFills.KEPT));
             BitSet chosen = only(3);
