@@ -43,6 +43,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} reaches a peer only by way of the third site, which its shard now can't lose."
+      - alert: ShortfallFollowerSlow
+        expr: rate(shortfall_back_pressure_seconds_total[1m]) > 0.25
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} can't keep up with its leader, and slows its shard's fills. Look at its processors and its link."
       - alert: ShortfallPricesStale
         expr: shortfall_feed_age_seconds > 0.25 and on (instance) shortfall_instruments > 0
         for: 10s

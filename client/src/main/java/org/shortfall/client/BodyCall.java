@@ -32,7 +32,7 @@ final class BodyCall extends Call {
     }
 
     @Override
-    boolean keepsOrder() {
-        return true;
+    int inputCount() {
+        return Math.max(1, body.inputCount());
     }
 }

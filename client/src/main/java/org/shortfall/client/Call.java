@@ -13,6 +13,9 @@ abstract class Call {
     long id;
     long startedNs;
 
+    /** When it left the {@link InputQueue}, if it waited there. */
+    long begunNs;
+
     /** The links whose present connection has the call, as a mask. TCP needs no second copy on those. */
     int holders;
 
@@ -34,9 +37,13 @@ abstract class Call {
 
     abstract void fail(ShortfallException failure);
 
+    int inputCount() {
+        return 0;
+    }
+
     /** Whether it is sent again ahead of later calls whenever they change site, which keeps their order. */
-    boolean keepsOrder() {
-        return false;
+    final boolean keepsOrder() {
+        return inputCount() > 0;
     }
 
     /** Whether its first response is its last. */

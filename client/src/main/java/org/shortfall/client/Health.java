@@ -3,6 +3,7 @@ package org.shortfall.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import org.shortfall.model.Timing;
 import org.shortfall.protocol.wire.Response;
 
 /** What pings have shown about one connection: whether its node is there and serving, and how its clock reads. */
@@ -13,7 +14,6 @@ final class Health {
      */
     private static final long SILENCE_NS = MILLISECONDS.toNanos(30);
 
-    private static final long SILENCE_IF_QUEUED_NS = SECONDS.toNanos(1);
     /**
      * After this much silence the connection is replaced. TCP's retries are so far apart by then that a new connection
      * recovers sooner.
@@ -83,7 +83,7 @@ final class Health {
      * to that.
      */
     boolean isSilent() {
-        return silentNs >= roundTripNs + Math.clamp((queuedNs - silentNs) / 2, SILENCE_NS, SILENCE_IF_QUEUED_NS);
+        return silentNs >= roundTripNs + Math.clamp((queuedNs - silentNs) / 2, SILENCE_NS, Timing.FRESH_NS);
     }
 
     boolean isDead() {

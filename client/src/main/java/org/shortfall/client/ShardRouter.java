@@ -25,6 +25,7 @@ final class ShardRouter {
     private final SiteChoice choice;
 
     private final Map<Long, Call> calls = new LinkedHashMap<>();
+    private final InputQueue inputs = new InputQueue(System.nanoTime());
     private long lastId;
 
     /** The links that a call is waiting to write to, as a mask. Later calls must not pass it. */
@@ -66,7 +67,7 @@ final class ShardRouter {
     }
 
     boolean isBusy() {
-        return !calls.isEmpty();
+        return !calls.isEmpty() || !inputs.isEmpty();
     }
 
     void start(Call call) {
@@ -75,10 +76,26 @@ final class ShardRouter {
 
     /** The timeout counts from {@code sinceNs}. */
     void start(Call call, long sinceNs) {
-        call.id = ++lastId;
         call.startedNs = sinceNs;
+        if (call.keepsOrder()) {
+            inputs.add(call);
+            releaseInputs();
+        } else {
+            begin(call);
+        }
+    }
+
+    private void releaseInputs() {
+        for (Call call; (call = inputs.release(System.nanoTime() - context.timeoutNs())) != null; ) {
+            begin(call);
+        }
+    }
+
+    private void begin(Call call) {
+        call.id = ++lastId;
+        call.begunNs = System.nanoTime();
         calls.put(call.id, call);
-        dispatch(call, System.nanoTime());
+        dispatch(call, call.begunNs);
     }
 
     /** Forgets a call without telling it. */
@@ -96,12 +113,13 @@ final class ShardRouter {
         if (unsettled || choice.current() != chosen || hasOverdueCall(nowNs)) {
             review();
         }
+        releaseInputs();
     }
 
     private long oldestInputWaitNs(long nowNs) {
         for (Call call : calls.values()) {
             if (call.keepsOrder()) {
-                return nowNs - call.startedNs;
+                return nowNs - call.begunNs;
             }
         }
         return 0;
@@ -141,7 +159,9 @@ final class ShardRouter {
             return;
         }
         if (call.endsWith(response)) {
-            calls.remove(call.id);
+            end(call);
+            inputs.onAnswered(call, System.nanoTime());
+            releaseInputs();
         }
         call.onResponse(from, response);
     }
@@ -168,6 +188,7 @@ final class ShardRouter {
 
     void close(ShortfallException failure) {
         List.copyOf(calls.values()).forEach(call -> fail(call, failure));
+        inputs.drain().forEach(call -> call.fail(failure));
         links.forEach(NodeLink::close);
     }
 
@@ -254,8 +275,17 @@ final class ShardRouter {
     }
 
     private void fail(Call call, ShortfallException failure) {
-        if (calls.remove(call.id) != null) {
+        if (end(call)) {
             call.fail(failure);
         }
+    }
+
+    /** Returns false if it had ended already. */
+    private boolean end(Call call) {
+        boolean wasOpen = calls.remove(call.id) != null;
+        if (wasOpen) {
+            inputs.onEnded(call);
+        }
+        return wasOpen;
     }
 }

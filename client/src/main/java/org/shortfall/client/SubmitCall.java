@@ -115,7 +115,7 @@ final class SubmitCall extends Call {
     }
 
     @Override
-    boolean keepsOrder() {
-        return true;
+    int inputCount() {
+        return Math.max(1, body.inputCount());
     }
 }

@@ -1,138 +1,123 @@
 package org.shortfall.replica;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
+import org.shortfall.model.PeakRate;
+import org.shortfall.model.Timing;
 
 /**
  * How many bytes of clients' inputs the leader may journal now. An epoch must wait for every input ahead of it in the
  * journal, so inputs that the ledgers have no time for wait outside, where epochs pass them.
  *
- * <p>The leader keeps its own ledger about twenty milliseconds of work. A follower that falls behind applies
- * back-pressure, again and again, and names the rate that it can take. That trims a surge or a flow beyond the rated
- * peak, but nothing less, so a follower that is dead, frozen or hopelessly slow costs the others little.
+ * <p>A window keeps the leader's own ledger a short queue of work. A follower that lags says so at every beat, with how
+ * much it has applied, and the leader then admits a little less than that. So the shard goes at the pace of its slowest
+ * ledger, and that one gains.
  */
 final class Admission {
-    static final long QUEUE_NS = MILLISECONDS.toNanos(20);
-    /**
-     * About half a million fills a second, which is above the rated peak. Back-pressure and congestion leave a steady
-     * flow up to this rate alone.
-     */
-    static final double RATED_BYTES_PER_NS = 7e6 / 1e9;
+    /** The window grows from this, which is about two full batches of fills. */
+    static final long LEAST_WINDOW_BYTES = 32 << 10;
 
-    static final long THROTTLE_LASTS_NS = MILLISECONDS.toNanos(25);
+    /** Of what a lagging follower applies. It gains by the rest. */
+    private static final double GRANTED_SHARE = 0.75;
 
-    /**
-     * The least rate that the window is sized for. A ledger that is busy with epochs applies few inputs, and a window
-     * sized by that measured rate alone would shrink until it admitted almost none.
-     */
-    private static final double LEAST_BYTES_PER_NS_PER_PARTITION = 1e6 / 1e9;
-    /**
-     * The greatest rate that the window is sized for. Repeats are applied far faster than new fills, so a rate measured
-     * on them would open the window too wide. A ledger with fewer than four partitions gets the same ceiling as one
-     * with four.
-     */
-    private static final double MOST_BYTES_PER_NS_PER_PARTITION = 16e6 / 1e9;
+    /** Of the leader's own best rate. No follower can slow the shard further, however slow it is. */
+    private static final double LEAST_SHARE = 0.25;
 
-    private static final long LONGEST_COMMIT_NS = MILLISECONDS.toNanos(200);
-    /**
-     * A commit that takes this long, well over a round trip to the far site, means that entries are queueing on the
-     * links or at the disks. Epochs can't overtake them there, so the window is held to the rated rate.
-     */
-    private static final long CONGESTED_COMMIT_NS = MILLISECONDS.toNanos(70);
-
-    private static final long THROTTLED_BURST_NS = MILLISECONDS.toNanos(20);
+    private static final long CREDIT_LASTS_NS = 3 * Timing.BEAT_NS;
 
     private record Proposal(long index, long inputBytes, long atNs) {}
 
-    private final Deque<Proposal> uncommitted = new ArrayDeque<>();
-    private final Deque<Proposal> unapplied = new ArrayDeque<>();
-    private final double leastBytesPerNs;
-    private final double mostBytesPerNs;
-    private long outstandingBytes;
-    private long windowBytes;
+    /** What one lagging follower has room for, of the inputs that wait for it. */
+    private static final class Credit {
+        final int member;
+        final Priority priority;
+        long bytes;
+        long grantedAtNs;
 
-    private long throttledUntilNs;
-    private long throttledAtNs;
-    private double leastThrottledBytesPerNs;
-    private int slowestMember;
-    private double askedBytesPerNs;
-    private long askedUntilNs;
-    private double throttledRoomBytes;
-
-    Admission(int partitions, long nowNs) {
-        leastBytesPerNs = partitions * LEAST_BYTES_PER_NS_PER_PARTITION;
-        mostBytesPerNs = Math.max(partitions, 4) * MOST_BYTES_PER_NS_PER_PARTITION;
-        throttledUntilNs = nowNs;
-        askedUntilNs = nowNs;
-        throttledAtNs = nowNs;
+        Credit(int member, Priority priority) {
+            this.member = member;
+            this.priority = priority;
+        }
     }
 
-    /**
-     * Resizes the window. Inputs that are still waiting for their commit give the ledger no work, so the window allows
-     * for the time that a commit takes as well as for the ledger's queue.
-     */
-    void onProgress(long commitIndex, long appliedIndex, Backlog.Rates rates, long nowNs) {
+    private final Deque<Proposal> uncommitted = new ArrayDeque<>();
+    private final Deque<Proposal> unapplied = new ArrayDeque<>();
+    private final List<Credit> credits = new ArrayList<>();
+    private final PeakRate rate;
+    private long outstandingBytes;
+    private long commitNs;
+
+    Admission(long nowNs) {
+        rate = new PeakRate(nowNs);
+    }
+
+    /** A follower calls this too, so that it knows its ledger's rate when it comes to lead. */
+    void onProgress(long commitIndex, long appliedIndex, long appliedBytes, long nowNs) {
         while (!uncommitted.isEmpty() && uncommitted.element().index <= commitIndex) {
             unapplied.add(uncommitted.remove());
         }
         while (!unapplied.isEmpty() && unapplied.element().index <= appliedIndex) {
             outstandingBytes -= unapplied.remove().inputBytes;
         }
-        long commitNs = uncommitted.isEmpty() ? 0 : Math.min(nowNs - uncommitted.element().atNs, LONGEST_COMMIT_NS);
-        double bytesPerNs = Math.max(rates.peakBytesPerNs(), leastBytesPerNs);
-        double ceilingBytesPerNs = commitNs < CONGESTED_COMMIT_NS ? mostBytesPerNs : RATED_BYTES_PER_NS;
-        windowBytes = (long) (Math.min(bytesPerNs, ceilingBytesPerNs) * (QUEUE_NS + commitNs));
-        leastThrottledBytesPerNs =
-                Math.min(Math.max(1.5 * rates.usualBytesPerNs(), bytesPerNs / 2), RATED_BYTES_PER_NS);
+        rate.add(appliedBytes, nowNs);
+        commitNs = uncommitted.isEmpty() ? 0 : Math.min(nowNs - uncommitted.element().atNs, Timing.COMMIT_NS);
+        credits.removeIf(credit -> nowNs - credit.grantedAtNs >= CREDIT_LASTS_NS);
     }
 
     void onProposed(long index, long inputBytes, long nowNs) {
         if (inputBytes > 0) {
             uncommitted.add(new Proposal(index, inputBytes, nowNs));
             outstandingBytes += inputBytes;
-            throttledRoomBytes -= inputBytes;
+            credits.forEach(credit -> credit.bytes -= inputBytes);
         }
     }
 
-    void onBackPressure(int member, double bytesPerNs, long nowNs) {
-        if (member == slowestMember || bytesPerNs < askedBytesPerNs || nowNs - askedUntilNs >= 0) {
-            slowestMember = member;
-            askedBytesPerNs = bytesPerNs;
-            askedUntilNs = nowNs + THROTTLE_LASTS_NS;
+    void onLag(int member, Lag lag, long nowNs) {
+        long grantedBytes = (long) Math.max(GRANTED_SHARE * lag.appliedBytes(), LEAST_SHARE * peakBytesInBeat());
+        for (Priority priority : Priority.values()) {
+            if (priority.waitsFor(lag.ns())) {
+                Credit credit = creditOf(member, priority);
+                long mostBytes = windowBytes(priority);
+                credit.bytes = Math.clamp(credit.bytes + grantedBytes, -mostBytes, mostBytes);
+                credit.grantedAtNs = nowNs;
+            }
         }
-        if (!isThrottled(nowNs)) {
-            throttledRoomBytes = throttledBytesPerNs() * THROTTLED_BURST_NS;
-            throttledAtNs = nowNs;
-        }
-        throttledUntilNs = nowNs + THROTTLE_LASTS_NS;
     }
 
     void onLeaderChanged() {
         uncommitted.clear();
         unapplied.clear();
+        credits.clear();
         outstandingBytes = 0;
     }
 
     /** While this is above zero, one more batch of any size may go. */
-    long roomBytes(long nowNs) {
-        long roomBytes = windowBytes - outstandingBytes;
-        if (!isThrottled(nowNs)) {
-            return roomBytes;
+    long roomBytes(Priority priority) {
+        long roomBytes = windowBytes(priority) - outstandingBytes;
+        for (Credit credit : credits) {
+            roomBytes = credit.priority == priority ? Math.min(roomBytes, credit.bytes) : roomBytes;
         }
-        double bytesPerNs = throttledBytesPerNs();
-        throttledRoomBytes =
-                Math.min(bytesPerNs * THROTTLED_BURST_NS, throttledRoomBytes + bytesPerNs * (nowNs - throttledAtNs));
-        throttledAtNs = nowNs;
-        return Math.min(roomBytes, (long) throttledRoomBytes);
+        return roomBytes;
     }
 
-    private double throttledBytesPerNs() {
-        return Math.max(askedBytesPerNs, leastThrottledBytesPerNs);
+    /** Inputs that wait for their commit give the ledger no work, so the window allows for that wait too. */
+    private long windowBytes(Priority priority) {
+        return Math.max(LEAST_WINDOW_BYTES, rate.over(priority.queueNs + commitNs));
     }
 
-    private boolean isThrottled(long nowNs) {
-        return nowNs - throttledUntilNs < 0;
+    private long peakBytesInBeat() {
+        return Math.max(LEAST_WINDOW_BYTES * Timing.BEAT_NS / Timing.QUEUE_NS, rate.over(Timing.BEAT_NS));
+    }
+
+    private Credit creditOf(int member, Priority priority) {
+        for (Credit credit : credits) {
+            if (credit.member == member && credit.priority == priority) {
+                return credit;
+            }
+        }
+        credits.add(new Credit(member, priority));
+        return credits.getLast();
     }
 }

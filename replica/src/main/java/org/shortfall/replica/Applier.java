@@ -8,7 +8,6 @@ import org.shortfall.consensus.Entry;
 import org.shortfall.consensus.Sequencer;
 import org.shortfall.consensus.Snapshot;
 import org.shortfall.ledger.Ledger;
-import org.shortfall.model.Clock;
 import org.shortfall.prices.PriceDesk;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.InputBatch;
@@ -27,8 +26,6 @@ final class Applier {
     private final Ledgers ledgers;
     private final PriceDesk desk;
     private final ReplicaState progress;
-
-    private final Clock clock;
     private final Deque<Contact> unappliedContacts = new ArrayDeque<>();
 
     private @Nullable Run run;
@@ -38,12 +35,12 @@ final class Applier {
     /** One ledger's life, from a snapshot on. */
     private static final class Run {
         final Ledger ledger;
-        final Backlog backlog;
+        final LedgerQueue queue;
         boolean catchingUp = true;
 
-        Run(Ledger ledger, Backlog backlog) {
+        Run(Ledger ledger, LedgerQueue queue) {
             this.ledger = ledger;
-            this.backlog = backlog;
+            this.queue = queue;
             ledger.catchingUp(true);
         }
     }
@@ -54,9 +51,7 @@ final class Applier {
             SnapshotTaker snapshots,
             Ledgers ledgers,
             PriceDesk desk,
-            ReplicaState progress,
-            Clock clock) {
-        this.clock = clock;
+            ReplicaState progress) {
         this.sequencer = sequencer;
         this.submissions = submissions;
         this.snapshots = snapshots;
@@ -73,7 +68,7 @@ final class Applier {
         snapshots.onRestored(snapshot);
         ledgers.restore(snapshot, ledger -> {
             if (restore == restores) {
-                run = new Run(ledger, new Backlog(ledger, snapshot.index(), clock));
+                run = new Run(ledger, new LedgerQueue(ledger, snapshot.index()));
                 progress.setLatest(ledger);
             }
         });
@@ -86,13 +81,12 @@ final class Applier {
 
     /** The last entry that every partition has applied; -1 while a snapshot loads. */
     long appliedIndex() {
-        return run == null ? -1 : run.backlog.appliedIndex();
+        return run == null ? -1 : run.queue.appliedIndex();
     }
 
-    /** Null while a snapshot loads or this replica catches up: its pace then says nothing about the shard's. */
-    @Nullable
-    Backlog liveBacklog() {
-        return run == null || run.catchingUp ? null : run.backlog;
+    /** Notes how far the ledger has come, and returns the bytes of clients' inputs that it has applied since. */
+    long poll() {
+        return run == null ? 0 : run.queue.poll();
     }
 
     void advance() {
@@ -100,22 +94,21 @@ final class Applier {
         if (current == null) {
             return;
         }
-        current.backlog.poll();
         Entry entry;
-        while (!current.backlog.isFull() && (entry = sequencer.nextCommitted()) != null) {
+        while (!current.queue.isFull() && (entry = sequencer.nextCommitted()) != null) {
             give(entry, current);
         }
         choosePace(current);
-        current.backlog.watch();
+        current.queue.watch();
         progress.setReadable(
-                trusted && !current.catchingUp && current.backlog.appliedIndex() >= sequencer.caughtUpIndex());
+                trusted && !current.catchingUp && current.queue.appliedIndex() >= sequencer.caughtUpIndex());
         noteContact(current);
     }
 
     private void give(Entry entry, Run current) {
         long inputBytes = 0;
         for (InputBatch batch : InputBatch.unpack(entry.payload())) {
-            Submissions.Pending waiting = trusted ? submissions.claim(batch) : null;
+            Submissions.Call waiting = trusted ? submissions.claim(batch) : null;
             if (waiting == null) {
                 current.ledger.apply(batch.body(), batch.batchId());
             } else {
@@ -129,14 +122,14 @@ final class Applier {
                 desk.inputsJournaled();
             }
         }
-        current.backlog.onGiven(entry, inputBytes);
+        current.queue.onGiven(entry, inputBytes);
         snapshots.onApplied(entry, inputBytes, current.ledger);
     }
 
     private void choosePace(Run current) {
-        long behindEntries = sequencer.commitIndex() - current.backlog.givenIndex();
+        long behindEntries = sequencer.commitIndex() - current.queue.givenIndex();
         boolean catchUp = current.catchingUp
-                ? current.backlog.givenIndex() < sequencer.caughtUpIndex() || behindEntries > CAUGHT_UP_WITHIN_ENTRIES
+                ? current.queue.givenIndex() < sequencer.caughtUpIndex() || behindEntries > CAUGHT_UP_WITHIN_ENTRIES
                 : behindEntries > CATCH_UP_BEYOND_ENTRIES;
         if (catchUp != current.catchingUp) {
             current.catchingUp = catchUp;
@@ -151,7 +144,7 @@ final class Applier {
                 && unappliedContacts.size() < MOST_CONTACTS) {
             unappliedContacts.add(newest);
         }
-        while (!unappliedContacts.isEmpty() && unappliedContacts.element().index() <= current.backlog.appliedIndex()) {
+        while (!unappliedContacts.isEmpty() && unappliedContacts.element().index() <= current.queue.appliedIndex()) {
             progress.setCurrentAt(unappliedContacts.remove().atNs());
         }
     }

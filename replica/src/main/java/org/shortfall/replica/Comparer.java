@@ -5,7 +5,6 @@ import org.shortfall.ledger.Applied;
 import org.shortfall.ledger.Inquiry;
 import org.shortfall.model.Clock;
 import org.shortfall.protocol.Comparisons;
-import org.shortfall.protocol.InputBatch;
 import org.shortfall.protocol.service.Reply;
 import org.shortfall.replica.index.FillIndex;
 
@@ -33,6 +32,6 @@ record Comparer(FillIndex index, Submissions submissions, ReplicaState progress,
         byte[] body = comparisons.encode();
         Reply<Applied> applied = reply.after(
                 second -> progress.withLatest(reply, ledger -> inquiry.receipt(second, ledger, reply::succeed)));
-        sequencer.execute(() -> submissions.add(body, InputBatch.NO_BATCH, false, applied, clock.monotonicNs()));
+        sequencer.execute(() -> submissions.add(body, applied, clock.monotonicNs()));
     }
 }

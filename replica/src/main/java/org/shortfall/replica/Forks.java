@@ -11,7 +11,6 @@ import org.shortfall.ledger.Ledger;
 import org.shortfall.ledger.state.Ownership;
 import org.shortfall.model.Movement;
 import org.shortfall.protocol.Fork;
-import org.shortfall.protocol.InputBatch;
 import org.shortfall.protocol.service.AccountAt;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.ForkFileList;
@@ -80,8 +79,7 @@ public final class Forks {
             submitted = true;
             lastTryNs = nowNs;
             Runnable ended = () -> stages.sequencer().execute(() -> submitted = false);
-            submissions.add(
-                    fork.encode(), InputBatch.NO_BATCH, false, Reply.of(_ -> ended.run(), _ -> ended.run()), nowNs);
+            submissions.add(fork.encode(), Reply.of(_ -> ended.run(), _ -> ended.run()), nowNs);
         }
     }
 

@@ -1,10 +1,14 @@
 package org.shortfall.replica;
 
+import static org.shortfall.replica.Priority.BACKLOG;
+import static org.shortfall.replica.Priority.LIVE;
+
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.consensus.Sequencer;
 import org.shortfall.model.Clock;
 import org.shortfall.model.Spacing;
@@ -18,6 +22,9 @@ final class Intake {
     private static final int ENTRY_BYTES = 256 << 10;
     // Each entry costs about ten packets and three fsyncs, whatever its size.
     private static final long ENTRY_SPACING_NS = 750_000;
+    /** A backlog gets one byte for this many of live inputs. With none, a late site would wait out any overload. */
+    private static final int LIVE_BYTES_PER_BACKLOG_BYTE = 15;
+
     private static final long MOST_WAITING_BYTES = 4 * Submissions.MOST_PENDING_BYTES;
 
     private final Sequencer sequencer;
@@ -29,6 +36,9 @@ final class Intake {
     private final Spacing spacing;
     /** Prices are at their oldest after an election, and inputs ahead of the term's first epoch would be valued at them. */
     private boolean termHasEpoch;
+
+    /** While this is positive, the backlog's next batch goes as if it were live. */
+    private long backlogsDueBytes;
 
     /** A leader can't tell what its predecessors' last entries hold, so each term activates the version again. */
     private Version activatedInTerm = Version.V1;
@@ -42,9 +52,9 @@ final class Intake {
     }
 
     /** A batch that is dropped here is sent again by its origin, or by its client. */
-    void offer(InputBatch batch) {
+    void offer(Submission submission) {
         if (sequencer.isLeader() && inputs.sizeBytes() < MOST_WAITING_BYTES) {
-            inputs.add(batch);
+            inputs.add(submission);
         }
     }
 
@@ -78,12 +88,29 @@ final class Intake {
     }
 
     private boolean canPropose() {
-        return (!epochs.isEmpty() || (!inputs.isEmpty() && roomBytes(clock.monotonicNs()) > 0))
-                && sequencer.canPropose();
+        return (!epochs.isEmpty() || nextPriority(0) != null) && sequencer.canPropose();
     }
 
-    private long roomBytes(long nowNs) {
-        return termHasEpoch ? admission.roomBytes(nowNs) : 0;
+    /** Whose batch may join an entry that has this many bytes of inputs. */
+    private @Nullable Priority nextPriority(long takenBytes) {
+        if (!termHasEpoch || takenBytes >= ENTRY_BYTES || takenBytes >= admission.roomBytes(LIVE)) {
+            return null;
+        } else if (inputs.has(BACKLOG) && backlogsDueBytes > 0) {
+            return BACKLOG;
+        } else if (inputs.has(LIVE)) {
+            return LIVE;
+        }
+        return inputs.has(BACKLOG) && takenBytes < admission.roomBytes(BACKLOG) ? BACKLOG : null;
+    }
+
+    private InputBatch take(Priority priority) {
+        InputBatch batch = inputs.remove(priority);
+        if (priority == BACKLOG) {
+            backlogsDueBytes = Math.max(0, backlogsDueBytes) - (long) LIVE_BYTES_PER_BACKLOG_BYTE * batch.sizeBytes();
+        } else if (inputs.has(BACKLOG)) {
+            backlogsDueBytes += batch.sizeBytes();
+        }
+        return batch;
     }
 
     private long proposeNow() {
@@ -102,10 +129,9 @@ final class Intake {
             batches.add(
                     new InputBatch(InputBatch.NO_ORIGIN, 0, ByteBuffer.wrap(new Activation(activatedInTerm).encode())));
         }
-        long roomBytes = Math.min(ENTRY_BYTES, roomBytes(nowNs));
         long inputBytes = 0;
-        while (!inputs.isEmpty() && inputBytes < roomBytes) {
-            batches.add(inputs.remove());
+        for (Priority next; (next = nextPriority(inputBytes)) != null; ) {
+            batches.add(take(next));
             inputBytes += batches.getLast().sizeBytes();
         }
         if (!epochs.isEmpty()) {

@@ -24,7 +24,6 @@ import org.shortfall.model.Version;
 import org.shortfall.prices.PriceDesk;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.Epoch;
-import org.shortfall.protocol.InputBatch;
 import org.shortfall.protocol.service.Objections;
 import org.shortfall.protocol.service.Query;
 import org.shortfall.protocol.service.ShardService;
@@ -58,7 +57,7 @@ public final class Replica {
     private final LatestNames names = new LatestNames(progress);
     private final Sequencer sequencer;
     private final Admission admission;
-    private final FlowControl flow;
+    private final BackPressure backPressure;
     private final Intake intake;
     private final Submissions submissions;
     private final ReadGates gates;
@@ -126,8 +125,7 @@ public final class Replica {
                 clock.monotonicNs());
 
         long boot = random.nextLong() | 1;
-        admission = new Admission(stages.partitions().size(), clock.monotonicNs());
-        flow = new FlowControl(sequencer, admission, progress, environment, clock.monotonicNs());
+        admission = new Admission(clock.monotonicNs());
         versions = new MemberVersions(self, Version.CURRENT, MemberVersions.LEAST);
         intake = new Intake(sequencer, admission, versions, clock, environment::after);
         submissions = new Submissions(boot, self, intake, clock, environment);
@@ -145,7 +143,7 @@ public final class Replica {
         Ledgers ledgers =
                 new Ledgers(settings.shard(), stages, folder, index, desk, lateTicks, answers, stream, warmUp);
         taker = new SnapshotTaker(folder, writer, index, stages, settings.snapshotEveryBytes(), this::onSnapshotTaken);
-        applier = new Applier(sequencer, submissions, taker, ledgers, desk, progress, clock);
+        applier = new Applier(sequencer, submissions, taker, ledgers, desk, progress);
         hashes = new StateHashes(self);
         room = new ShardRoom(
                 settings.members(),
@@ -166,6 +164,7 @@ public final class Replica {
                 new HistoryReach(files, stages.history(), clock),
                 environment,
                 clock);
+        backPressure = new BackPressure(sequencer, environment, report, clock.monotonicNs());
         unreadable = new UnreadableMessages(settings.members(), report, environment, clock.monotonicNs());
         gates = new ReadGates(sequencer, progress, stages.sequencer(), clock, report::explanation);
         forks = new Forks(progress, submissions, folder.forkFiles(), stages, clock.monotonicNs());
@@ -325,7 +324,10 @@ public final class Replica {
         }
         progress.setLeftOut(sequencer.isLeftOut());
         submissions.send();
-        flow.review(applier.liveBacklog(), clock.monotonicNs());
+        long nowNs = clock.monotonicNs();
+        long appliedBytes = applier.poll();
+        admission.onProgress(sequencer.commitIndex(), applier.appliedIndex(), appliedBytes, nowNs);
+        backPressure.onProgress(applier.appliedIndex(), appliedBytes, nowNs);
         intake.propose();
         applier.advance();
         gates.release(applier.appliedIndex());
@@ -408,7 +410,7 @@ public final class Replica {
             switch (Topic.of(message)) {
                 case SEQUENCER ->
                     sequencer.onMessage(member, ByteBuffer.wrap(message, 1, message.length - 1), clock.monotonicNs());
-                case BATCHES -> InputBatch.unpack(message, 1).forEach(intake::offer);
+                case BATCHES -> intake.offer(Submission.decode(message, 1));
                 case PRICES -> {
                     ByteReader in = new ByteReader(message, 1, message.length - 1);
                     if (names.agreeWith(in)) {
@@ -417,7 +419,7 @@ public final class Replica {
                 }
                 case BACK_PRESSURE -> {
                     report.count("requests_for_ease");
-                    flow.onAsked(member, Topic.content(message), clock.monotonicNs());
+                    admission.onLag(member, Lag.decode(Topic.content(message)), clock.monotonicNs());
                 }
                 case VERSION -> versions.onReport(member, Topic.content(message));
                 case ROOM -> room.onReport(member, Topic.content(message), clock.monotonicNs());

@@ -72,7 +72,7 @@ record Service(
     }
 
     @Override
-    public void submit(Body body, long batch, boolean withAnswers, Reply<Receipt> reply) {
+    public void submit(Body body, long connection, long batch, boolean withAnswers, Reply<Receipt> reply) {
         Ledger ledger = progress.readable();
         if (ledger == null || progress.isCutOff(clock.monotonicNs())) {
             reply.fail(Failure.unavailable(
@@ -98,12 +98,13 @@ record Service(
         }
         Reply<Applied> applied = comparer.before(reply.after(whole -> progress.withLatest(
                 reply, latest -> replies.acknowledge(latest, whole, withAnswers, askedAtNs, reply))));
+        Submissions.Call call = new Submissions.Call(
+                encoded, connection, Priority.of(body, clock.wallNs()), batch, withAnswers, applied);
         vetting.vet(
                 body,
                 ledger,
                 reply,
-                () -> stages.sequencer()
-                        .execute(() -> submissions.add(encoded, batch, withAnswers, applied, clock.monotonicNs())));
+                () -> stages.sequencer().execute(() -> submissions.add(call, clock.monotonicNs())));
     }
 
     private Body withTime(Body body) {

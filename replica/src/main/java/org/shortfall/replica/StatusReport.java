@@ -36,6 +36,8 @@ final class StatusReport {
             0L,
             "snapshots",
             0L,
+            "back_pressure_ns",
+            0L,
             "requests_for_ease",
             0L,
             "snapshots_received",

@@ -15,6 +15,7 @@ import org.shortfall.model.Spacing;
 import org.shortfall.protocol.InputBatch;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.Reply;
+import org.shortfall.protocol.service.ShardService;
 
 /**
  * The bodies that this node's clients wait on: sent to each new leader until this replica finds them in the committed
@@ -28,8 +29,17 @@ final class Submissions {
     // Added to each body's size, so that the bound on pending bytes also bounds the memory that many tiny bodies take.
     private static final int OVERHEAD_BYTES = 256;
 
-    /** A body that has not been seen in the journal yet. */
-    record Pending(InputBatch batch, boolean withAnswers, Reply<Applied> reply, long deadlineNs) {}
+    /** A client's body, with the reply that it waits for. */
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    record Call(
+            byte[] body, long connection, Priority priority, long batchId, boolean withAnswers, Reply<Applied> reply) {}
+
+    /** A call whose body has not been seen in the journal yet. */
+    private record Pending(Call call, Submission submission, long deadlineNs) {
+        long request() {
+            return submission.batch().request();
+        }
+    }
 
     private final long origin;
     private final int self;
@@ -55,18 +65,24 @@ final class Submissions {
         });
     }
 
-    void add(byte[] body, long batchId, boolean withAnswers, Reply<Applied> reply, long nowNs) {
+    /** For a body of the node's own making. */
+    void add(byte[] body, Reply<Applied> reply, long nowNs) {
+        add(new Call(body, ShardService.NO_CONNECTION, Priority.LIVE, InputBatch.NO_BATCH, false, reply), nowNs);
+    }
+
+    void add(Call call, long nowNs) {
         if (pendingBytes > MOST_PENDING_BYTES) {
-            reply.fail(Failure.unavailable("this node has too many inputs waiting for the journal; send them again"));
+            call.reply.fail(
+                    Failure.unavailable("this node has too many inputs waiting for the journal; send them again"));
             return;
         }
         if (pending.isEmpty()) {
             movedAtNs = nowNs;
         }
-        InputBatch batch = new InputBatch(origin, ++lastRequest, batchId, ByteBuffer.wrap(body));
-        Pending added = new Pending(batch, withAnswers, reply, nowNs + PATIENCE_NS);
+        InputBatch batch = new InputBatch(origin, ++lastRequest, call.batchId, ByteBuffer.wrap(call.body));
+        Pending added = new Pending(call, new Submission(batch, call.connection, call.priority), nowNs + PATIENCE_NS);
         pending.put(batch.request(), added);
-        pendingBytes += OVERHEAD_BYTES + body.length;
+        pendingBytes += OVERHEAD_BYTES + call.body.length;
         unsent.add(added);
     }
 
@@ -75,7 +91,7 @@ final class Submissions {
      * for a second copy of the batch.
      */
     @Nullable
-    Pending claim(InputBatch batch) {
+    Call claim(InputBatch batch) {
         if (batch.origin() != origin || pending.isEmpty()) {
             return null;
         }
@@ -83,12 +99,13 @@ final class Submissions {
         return remove(batch.request());
     }
 
-    private @Nullable Pending remove(long request) {
+    private @Nullable Call remove(long request) {
         Pending claimed = pending.remove(request);
-        if (claimed != null) {
-            pendingBytes -= OVERHEAD_BYTES + claimed.batch().sizeBytes();
+        if (claimed == null) {
+            return null;
         }
-        return claimed;
+        pendingBytes -= OVERHEAD_BYTES + claimed.call.body.length;
+        return claimed.call;
     }
 
     void onLeaderChanged(int newLeader) {
@@ -112,9 +129,8 @@ final class Submissions {
         List<Pending> withdrawn = List.copyOf(pending.values());
         pending.clear();
         pendingBytes = 0;
-        withdrawn.forEach(each -> each.reply()
-                .fail(Failure.unavailable(
-                        "the shard ran short of room while the inputs waited; their outcome is unknown")));
+        withdrawn.forEach(each -> each.call.reply.fail(
+                Failure.unavailable("the shard ran short of room while the inputs waited; their outcome is unknown")));
     }
 
     void sendAllAgain() {
@@ -132,21 +148,20 @@ final class Submissions {
 
     private void sendNow() {
         while (!unsent.isEmpty()) {
-            InputBatch batch = unsent.element().batch();
-            if (pending.containsKey(batch.request()) && !sendToLeader(batch)) {
+            Pending next = unsent.element();
+            if (pending.containsKey(next.request()) && !sendToLeader(next.submission)) {
                 return;
             }
             unsent.remove();
         }
     }
 
-    private boolean sendToLeader(InputBatch batch) {
+    private boolean sendToLeader(Submission submission) {
         if (leader == self) {
-            intake.offer(batch);
+            intake.offer(submission);
             return true;
         }
-        return leader != Sequencer.NOBODY
-                && environment.send(leader, Topic.BATCHES.wrap(InputBatch.pack(List.of(batch))), false);
+        return leader != Sequencer.NOBODY && environment.send(leader, Topic.BATCHES.wrap(submission.encode()), false);
     }
 
     /**
@@ -163,9 +178,9 @@ final class Submissions {
             if (nowNs - oldest.deadlineNs() < 0 || nowNs - movedAtNs < PATIENCE_NS) {
                 return;
             }
-            remove(oldest.batch().request());
-            oldest.reply()
-                    .fail(Failure.unavailable("no majority confirmed the inputs in time; their outcome is unknown"));
+            remove(oldest.request());
+            oldest.call.reply.fail(
+                    Failure.unavailable("no majority confirmed the inputs in time; their outcome is unknown"));
         }
     }
 }

@@ -8,10 +8,11 @@ import org.shortfall.model.InvalidInputException;
 /** What a message between replicas is about. Its ordinal is the message's first byte. */
 enum Topic {
     SEQUENCER,
+    /** See {@link Submission}. */
     BATCHES,
     PRICES,
     STATE_HASHES,
-    /** From a follower that is falling behind: the bytes of inputs that it can take in a millisecond. */
+    /** See {@link Lag}. */
     BACK_PRESSURE,
     /** The latest version that the sender has. */
     VERSION,

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.FeedMessage;
@@ -30,6 +31,9 @@ final class Calls {
 
     static final int MAX_SUBSCRIPTIONS = 1024;
 
+    private static final AtomicLong LAST_NUMBER = new AtomicLong(ShardService.NO_CONNECTION);
+
+    private final long number = LAST_NUMBER.incrementAndGet();
     private final Connection connection;
     private final Outbox outbox;
     private final ShardService service;
@@ -93,6 +97,7 @@ final class Calls {
         Body body = translator.translate(submit.body());
         service.submit(
                 body,
+                number,
                 submit.batch(),
                 submit.withAnswers(),
                 new Counted<>(id, body.inputCount(), (it, _) -> new Response.Acked(id, it)));

@@ -125,7 +125,7 @@ class FakeNode implements ShardService {
     }
 
     @Override
-    public void submit(Body body, long batch, boolean withAnswers, Reply<Receipt> reply) {
+    public void submit(Body body, long connection, long batch, boolean withAnswers, Reply<Receipt> reply) {
         if (declining) {
             declines.incrementAndGet();
             reply.fail(Failure.unavailable("no leader"));

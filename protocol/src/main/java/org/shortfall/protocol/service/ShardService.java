@@ -9,6 +9,8 @@ import org.shortfall.protocol.InputBatch;
 
 /** One replica, as its client sessions see it. Every method is safe on any thread, and none blocks. */
 public interface ShardService {
+    long NO_CONNECTION = 0;
+
     int shard();
 
     NameIds names();
@@ -25,15 +27,15 @@ public interface ShardService {
     }
 
     /**
-     * Journals a body whose refs are this shard's ids. It is not kept once this returns. Bodies from one thread keep
+     * Journals a body whose refs are this shard's ids. It is not kept once this returns. The bodies of one connection keep
      * their order while the leader stays. The caller bounds its work in flight; past the node's own bound, or if the
      * body is not committed within about two seconds, the reply is {@link Failure.Cause#UNAVAILABLE}.
      */
-    void submit(Body body, long batch, boolean withAnswers, Reply<Receipt> reply);
+    void submit(Body body, long connection, long batch, boolean withAnswers, Reply<Receipt> reply);
 
-    /** The same, for a body that is not a client's {@link InputBatch#batchId}. */
+    /** The same, for a body that has no client's connection or {@link InputBatch#batchId}. */
     default void submit(Body body, boolean withAnswers, Reply<Receipt> reply) {
-        submit(body, InputBatch.NO_BATCH, withAnswers, reply);
+        submit(body, NO_CONNECTION, InputBatch.NO_BATCH, withAnswers, reply);
     }
 
     /** Values accounts, whose refs are this shard's ids. The row of one that the shard has never heard of is empty. */

@@ -1,0 +1,62 @@
+package org.shortfall.client;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.model.PeakRate;
+import org.shortfall.model.Timing;
+import org.shortfall.protocol.wire.Wire;
+
+/**
+ * Holds a shard's inputs in the client while it has as many unanswered as it has lately answered in a short time. All that
+ * were sent must be sent again at a change of site, and any more would only wait at the leader.
+ */
+final class InputQueue {
+    /** Longer than a commit and the ledger's queue, so that the bound can grow. */
+    private static final long IN_FLIGHT_NS = Timing.COMMIT_NS + 2 * Timing.QUEUE_NS;
+
+    static final int LEAST_IN_FLIGHT = 8 * Wire.MAX_POSTINGS;
+
+    private final Queue<Call> held = new ArrayDeque<>();
+    private final PeakRate rate;
+    private long inFlight;
+
+    InputQueue(long nowNs) {
+        rate = new PeakRate(nowNs);
+    }
+
+    boolean isEmpty() {
+        return held.isEmpty();
+    }
+
+    void add(Call call) {
+        held.add(call);
+    }
+
+    /** The next call, if there is room for it or it started before {@code overdueNs} and so must end. */
+    @Nullable
+    Call release(long overdueNs) {
+        Call next = held.peek();
+        boolean hasRoom = inFlight < Math.max(LEAST_IN_FLIGHT, rate.over(IN_FLIGHT_NS));
+        if (next == null || !(hasRoom || next.startedNs - overdueNs < 0)) {
+            return null;
+        }
+        inFlight += next.inputCount();
+        return held.remove();
+    }
+
+    void onEnded(Call call) {
+        inFlight -= call.inputCount();
+    }
+
+    void onAnswered(Call call, long nowNs) {
+        rate.add(call.inputCount(), nowNs);
+    }
+
+    List<Call> drain() {
+        List<Call> all = List.copyOf(held);
+        held.clear();
+        return all;
+    }
+}

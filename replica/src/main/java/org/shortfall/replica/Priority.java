@@ -1,0 +1,51 @@
+package org.shortfall.replica;
+
+import org.shortfall.model.Timing;
+import org.shortfall.model.Trade;
+import org.shortfall.protocol.Body;
+import org.shortfall.protocol.Postings;
+import org.shortfall.protocol.Records;
+import org.shortfall.protocol.Translated;
+
+/** The order in which clients' inputs enter the journal. Epochs go before both. */
+enum Priority {
+    /** A follower that is further behind than this has lost its clients, so waiting for it would help nobody. */
+    LIVE(Timing.QUEUE_NS, 2 * Timing.FRESH_NS),
+
+    /** Old fills, as from a site that returns or a source that resends. They also wait for a follower that rejoins. */
+    BACKLOG(Timing.QUEUE_NS / 2, 40 * Timing.FRESH_NS);
+
+    private static final long OLD_AFTER_NS = 4 * Timing.FRESH_NS;
+
+    /** Inputs are admitted until the leader's ledger has this much work waiting. */
+    final long queueNs;
+
+    private final long givesUpAtLagNs;
+
+    Priority(long queueNs, long givesUpAtLagNs) {
+        this.queueNs = queueNs;
+        this.givesUpAtLagNs = givesUpAtLagNs;
+    }
+
+    /** A batch is as old as its last trade. */
+    static Priority of(Body body, long wallNs) {
+        long timeNs = switch (body) {
+            case Translated translated -> lastTimeNs(translated.postings(), wallNs);
+            case Postings postings -> lastTimeNs(postings, wallNs);
+            case Records records
+            when !records.inputs().isEmpty() && records.inputs().getLast() instanceof Trade trade -> trade.timeNs();
+            default -> wallNs;
+        };
+        return timeNs < wallNs - OLD_AFTER_NS ? BACKLOG : LIVE;
+    }
+
+    private static long lastTimeNs(Postings postings, long otherwiseNs) {
+        boolean hasFills = postings.type() == Postings.Type.FILLS && postings.size() > 0;
+        return hasFills ? postings.timeNs(postings.size() - 1) : otherwiseNs;
+    }
+
+    /** A follower may lag by the leader's own queue, and by as much again for a pause or an epoch. */
+    boolean waitsFor(long lagNs) {
+        return lagNs > 2 * queueNs && lagNs < givesUpAtLagNs;
+    }
+}

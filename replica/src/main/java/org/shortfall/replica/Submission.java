@@ -1,0 +1,36 @@
+package org.shortfall.replica;
+
+import java.util.List;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.protocol.ByteReader;
+import org.shortfall.protocol.ByteWriter;
+import org.shortfall.protocol.InputBatch;
+
+/**
+ * A batch on its way to the leader's queue. Only the batch is journaled.
+ *
+ * @param connection tells its origin's clients apart
+ */
+record Submission(InputBatch batch, long connection, Priority priority) {
+    List<byte[]> encode() {
+        return List.of(
+                new ByteWriter()
+                        .varint(connection)
+                        .bool(priority == Priority.BACKLOG)
+                        .toArray(),
+                InputBatch.pack(List.of(batch)));
+    }
+
+    /** The batch shares {@code message}. */
+    static Submission decode(byte[] message, int offset) {
+        ByteReader in = new ByteReader(message);
+        in.slice(offset);
+        long connection = in.varint();
+        Priority priority = in.bool() ? Priority.BACKLOG : Priority.LIVE;
+        List<InputBatch> batches = InputBatch.unpack(message, in.position());
+        if (batches.size() != 1) {
+            throw new InvalidInputException("a submission holds " + batches.size() + " batches");
+        }
+        return new Submission(batches.getFirst(), connection, priority);
+    }
+}
