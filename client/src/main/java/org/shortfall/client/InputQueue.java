@@ -13,9 +13,6 @@ import org.shortfall.protocol.wire.Wire;
  * were sent must be sent again at a change of site, and any more would only wait at the leader.
  */
 final class InputQueue {
-    /** Longer than a commit and the ledger's queue, so that the bound can grow. */
-    private static final long IN_FLIGHT_NS = Timing.COMMIT_NS + 2 * Timing.QUEUE_NS;
-
     static final int LEAST_IN_FLIGHT = 8 * Wire.MAX_POSTINGS;
 
     private final Queue<Call> held = new ArrayDeque<>();
@@ -38,7 +35,7 @@ final class InputQueue {
     @Nullable
     Call release(long overdueNs) {
         Call next = held.peek();
-        boolean hasRoom = inFlight < Math.max(LEAST_IN_FLIGHT, rate.over(IN_FLIGHT_NS));
+        boolean hasRoom = inFlight < Math.max(LEAST_IN_FLIGHT, rate.over(Timing.IN_FLIGHT_NS));
         if (next == null || !(hasRoom || next.startedNs - overdueNs < 0)) {
             return null;
         }

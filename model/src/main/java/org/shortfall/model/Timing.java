@@ -2,25 +2,69 @@ package org.shortfall.model;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-/** The times on a fill's path, as shares of the {@link Limits#FRESH_MS} that a price may be old. */
+/**
+ * The times on a fill's path. They all follow from the {@link Limits#FRESH_MS} that a price may be old, and from the round
+ * trip to the farthest peer. A process whose times would not fit together does not start.
+ */
 public final class Timing {
     public static final long FRESH_NS = MILLISECONDS.toNanos(Limits.FRESH_MS);
 
-    /** How often a node repeats what its peers must know promptly. Three beats in a row are never all lost. */
+    /** How often a process repeats what others must know promptly. */
     public static final long BEAT_NS = share(32);
 
-    /** The work that a ledger may have waiting. An epoch waits behind it. */
+    /** Three beats in a row are never all lost, so this much silence means that their sender has stopped. */
+    public static final long SILENCE_NS = 3 * BEAT_NS;
+
+    /** The work that the leader's ledger may have waiting. An epoch waits behind it. */
     public static final long QUEUE_NS = share(12);
 
-    /** The longest that a round of epochs should take. */
+    /** A follower may lag by the leader's own queue, and by as much again for a pause or an epoch. */
+    public static final long LAG_NS = 2 * QUEUE_NS;
+
+    /** The longest that a round of epochs takes. */
     public static final long ROUND_NS = share(5);
 
-    /** The longest commit that the leader's window allows for. A slower one means that a link or a disk is queueing. */
-    public static final long COMMIT_NS = 2 * ROUND_NS;
+    /**
+     * The longest round trip with which prices stay fresh through a failover. That has a third of the limit to notice the
+     * loss, and then needs three round trips: to elect, to commit, and to tell the far site.
+     */
+    public static final long LONGEST_ROUND_TRIP_NS = (FRESH_NS - share(3) - BEAT_NS) / 3;
+
+    /** A client keeps this much work unanswered. */
+    public static final long IN_FLIGHT_NS = commitNs(LONGEST_ROUND_TRIP_NS) + QUEUE_NS + LAG_NS;
+
+    /** A node that is this far behind is no use to its clients, who go elsewhere. */
+    public static final long LEFT_BEHIND_NS = 2 * FRESH_NS;
+
+    /** Fills that are this old when they are sent are a backlog. */
+    public static final long BACKLOG_AGE_NS = 4 * FRESH_NS;
+
+    /** A node gives up on inputs whose queue has not moved for this long. */
+    public static final long STUCK_NS = 8 * FRESH_NS;
+
+    static {
+        require(
+                ROUND_NS + commitNs(LONGEST_ROUND_TRIP_NS) + QUEUE_NS + LAG_NS + LONGEST_ROUND_TRIP_NS <= FRESH_NS,
+                "prices must stay fresh at the far site with every queue full");
+        require(2 * BEAT_NS <= QUEUE_NS, "a follower must report its lag more often than a queue can fill");
+        require(IN_FLIGHT_NS + FRESH_NS < BACKLOG_AGE_NS, "fills that a failover held up must still count as live");
+        require(LEFT_BEHIND_NS < STUCK_NS, "inputs must outlast the wait for a follower that has stopped");
+    }
 
     private Timing() {}
 
+    /** The longest commit that the leader's window allows for. A slower one means that a link or a disk is queueing. */
+    public static long commitNs(long farRoundTripNs) {
+        return Math.max(ROUND_NS, farRoundTripNs + QUEUE_NS);
+    }
+
     private static long share(int divisor) {
         return MILLISECONDS.toNanos(Math.ceilDiv(Limits.FRESH_MS, divisor));
+    }
+
+    private static void require(boolean holds, String relation) {
+        if (!holds) {
+            throw new IllegalStateException(relation);
+        }
     }
 }

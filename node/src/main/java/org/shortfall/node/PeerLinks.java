@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.ClusterConfig;
+import org.shortfall.model.Timing;
 import org.shortfall.replica.Environment;
 import org.shortfall.replica.Replica;
 import org.shortfall.replica.room.Heap;
@@ -38,6 +39,7 @@ final class PeerLinks implements Environment, PeerMesh.Listener {
     private @Nullable PeerMesh mesh;
     private @Nullable Replica replica;
     private @Nullable Future<?> nextTick;
+    private boolean warnedOfRoundTrip;
 
     PeerLinks(String node, Path auditFile, NetworkLoop loop, StageThreads threads, Consumer<String> onDiverged) {
         this.loop = loop;
@@ -89,6 +91,19 @@ final class PeerLinks implements Environment, PeerMesh.Listener {
     @Override
     public long bytesSent(int member) {
         return bytesSent[member];
+    }
+
+    @Override
+    public long farRoundTripNs() {
+        long roundTripNs = mesh == null ? 0 : mesh.farRoundTripNs();
+        if (roundTripNs > Timing.LONGEST_ROUND_TRIP_NS && !warnedOfRoundTrip) {
+            warnedOfRoundTrip = true;
+            LOG.warn(
+                    "{}: the round trip to a peer takes over {} ms, so answers will be stale for a moment at each failover",
+                    node,
+                    TimeUnit.NANOSECONDS.toMillis(Timing.LONGEST_ROUND_TRIP_NS));
+        }
+        return roundTripNs;
     }
 
     @Override

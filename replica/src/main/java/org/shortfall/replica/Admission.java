@@ -25,8 +25,6 @@ final class Admission {
     /** Of the leader's own best rate. No follower can slow the shard further, however slow it is. */
     private static final double LEAST_SHARE = 0.25;
 
-    private static final long CREDIT_LASTS_NS = 3 * Timing.BEAT_NS;
-
     private record Proposal(long index, long inputBytes, long atNs) {}
 
     /** What one lagging follower has room for, of the inputs that wait for it. */
@@ -48,9 +46,14 @@ final class Admission {
     private final PeakRate rate;
     private long outstandingBytes;
     private long commitNs;
+    private long longestCommitNs = Timing.commitNs(0);
 
     Admission(long nowNs) {
         rate = new PeakRate(nowNs);
+    }
+
+    void setFarRoundTrip(long roundTripNs) {
+        longestCommitNs = Timing.commitNs(roundTripNs);
     }
 
     /** A follower calls this too, so that it knows its ledger's rate when it comes to lead. */
@@ -62,8 +65,8 @@ final class Admission {
             outstandingBytes -= unapplied.remove().inputBytes;
         }
         rate.add(appliedBytes, nowNs);
-        commitNs = uncommitted.isEmpty() ? 0 : Math.min(nowNs - uncommitted.element().atNs, Timing.COMMIT_NS);
-        credits.removeIf(credit -> nowNs - credit.grantedAtNs >= CREDIT_LASTS_NS);
+        commitNs = uncommitted.isEmpty() ? 0 : Math.min(nowNs - uncommitted.element().atNs, longestCommitNs);
+        credits.removeIf(credit -> nowNs - credit.grantedAtNs >= Timing.SILENCE_NS);
     }
 
     void onProposed(long index, long inputBytes, long nowNs) {

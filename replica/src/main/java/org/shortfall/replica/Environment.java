@@ -24,6 +24,9 @@ public interface Environment {
     /** Message bytes taken for this member since the process started. */
     long bytesSent(int member);
 
+    /** To the farthest peer, with no queue on the way. */
+    long farRoundTripNs();
+
     default Heap heap() {
         return Heap.AMPLE;
     }

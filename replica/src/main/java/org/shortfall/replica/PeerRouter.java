@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.shortfall.consensus.Settings;
 import org.shortfall.model.Clock;
+import org.shortfall.model.Timing;
 import org.shortfall.replica.room.Heap;
 
 /**
@@ -15,8 +16,6 @@ import org.shortfall.replica.room.Heap;
  * they cope with already. Confined to the sequencer's thread.
  */
 final class PeerRouter implements Environment {
-    private static final long BEACON_EVERY_NS = MILLISECONDS.toNanos(8);
-
     /** Each report of a loss has both peers send again all that is unconfirmed, which a full link must get time to take. */
     private static final long LOSS_REPORT_EVERY_NS = MILLISECONDS.toNanos(200);
 
@@ -67,7 +66,7 @@ final class PeerRouter implements Environment {
         this.serial = firstSerial;
         this.listener = listener;
         long nowNs = clock.monotonicNs();
-        beaconAtNs = nowNs - BEACON_EVERY_NS;
+        beaconAtNs = nowNs - Timing.BEAT_NS;
         lossReportedAtNs = nowNs - LOSS_REPORT_EVERY_NS;
         peers = IntStream.range(0, Settings.VOTERS)
                 .filter(member -> member != settings.self())
@@ -113,7 +112,7 @@ final class PeerRouter implements Environment {
     void tick(long nowNs) {
         peers.forEach(peer -> peer.link.expire(nowNs));
         chooseRoutes();
-        if (nowNs - beaconAtNs < BEACON_EVERY_NS) {
+        if (nowNs - beaconAtNs < Timing.BEAT_NS) {
             return;
         }
         if (hasUnreportedLoss && nowNs - lossReportedAtNs >= LOSS_REPORT_EVERY_NS) {
@@ -201,6 +200,11 @@ final class PeerRouter implements Environment {
     @Override
     public long bytesSent(int member) {
         return direct.bytesSent(member);
+    }
+
+    @Override
+    public long farRoundTripNs() {
+        return direct.farRoundTripNs();
     }
 
     @Override

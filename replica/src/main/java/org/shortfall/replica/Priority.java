@@ -10,12 +10,10 @@ import org.shortfall.protocol.Translated;
 /** The order in which clients' inputs enter the journal. Epochs go before both. */
 enum Priority {
     /** A follower that is further behind than this has lost its clients, so waiting for it would help nobody. */
-    LIVE(Timing.QUEUE_NS, 2 * Timing.FRESH_NS),
+    LIVE(Timing.QUEUE_NS, Timing.LEFT_BEHIND_NS),
 
     /** Old fills, as from a site that returns or a source that resends. They also wait for a follower that rejoins. */
-    BACKLOG(Timing.QUEUE_NS / 2, 40 * Timing.FRESH_NS);
-
-    private static final long OLD_AFTER_NS = 4 * Timing.FRESH_NS;
+    BACKLOG(Timing.QUEUE_NS / 2, 20 * Timing.LEFT_BEHIND_NS);
 
     /** Inputs are admitted until the leader's ledger has this much work waiting. */
     final long queueNs;
@@ -36,7 +34,7 @@ enum Priority {
             when !records.inputs().isEmpty() && records.inputs().getLast() instanceof Trade trade -> trade.timeNs();
             default -> wallNs;
         };
-        return timeNs < wallNs - OLD_AFTER_NS ? BACKLOG : LIVE;
+        return timeNs < wallNs - Timing.BACKLOG_AGE_NS ? BACKLOG : LIVE;
     }
 
     private static long lastTimeNs(Postings postings, long otherwiseNs) {
@@ -44,8 +42,7 @@ enum Priority {
         return hasFills ? postings.timeNs(postings.size() - 1) : otherwiseNs;
     }
 
-    /** A follower may lag by the leader's own queue, and by as much again for a pause or an epoch. */
     boolean waitsFor(long lagNs) {
-        return lagNs > 2 * queueNs && lagNs < givesUpAtLagNs;
+        return lagNs > queueNs * (Timing.LAG_NS / Timing.QUEUE_NS) && lagNs < givesUpAtLagNs;
     }
 }

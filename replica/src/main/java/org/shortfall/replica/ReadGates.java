@@ -3,19 +3,18 @@ package org.shortfall.replica;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.shortfall.consensus.Sequencer;
 import org.shortfall.ledger.Ledger;
 import org.shortfall.model.Clock;
 import org.shortfall.model.FirmOrder;
+import org.shortfall.model.Timing;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.Gate;
 import org.shortfall.protocol.service.Reply;
 
 /** Holds each read until this replica's state is new enough for it, or refuses it. */
 final class ReadGates {
-    private static final long PATIENCE_NS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final int MOST_WAITING = 20_000;
     private static final long UNCONFIRMED = Long.MAX_VALUE;
 
@@ -75,7 +74,7 @@ final class ReadGates {
 
     private void hold(Gate gate, Reply<Opening> reply) {
         long nowNs = clock.monotonicNs();
-        Waiter waiter = new Waiter(gate, reply, nowNs + PATIENCE_NS);
+        Waiter waiter = new Waiter(gate, reply, nowNs + Timing.LEFT_BEHIND_NS);
         if (waiting.size() >= MOST_WAITING) {
             reply.fail(Failure.unavailable("too many reads are waiting at this node"));
         } else if (gate.mode() == Gate.Mode.STALE_OK && !progress.isInTouch(nowNs)) {

@@ -262,6 +262,7 @@ public final class Replica {
         if (heartbeatDue) {
             nextHeartbeatNs = nowNs + STREAM_HEARTBEAT_NS;
             stages.applyThread().execute(stream::heartbeat);
+            admission.setFarRoundTrip(environment.farRoundTripNs());
             taker.review(room.wantsEarlySnapshots());
         }
         if ((heartbeatDue && room.review(nowNs)) || nowNs - nextReportNs >= 0) {
@@ -291,6 +292,12 @@ public final class Replica {
     public void retire() {
         progress.retire();
         sequencer.retire();
+    }
+
+    /** How far the ledger has come, or 0 while a snapshot loads. Safe on any thread. */
+    public long position() {
+        Ledger ledger = progress.latest();
+        return ledger == null ? 0 : ledger.applied().position();
     }
 
     public boolean isLeader() {

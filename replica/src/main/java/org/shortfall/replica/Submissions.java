@@ -6,12 +6,12 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.consensus.Sequencer;
 import org.shortfall.ledger.Applied;
 import org.shortfall.model.Clock;
 import org.shortfall.model.Spacing;
+import org.shortfall.model.Timing;
 import org.shortfall.protocol.InputBatch;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.Reply;
@@ -23,7 +23,6 @@ import org.shortfall.protocol.service.ShardService;
  */
 final class Submissions {
     static final long MOST_PENDING_BYTES = 32 << 20;
-    private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(2);
     /** Bodies that arrive closer together than this share their packets to the leader. */
     private static final long FORWARD_SPACING_NS = 500_000;
     // Added to each body's size, so that the bound on pending bytes also bounds the memory that many tiny bodies take.
@@ -80,7 +79,8 @@ final class Submissions {
             movedAtNs = nowNs;
         }
         InputBatch batch = new InputBatch(origin, ++lastRequest, call.batchId, ByteBuffer.wrap(call.body));
-        Pending added = new Pending(call, new Submission(batch, call.connection, call.priority), nowNs + PATIENCE_NS);
+        Pending added =
+                new Pending(call, new Submission(batch, call.connection, call.priority), nowNs + Timing.STUCK_NS);
         pending.put(batch.request(), added);
         pendingBytes += OVERHEAD_BYTES + call.body.length;
         unsent.add(added);
@@ -175,7 +175,7 @@ final class Submissions {
         }
         while (!pending.isEmpty()) {
             Pending oldest = pending.values().iterator().next();
-            if (nowNs - oldest.deadlineNs() < 0 || nowNs - movedAtNs < PATIENCE_NS) {
+            if (nowNs - oldest.deadlineNs() < 0 || nowNs - movedAtNs < Timing.STUCK_NS) {
                 return;
             }
             remove(oldest.request());

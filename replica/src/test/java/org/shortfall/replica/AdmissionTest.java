@@ -3,7 +3,6 @@ package org.shortfall.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.shortfall.model.Timing.BEAT_NS;
-import static org.shortfall.model.Timing.COMMIT_NS;
 import static org.shortfall.model.Timing.QUEUE_NS;
 import static org.shortfall.model.Timing.ROUND_NS;
 import static org.shortfall.replica.Priority.BACKLOG;
@@ -44,9 +43,10 @@ class AdmissionTest {
 
     @Test
     void theWindowStopsGrowingOnceCommitsQueue() {
-        admission.onProposed(1, bytesIn(QUEUE_NS), -5 * COMMIT_NS);
+        admission.onProposed(1, bytesIn(QUEUE_NS), -500 * MS);
+        admission.setFarRoundTrip(80 * MS);
         measureRate();
-        assertThat(admission.roomBytes(LIVE)).isEqualTo(bytesIn(COMMIT_NS));
+        assertThat(admission.roomBytes(LIVE)).isEqualTo(bytesIn(80 * MS + QUEUE_NS));
     }
 
     @ParameterizedTest

@@ -20,6 +20,7 @@ final class Incarnation implements Clock {
     private final long monotonicOriginNs;
     private boolean alive = true;
     private long pausedUntilNs;
+    private long paidPosition;
 
     Incarnation(Timeline timeline, Machine machine) {
         this.timeline = timeline;
@@ -46,7 +47,7 @@ final class Incarnation implements Clock {
                 computing(),
                 onDisk(),
                 onDisk(),
-                computing(),
+                computing(this::costOfLastTaskNs),
                 partitions,
                 computing(),
                 computing(),
@@ -65,6 +66,13 @@ final class Incarnation implements Clock {
 
     void pauseFor(long durationNs) {
         pausedUntilNs = timeline.nowNs() + durationNs;
+    }
+
+    /** The ledger's thread pays for the inputs that it has handed over before it goes on. */
+    private long costOfLastTaskNs() {
+        long inputs = Math.max(0, machine.position() - paidPosition);
+        paidPosition = machine.position();
+        return inputs * machine.inputCostNs;
     }
 
     private Executor computing() {

@@ -38,6 +38,9 @@ final class Machine implements Environment {
     /** Added to each task of its partitions. */
     long bookDelayNs;
 
+    /** The time that its ledger takes over each input. */
+    long inputCostNs;
+
     long diskDelayNs;
     long diskStalledUntilNs;
     /** A storage error is a bug unless the disk was told to fail. */
@@ -54,12 +57,14 @@ final class Machine implements Environment {
     private final Timeline timeline;
     private final Network network;
     private final long snapshotEveryBytes;
+    private final boolean fullSize;
     private final FolderIdentity identity;
     private Incarnation process;
     private Stages stages;
     private Replica replica;
 
-    Machine(int site, Timeline timeline, Network network, long snapshotEveryBytes) {
+    Machine(int site, Timeline timeline, Network network, long snapshotEveryBytes, boolean fullSize) {
+        this.fullSize = fullSize;
         this.site = site;
         this.timeline = timeline;
         this.network = network;
@@ -82,6 +87,10 @@ final class Machine implements Environment {
 
     boolean isServing() {
         return isUp() && replica.service().isServing();
+    }
+
+    long position() {
+        return isUp() ? replica.position() : 0;
     }
 
     boolean leads() {
@@ -112,7 +121,12 @@ final class Machine implements Environment {
         Settings sequencer = new Settings(
                 site, List.of(1, 1, 0), 64 * KIB, 64 * KIB, 8192 * KIB, 2 * KIB, 1024 * KIB, 500 * Timeline.MS);
         return new ReplicaSettings(
-                1, NAMES.get(site), NAMES, sequencer, snapshotEveryBytes, Limits.DEFAULT_FEED_CLOCK_ERROR_NS);
+                1,
+                NAMES.get(site),
+                NAMES,
+                fullSize ? Settings.of(site, sequencer.priorities()) : sequencer,
+                snapshotEveryBytes,
+                Limits.DEFAULT_FEED_CLOCK_ERROR_NS);
     }
 
     private void tick(Incarnation clock, Stages its, Replica ticked) {
@@ -225,6 +239,11 @@ final class Machine implements Environment {
     @Override
     public long bytesSent(int member) {
         return 0;
+    }
+
+    @Override
+    public long farRoundTripNs() {
+        return 35 * MS;
     }
 
     @Override

@@ -21,8 +21,8 @@ final class Scenario {
     final Machine b;
     final Machine c;
 
-    private Scenario(long seed) {
-        simulation = new Simulation(seed);
+    private Scenario(Simulation simulation) {
+        this.simulation = simulation;
         network = simulation.network;
         judge = simulation.judge;
         a = simulation.machines.get(0);
@@ -37,7 +37,14 @@ final class Scenario {
     }
 
     static void play(long seed, Consumer<Scenario> script) {
-        Scenario scenario = new Scenario(seed);
+        play(new Scenario(new Simulation(seed)), script);
+    }
+
+    static void playAtFullSize(Consumer<Scenario> script) {
+        play(new Scenario(new Simulation(1, true)), script);
+    }
+
+    private static void play(Scenario scenario, Consumer<Scenario> script) {
         scenario.run(400);
         assertThat(scenario.simulation.leader()).isSameAs(scenario.a);
         script.accept(scenario);

@@ -22,6 +22,7 @@ import org.shortfall.protocol.service.NodeStatus;
 import org.shortfall.protocol.service.Query;
 import org.shortfall.protocol.service.Reply;
 import org.shortfall.protocol.service.ShardService;
+import org.shortfall.replica.ReplicaSettings;
 import org.shortfall.storage.History;
 import org.shortfall.storage.SnapshotId;
 
@@ -39,12 +40,17 @@ final class Simulation {
     final List<Subscriber> subscribers = new ArrayList<>();
 
     Simulation(long seed) {
+        this(seed, false);
+    }
+
+    /** Unless it is {@code fullSize}, its bounds are tiny, so that a short run with little traffic meets them all. */
+    Simulation(long seed, boolean fullSize) {
         timeline = new Timeline(seed);
         network = new Network(timeline, machines);
         judge = new Judge(timeline);
-        long snapshotEveryBytes = timeline.between(40_000, 400_000);
+        long snapshotEveryBytes = fullSize ? ReplicaSettings.SNAPSHOT_EVERY_BYTES : timeline.between(40_000, 400_000);
         for (int site = 0; site < 3; site++) {
-            machines.add(new Machine(site, timeline, network, snapshotEveryBytes));
+            machines.add(new Machine(site, timeline, network, snapshotEveryBytes, fullSize));
         }
         machines.forEach(Machine::start);
         for (int feed = 0; feed < Firm.FEEDS; feed++) {
@@ -183,6 +189,7 @@ final class Simulation {
             machine.clockErrorNs = 0;
             machine.diskDelayNs = 0;
             machine.bookDelayNs = 0;
+            machine.inputCostNs = 0;
             machine.disk.setCapacityBytes(Long.MAX_VALUE);
             machine.start();
         }

@@ -146,7 +146,7 @@ final class Trader {
         return postings;
     }
 
-    private static int ref(Postings postings, NameIds names, NameSpace space, String name) {
+    static int ref(Postings postings, NameIds names, NameSpace space, String name) {
         int id = names.idOf(space, name);
         return id == NameIds.UNKNOWN ? postings.addLiteral(name) : id;
     }

@@ -89,6 +89,10 @@ final class PeerLink implements SocketBundle.Owner {
         return urgentLaneCount() + (int) Math.min(bulkShape.lanes(), wanted);
     }
 
+    long leastRoundTripNs() {
+        return urgent.leastRoundTripNs();
+    }
+
     int urgentLaneCount() {
         return urgentShape.lanes();
     }

@@ -93,6 +93,14 @@ public final class PeerMesh implements AutoCloseable {
         link(member).sendUrgent(message);
     }
 
+    /** To the farthest peer, with no queue on the way. */
+    public long farRoundTripNs() {
+        return links.values().stream()
+                .mapToLong(PeerLink::leastRoundTripNs)
+                .max()
+                .orElseThrow();
+    }
+
     public boolean isConnected(int member) {
         return link(member).isConnected();
     }

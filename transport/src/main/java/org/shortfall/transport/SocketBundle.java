@@ -97,6 +97,10 @@ final class SocketBundle {
         return bundle.roundTripNs();
     }
 
+    long leastRoundTripNs() {
+        return bundle.leastRoundTripNs();
+    }
+
     int packetBytes() {
         return bundle.packetBytes();
     }

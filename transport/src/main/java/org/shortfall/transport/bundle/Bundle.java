@@ -133,6 +133,10 @@ public final class Bundle {
         return lanes.roundTripNs();
     }
 
+    public long leastRoundTripNs() {
+        return lanes.leastRoundTripNs();
+    }
+
     /** The most that one packet holds, or 0 until a lane has opened. */
     public int packetBytes() {
         return lanes.packetBytes();

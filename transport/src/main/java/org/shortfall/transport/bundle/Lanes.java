@@ -60,6 +60,11 @@ final class Lanes {
         return roundTrip.leastNs() < SHORT_ROUND_TRIP_NS;
     }
 
+    /** Whether the round trip shows a queue on the path. */
+    boolean isCongested() {
+        return Math.max(roundTrip.latestNs(), roundTrip.usualNs()) > roundTrip.leastNs() + TOLERATED_QUEUE_NS;
+    }
+
     /**
      * The most that a lane sends without delay, however little it has carried. TCP may pace a lane at a few windows in each
      * round trip, which on a long link spreads small packets over milliseconds.
@@ -86,6 +91,10 @@ final class Lanes {
 
     long roundTripNs() {
         return roundTrip.usualNs();
+    }
+
+    long leastRoundTripNs() {
+        return roundTrip.leastNs();
     }
 
     /** The next lane in turn that is on time and has room. */

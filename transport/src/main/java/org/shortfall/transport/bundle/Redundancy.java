@@ -5,9 +5,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which parities to send. A quiet link gets a copy of each segment, as does a short one if the budget allows. On a long link
- * bytes cost more and a few milliseconds matter less, so segments are grouped. Segments and parities share a budget,
- * so a heavy stream, which may need all that the path can carry, gets none.
+ * Decides which parities to send. A quiet link gets a copy of each segment, as does a short one while the copies are small
+ * enough to share packets. Otherwise bytes cost more and a few milliseconds matter less, so segments are grouped.
+ * A path that is full gets none, at whatever rate that is, since they would only lengthen its queue.
  *
  * <p>A packet costs more than its bytes, so a small parity waits a little for the next segment, and goes with it.
  */
@@ -15,8 +15,6 @@ final class Redundancy {
     static final int GROUP_SEGMENTS = 4;
     private static final long GROUP_WAIT_NS = 4_000_000;
     private static final long QUIET_NS = 5_000_000;
-    private static final double BUDGET_BYTES_PER_NS = 24e6 / 1e9;
-    private static final double BURST_BYTES = BUDGET_BYTES_PER_NS * 100_000_000;
 
     private final Shape shape;
     private final Lanes lanes;
@@ -24,7 +22,6 @@ final class Redundancy {
     private int longestBytes;
     private long rideWaitNs;
     private long completeNs = Bundle.NEVER;
-    private double budgetBytes = BURST_BYTES;
     private long addedNs;
 
     Redundancy(Shape shape, Lanes lanes) {
@@ -34,16 +31,14 @@ final class Redundancy {
 
     /** Notes a segment's first sending. Call {@link #takeComplete} first. */
     void add(Payload segment, long nowNs) {
-        budgetBytes = Math.min(BURST_BYTES, budgetBytes + (nowNs - addedNs) * BUDGET_BYTES_PER_NS);
         // On a quiet link no segment is likely to follow, and waiting would only cost a wake-up at each end.
         boolean quiet = nowNs - addedNs >= QUIET_NS;
         rideWaitNs = quiet ? 0 : shape.copyWaitNs();
         addedNs = nowNs;
-        budgetBytes = Math.max(-BURST_BYTES / 2, budgetBytes - segment.bytes().length);
         group.add(segment);
         longestBytes = Math.max(longestBytes, segment.bytes().length);
         boolean isShort = lanes.isShort();
-        boolean copies = !shape.ordered() || quiet || (isShort && budgetBytes > BURST_BYTES / 2);
+        boolean copies = !shape.ordered() || quiet || (isShort && canRide());
         if (copies || group.size() == GROUP_SEGMENTS) {
             completeNs = nowNs;
         } else if (group.size() == 1) {
@@ -61,14 +56,13 @@ final class Redundancy {
         return group.isEmpty() ? Bundle.NEVER : completeNs + (canRide() ? rideWaitNs : 0);
     }
 
-    /** Ends the group if it is complete, and returns its parity if the budget allows one. */
+    /** Ends the group if it is complete, and returns its parity if the path has room for one. */
     @Nullable
     Payload takeComplete(long nowNs) {
         if (nowNs < completeNs) {
             return null;
         }
-        Payload parity = budgetBytes > 0 ? Payload.parity(group) : null;
-        budgetBytes -= parity == null ? 0 : longestBytes;
+        Payload parity = lanes.isCongested() ? null : Payload.parity(group);
         dropGroup();
         return parity;
     }

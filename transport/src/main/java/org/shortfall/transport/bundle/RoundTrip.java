@@ -16,8 +16,10 @@ final class RoundTrip {
     private long leastNs = Bundle.NEVER;
     private long formerLeastNs = Bundle.NEVER;
     private long leastSinceNs;
+    private long latestNs;
 
     void add(long sampleNs, long nowNs) {
+        latestNs = sampleNs;
         if (sampleNs < usualNs / 4) {
             // The first guess, or a stall, has left the estimate far too high.
             usualNs = (usualNs + sampleNs) / 2;
@@ -30,6 +32,10 @@ final class RoundTrip {
             leastSinceNs = nowNs;
         }
         leastNs = Math.min(leastNs, sampleNs);
+    }
+
+    long latestNs() {
+        return latestNs;
     }
 
     long usualNs() {

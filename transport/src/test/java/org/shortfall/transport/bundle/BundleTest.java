@@ -135,12 +135,13 @@ class BundleTest {
     }
 
     @Test
-    void aStreamThatMayFillThePathIsSentOnce() {
-        SimulatedLink link = warm(THRIFTY, 2 * MS);
+    void aStreamOfAnyRateIsCoveredWhileThePathHasRoom() {
+        SimulatedLink link = warm(new Shape(64, true, 16 << 20, 1 << 20, MS), 36 * MS);
         longestWaitNs(link, 22_000);
+        link.stall(3, 200 * MS);
         link.sentBytes = 0;
-        longestWaitNs(link, 22_000);
-        assertThat(link.sentBytes).isLessThan(1000 * 22_000 * 11 / 10);
+        assertThat(longestWaitNs(link, 22_000)).isLessThanOrEqualTo(21 * MS);
+        assertThat(link.sentBytes).isLessThan(1000 * 22_000 * 4 / 3);
     }
 
     @Test
