@@ -110,6 +110,21 @@ class BenchTest {
     }
 
     @Test
+    void daysOfDoubtsAndOfNewTermsFollowEachOtherAndAreChecked() throws IOException {
+        try (LocalCluster cluster = LocalCluster.start(cluster(1))) {
+            String bench = "bench --seconds 4 --warm-up 0 --scale " + BOOK.scale() + " --cluster "
+                    + cluster.folder().path();
+            shortfall(0, bench + " --day doubts");
+            try (ShortfallClient client = cluster.openClient("a")) {
+                assertThat(client.read("ACC0").join().orElseThrow().margin().incomplete())
+                        .isTrue();
+            }
+            shortfall(0, bench + " --day terms");
+            assertThat(shortfall(1, bench)).contains("load a new cluster");
+        }
+    }
+
+    @Test
     void theDemoTellsOfADarkSiteAndChecksItself() {
         StringWriter shown = new StringWriter();
         List<String> opened = new ArrayList<>();

@@ -168,7 +168,7 @@ public final class BookLoader {
     }
 
     /** Returns once all are saved. The client's bound on what is in flight sets the pace. */
-    private static void send(ShortfallClient client, Stream<? extends Input> inputs) {
+    static void send(ShortfallClient client, Stream<? extends Input> inputs) {
         Deque<CompletableFuture<List<Ack>>> unanswered = new ArrayDeque<>();
         inputs.gather(Gatherers.windowFixed(BATCH)).forEachOrdered(batch -> {
             unanswered.add(client.submitAll(batch));

@@ -48,6 +48,7 @@ public final class Running {
                 .map(site -> new TrafficShare(site.name(), 1, 1))
                 .toList();
         long offsetNs = clockOffsetNs(folder, parts.getFirst().site());
+        DaySetUp.prepare(folder, workload, schedule, Long.MAX_VALUE, parts.getFirst(), offsetNs);
         long startMs = (Clock.SYSTEM.wallNs() + offsetNs) / 1_000_000
                 + LEAD_MS
                 + workload.instruments().count() / 1_000;
@@ -58,11 +59,13 @@ public final class Running {
     /** One part, at a start that the other load processes have been given too. Refuses a start that has passed. */
     public static Running onePart(
             ClusterFolder folder, Workload workload, Run run, TrafficShare part, @Nullable ClusterFolder floor) {
-        RunClock clock = new RunClock(run.startMs(), clockOffsetNs(folder, part.site()));
+        long offsetNs = clockOffsetNs(folder, part.site());
+        RunClock clock = new RunClock(run.startMs(), offsetNs);
         if (clock.nowNs() > 0) {
             throw new InvalidInputException("the start was " + clock.nowNs() / 1_000_000
                     + " ms ago when this load process was ready; choose a later one");
         }
+        DaySetUp.prepare(folder, workload, run.schedule(), run.startMs(), part, offsetNs);
         return new Running(folder, workload, run, clock, List.of(part), floor);
     }
 

@@ -46,7 +46,10 @@ final class TrafficOptions {
             description = "The same for reads a second at all sites together.")
     private List<String> reads = new ArrayList<>();
 
-    @Option(names = "--day", paramLabel = "DAY", description = "peak (the default), auction, crash or runaway.")
+    @Option(
+            names = "--day",
+            paramLabel = "DAY",
+            description = "peak (the default), auction, crash, runaway, patchy, doubts or terms.")
     private Day day = Day.PEAK;
 
     @Option(names = "--steady", description = "Space the traffic evenly, with no bursts.")

@@ -1,24 +1,41 @@
 package org.shortfall.harness.drive;
 
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.client.Ack;
 import org.shortfall.harness.results.Count;
 import org.shortfall.harness.results.Meter;
 import org.shortfall.harness.results.Sample;
+import org.shortfall.harness.workload.Day;
+import org.shortfall.harness.workload.DoubtsDay;
+import org.shortfall.harness.workload.PatchyDay;
+import org.shortfall.harness.workload.Probes;
 import org.shortfall.model.Answer;
+import org.shortfall.model.Limits;
+import org.shortfall.model.Margin;
 import org.shortfall.model.Outcome;
+import org.shortfall.model.Reason;
 
 /** The checks that every reply gets as it comes, and the samples that are recomputed later. For one thread at a time. */
 final class AnswerCheck {
     private static final int SAMPLES = 1_000;
 
+    private static final long FRESH_NS = Limits.FRESH_MS * 1_000_000L;
+
+    /** Allows for the load hosts' own clocks and pauses. */
+    private static final long LEEWAY_NS = 50_000_000;
+
     private final Stage stage;
+    private final PatchyDay patchy;
+    private final Predicate<Reason> isExpected;
     private final Meter meter;
     private final long samplePeriodNs;
     private long nextSampleNs;
 
     AnswerCheck(Stage stage) {
         this.stage = stage;
+        patchy = new PatchyDay(stage.workload(), stage.schedule());
+        isExpected = stage.schedule().day() == Day.DOUBTS ? new DoubtsDay(stage.workload())::explains : _ -> false;
         meter = Meter.of(stage.schedule());
         samplePeriodNs = stage.schedule().endNs() / SAMPLES;
     }
@@ -31,7 +48,7 @@ final class AnswerCheck {
         if (ack.outcome() == Outcome.DUPLICATE) {
             meter.count(Count.DUPLICATES, nowNs);
         } else if (ack.outcome() != Outcome.SAVED) {
-            meter.wrongs().add("a fill was answered " + ack.outcome() + " " + ack.reason());
+            meter.wrongs().add("an input was answered " + ack.outcome() + " " + ack.reason());
         }
     }
 
@@ -50,14 +67,33 @@ final class AnswerCheck {
     /** Returns whether the answer is a sound one for the account, but stale. */
     boolean checkAndTellIfStale(int account, @Nullable Answer answer, long nowNs) {
         String name = stage.workload().accounts().name(account);
-        if (answer == null || !answer.account().equals(name) || answer.margin().incomplete()) {
+        if (answer == null || !answer.account().equals(name) || isWronglyFlagged(answer.margin())) {
             meter.wrongs().add("the answer for " + name + " was " + answer);
             return false;
+        }
+        if (!answer.stale() && patchy.isUnderWay(nowNs) && lacksAnOldStep(account, answer, nowNs)) {
+            meter.wrongs()
+                    .add("at " + nowNs / 1_000_000 + " ms, site " + stage.part().site()
+                            + " called an answer fresh that lacked an old tick: " + answer);
         }
         if (!answer.stale() && nowNs >= nextSampleNs) {
             meter.samples().add(Sample.of(answer));
             nextSampleNs = nowNs + samplePeriodNs;
         }
         return answer.stale();
+    }
+
+    private boolean isWronglyFlagged(Margin margin) {
+        return margin.incomplete()
+                && (margin.reasons().isEmpty() || !margin.reasons().stream().allMatch(isExpected));
+    }
+
+    /** A probe's shortfall tells which step of its stock an answer has, whichever site that tick reached. */
+    private boolean lacksAnOldStep(int account, Answer answer, long nowNs) {
+        Probes probes = stage.workload().probes();
+        int probe = probes.probeOf(account);
+        return probe >= 0
+                && probes.isStill(probe, nowNs - FRESH_NS - LEEWAY_NS, nowNs + LEEWAY_NS)
+                && probes.isDown(probe, nowNs) != answer.margin().inShortfall();
     }
 }

@@ -10,6 +10,7 @@ import org.shortfall.harness.results.TrafficShare;
 import org.shortfall.harness.workload.FillStream;
 import org.shortfall.harness.workload.Load;
 import org.shortfall.harness.workload.Schedule;
+import org.shortfall.harness.workload.TermsDay;
 import org.shortfall.harness.workload.TrafficShape;
 import org.shortfall.harness.workload.Workload;
 import org.shortfall.harness.workload.WorkloadAccounts;
@@ -17,7 +18,8 @@ import org.shortfall.harness.workload.WorkloadInstruments;
 import org.shortfall.model.Fill;
 
 /** What the workers of one load process share. */
-public record Stage(ClusterFolder folder, Workload workload, Run run, TrafficShare part, RunClock clock) {
+public record Stage(
+        ClusterFolder folder, Workload workload, Run run, TrafficShare part, RunClock clock, TermsDay terms) {
     private static final int CORES = Runtime.getRuntime().availableProcessors();
 
     /** The least time between a worker's sends. It is part of every wait, so it is short unless cores are scarce. */
@@ -28,6 +30,10 @@ public record Stage(ClusterFolder folder, Workload workload, Run run, TrafficSha
 
     /** A site may be cut off for minutes. Only after this long does a run give up on it. */
     private static final Duration PATIENCE = Duration.ofMinutes(10);
+
+    public Stage(ClusterFolder folder, Workload workload, Run run, TrafficShare part, RunClock clock) {
+        this(folder, workload, run, part, clock, TermsDay.of(workload, run.schedule()));
+    }
 
     Schedule schedule() {
         return run.schedule();
@@ -41,6 +47,10 @@ public record Stage(ClusterFolder folder, Workload workload, Run run, TrafficSha
         return folder.config().sites().indexOf(folder.config().site(part.site()));
     }
 
+    boolean isAtMetroSite() {
+        return folder.config().site(part.site()).preferred();
+    }
+
     TrafficShape shape() {
         return TrafficShape.of(run.book(), schedule());
     }
@@ -51,14 +61,15 @@ public record Stage(ClusterFolder folder, Workload workload, Run run, TrafficSha
 
     /** The fill at which the stream stands. */
     Fill fill(String source, FillStream fills) {
+        int factor = terms.splitFactor(fills.instrument(), fills.timeNs());
         return new Fill(
                 source,
                 fills.sequence(),
                 workload.accounts().name(fills.account()),
                 WorkloadAccounts.bookName(fills.book()),
                 workload.instruments().name(fills.instrument()),
-                fills.quantity(),
-                fills.priceCents() * WorkloadInstruments.CENT,
+                fills.quantity() * factor,
+                fills.priceCents() * WorkloadInstruments.CENT / factor,
                 run.sourceTimeNs(fills.timeNs()));
     }
 

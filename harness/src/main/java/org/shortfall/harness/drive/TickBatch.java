@@ -46,6 +46,9 @@ final class TickBatch {
         paths.fetch(instruments, count);
         for (int row = 0; row < count; row++) {
             prices[row] = paths.cents(instruments[row], timesNs[row]) * WorkloadInstruments.CENT;
+            if (stage.terms().changesTerms()) {
+                prices[row] /= stage.terms().splitFactor(instruments[row], timesNs[row]);
+            }
             timesNs[row] = stage.run().sourceTimeNs(timesNs[row]);
         }
         publisher.ticks(handles, prices, timesNs, count);

@@ -10,6 +10,7 @@ import org.shortfall.client.ShortfallClient;
 import org.shortfall.harness.results.Count;
 import org.shortfall.harness.results.Meter;
 import org.shortfall.harness.workload.FeedFaults;
+import org.shortfall.harness.workload.PatchyDay;
 import org.shortfall.harness.workload.TickStream;
 import org.shortfall.harness.workload.WorkloadInstruments;
 
@@ -27,6 +28,8 @@ final class Ticker implements Worker {
     private final ShortfallClient client;
     private final BooleanSupplier desksAreDone;
     private final WorkloadInstruments instruments;
+    private final PatchyDay patchy;
+    private final boolean isAtMetroSite;
     private final Meter meter;
     private final List<Feed> feeds;
 
@@ -35,6 +38,8 @@ final class Ticker implements Worker {
         this.desksAreDone = desksAreDone;
         client = stage.openClient();
         instruments = stage.workload().instruments();
+        patchy = new PatchyDay(stage.workload(), stage.schedule());
+        isAtMetroSite = stage.isAtMetroSite();
         meter = Meter.of(stage.schedule());
         feeds = feedIndexes.stream().map(Feed::new).toList();
     }
@@ -92,10 +97,13 @@ final class Ticker implements Worker {
         }
 
         void publishUpTo(long arrivalNs) {
-            long sourceNs = arrivalNs - delayNs;
+            long sourceNs = arrivalNs - delayNs - (isAtMetroSite ? patchy.lagNs(arrivalNs) : 0);
             int count = 0;
             for (; more && ticks.timeNs() <= sourceNs; more = ticks.next()) {
                 long lateNs = ticks.isOfProbe() ? 0 : faults.nextDelayNs();
+                if (isAtMetroSite && patchy.loses(ticks.instrument(), ticks.timeNs())) {
+                    continue;
+                }
                 if (lateNs == 0) {
                     batch.add(ticks.instrument(), ticks.timeNs());
                     count++;

@@ -67,6 +67,10 @@ public final class Traffic {
             jobs.add(start(new Resender(stage, resends)));
         }
 
+        if (stage.terms().changesTerms() && part.leads(stage.folder().config())) {
+            jobs.add(start(new TermsChanger(stage)));
+        }
+
         nodeWatcher = new NodeWatcher(stage);
         if (part.observes()) {
             jobs.add(start(nodeWatcher));

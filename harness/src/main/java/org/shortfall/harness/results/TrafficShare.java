@@ -1,5 +1,6 @@
 package org.shortfall.harness.results;
 
+import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.harness.workload.Source;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Limits;
@@ -28,6 +29,11 @@ public record TrafficShare(String site, int number, int parts) {
     /** The first part also follows the shortfall stream, watches the site's nodes and measures the floor. */
     public boolean observes() {
         return number == 1;
+    }
+
+    /** The first part of the first site also sends what only one process may. */
+    public boolean leads(ClusterConfig cluster) {
+        return observes() && site.equals(cluster.sites().getFirst().name());
     }
 
     @Override

@@ -2,12 +2,16 @@ package org.shortfall.harness.verify;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.shortfall.harness.results.Run;
 import org.shortfall.harness.results.Wrongs;
+import org.shortfall.harness.workload.Day;
+import org.shortfall.harness.workload.DoubtsDay;
 import org.shortfall.harness.workload.OpeningBook;
 import org.shortfall.harness.workload.PricePaths;
 import org.shortfall.harness.workload.Schedule;
+import org.shortfall.harness.workload.TermsDay;
 import org.shortfall.harness.workload.Valuer;
 import org.shortfall.harness.workload.Workload;
 import org.shortfall.harness.workload.WorkloadAccounts;
@@ -27,11 +31,20 @@ public final class FinalState {
         accounts = workload.accounts();
         Schedule last = runs.getLast().schedule();
         PricePaths prices = workload.prices(last);
-        Valuer atClose = new Valuer(workload, instrument -> prices.cents(instrument, last.closingNs()), definedInOrder);
+        Valuer atClose = new Valuer(
+                workload,
+                instrument -> prices.cents(instrument, last.closingNs()),
+                definedInOrder,
+                TermsDay.of(workload, last));
+        IntPredicate isInDoubt = last.day() == Day.DOUBTS ? new DoubtsDay(workload)::concerns : _ -> false;
         OpeningBook opening = new OpeningBook(workload);
         CashRecord cash = new CashRecord(workload, runs);
-        margins = accounts.mapInParallel(account ->
-                atClose.value(account, opening.account(account).cash().add(cash.change(account))));
+        margins = accounts.mapInParallel(account -> {
+            Margin margin =
+                    atClose.value(account, opening.account(account).cash().add(cash.change(account)));
+            return new Margin(
+                    margin.equity(), margin.requirement(), margin.incomplete() || isInDoubt.test(account), false);
+        });
     }
 
     /** Adds a wrong for each account that a site's export lacks or values otherwise. */
@@ -39,7 +52,7 @@ public final class FinalState {
         Map<String, Margin> exported = export.stream().collect(Collectors.toMap(Answer::account, Answer::margin));
         for (int account = 0; account < accounts.count(); account++) {
             Margin found = exported.get(accounts.name(account));
-            if (!margins.get(account).equals(found)) {
+            if (found == null || !margins.get(account).equals(found.withReasons(List.of()))) {
                 wrongs.add(accounts.name(account) + " ended at site " + site + " as " + found
                         + ", but the fills that were sent make it " + margins.get(account));
             }

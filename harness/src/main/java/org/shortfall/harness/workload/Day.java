@@ -8,5 +8,11 @@ public enum Day {
     /** Half way through the run every price moves, and a third of the accounts end up in shortfall. */
     CRASH,
     /** The largest account sends half of all fills. */
-    RUNAWAY
+    RUNAWAY,
+    /** Some instruments tick only at the far site, and then the metro sites' feeds lag: see {@link PatchyDay}. */
+    PATCHY,
+    /** The most held stocks are suspect, and some instruments are never priced: see {@link DoubtsDay}. */
+    DOUBTS,
+    /** Half way through the run, rates, groups, symbols and more change at once: see {@link TermsDay}. */
+    TERMS
 }

@@ -60,13 +60,21 @@ public final class Probes {
         return stepNs(probe, 2 * breach);
     }
 
+    /** Whether the probe's stock is down at this time, so that its account is in shortfall. */
+    public boolean isDown(int probe, long timeNs) {
+        return timeNs >= firstStepsNs[probe] && (timeNs - firstStepsNs[probe]) / halfPeriodsNs[probe] % 2 == 0;
+    }
+
+    /** Whether the stock has had one price from the first of these times to the second. */
+    public boolean isStill(int probe, long fromNs, long toNs) {
+        return toNs - fromNs < halfPeriodsNs[probe] && isDown(probe, fromNs) == isDown(probe, toNs);
+    }
+
     long stepNs(int probe, long step) {
         return firstStepsNs[probe] + step * halfPeriodsNs[probe];
     }
 
     long cents(int probe, long timeNs) {
-        boolean down = Math.floorDiv(timeNs - firstStepsNs[probe], halfPeriodsNs[probe]) % 2 == 0
-                && timeNs >= firstStepsNs[probe];
-        return instruments.openingCents(instrument(probe)) - (down ? STEP_CENTS : 0);
+        return instruments.openingCents(instrument(probe)) - (isDown(probe, timeNs) ? STEP_CENTS : 0);
     }
 }

@@ -38,7 +38,7 @@ public record Schedule(long seed, Day day, boolean bursts, int warmUpS, int step
         return measuredS < 0 ? -1 : (int) Math.min(steps.size() - 1, measuredS / stepLengthS);
     }
 
-    /** The second in which the auction or the crash takes place. */
+    /** The second in which the day's event, such as an auction or a crash, takes place. */
     public int eventS() {
         return warmUpS + stepLengthS * steps.size() / 2;
     }

@@ -1,6 +1,7 @@
 package org.shortfall.harness.workload;
 
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -22,12 +23,12 @@ import org.shortfall.margin.Terms;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Margin;
-import org.shortfall.model.Scenarios;
 import org.shortfall.model.Version;
 
 /** Values the opening positions at a set of marks, by the plain reference calculation. */
 public final class Valuer implements Market {
     private final Workload workload;
+    private final TermsDay day;
     private final MarkedTerms[] listings;
     private final RiskVector[] vectors;
     private final ClassGroups groups = new ClassGroups();
@@ -46,7 +47,13 @@ public final class Valuer implements Market {
      *     first, and the clients that load a book race each other
      */
     public Valuer(Workload workload, IntToLongFunction markCents, List<String> definedInOrder) {
+        this(workload, markCents, definedInOrder, new TermsDay(workload));
+    }
+
+    /** Values the positions as they are after a day's changes. The marks are still given in the opening book's shares. */
+    public Valuer(Workload workload, IntToLongFunction markCents, List<String> definedInOrder, TermsDay day) {
         this.workload = workload;
+        this.day = day;
         WorkloadInstruments instruments = workload.instruments();
         indexes = indexesById(instruments, definedInOrder);
         ids = new int[indexes.length];
@@ -58,12 +65,12 @@ public final class Valuer implements Market {
                 listings,
                 i -> new MarkedTerms(
                         termsOf(instruments, indexes[i]),
-                        markCents.applyAsLong(indexes[i]) * WorkloadInstruments.CENT,
+                        markCents.applyAsLong(indexes[i]) * WorkloadInstruments.CENT / day.splitFactor(indexes[i]),
                         instruments
                                 .scenarios(indexes[i])
-                                .findAny()
-                                .map(Scenarios::gains)
-                                .orElse(List.of()),
+                                .flatMap(given -> given.gains().stream())
+                                .map(gain -> gain / day.splitFactor(indexes[i]))
+                                .toList(),
                         false));
         for (int i = 0; i < listings.length; i++) {
             groups.define(i, null, listings[i].terms());
@@ -85,8 +92,8 @@ public final class Valuer implements Market {
         return indexes;
     }
 
-    private static Terms termsOf(WorkloadInstruments instruments, int index) {
-        Instrument given = instruments.definition(index);
+    private Terms termsOf(WorkloadInstruments instruments, int index) {
+        Instrument given = day.definition(index);
         int riskClass = given.risk().riskClass() == null ? RiskProfile.NO_CLASS : instruments.leader(index);
         return Terms.of(
                 given, instruments.underlying(index), Terms.USD, instruments.feedOf(index), riskClass, Version.CURRENT);
@@ -107,7 +114,9 @@ public final class Valuer implements Market {
         int underlying = listings[option].terms().underlying();
         var supplied = new RiskVector.Supplied(
                 listings[option].scenarios(),
-                workload.instruments().openingCents(underlying) * WorkloadInstruments.CENT);
+                workload.instruments().openingCents(underlying)
+                        * WorkloadInstruments.CENT
+                        / day.splitFactor(underlying));
         return !supplied.gains().isEmpty() && supplied.standsAt(listings[underlying].mark())
                 ? supplied
                 : Market.super.vector(option);
@@ -125,14 +134,21 @@ public final class Valuer implements Market {
     }
 
     public Margin value(int account, BigDecimal cash) {
-        List<Lot> lots = workload.positions().of(account).stream()
-                .map(held -> new Lot(ids[held.instrument()], held.book(), BigDecimal.valueOf(held.quantity())))
-                .toList();
-        BigDecimal carried = workload.positions().of(account).stream()
-                .map(this::carriedValue)
-                .reduce(BigDecimal.ZERO, BigDecimal::add);
-        Holdings holdings = new Holdings(
-                workload.accounts().method(account), false, Map.of(Terms.USD, cash.subtract(carried)), lots);
+        List<Lot> lots = new ArrayList<>();
+        BigDecimal balance = cash;
+        for (Holding held : workload.positions().of(account)) {
+            int index = held.instrument();
+            if (day.expires(index)) {
+                long units = held.quantity() * workload.instruments().multiplier(index);
+                balance = balance.add(BigDecimal.valueOf(units * day.settlementCents(index), 2));
+            } else {
+                lots.add(
+                        new Lot(ids[index], held.book(), BigDecimal.valueOf(held.quantity() * day.splitFactor(index))));
+                balance = balance.subtract(carriedValue(held));
+            }
+        }
+        Holdings holdings = new Holdings(workload.accounts().method(account), false, Map.of(Terms.USD, balance), lots)
+                .withHouseMultiplier(day.houseMultiplier(account));
         return Reference.value(holdings, this).margin();
     }
 

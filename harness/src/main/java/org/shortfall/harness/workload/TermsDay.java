@@ -1,0 +1,196 @@
+package org.shortfall.harness.workload;
+
+import java.time.LocalDate;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.shortfall.model.AccountChange;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Expiry;
+import org.shortfall.model.Input;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.InstrumentChange;
+import org.shortfall.model.Kind;
+import org.shortfall.model.Rates;
+import org.shortfall.model.RatesChange;
+import org.shortfall.model.RiskTerms;
+import org.shortfall.model.Split;
+import org.shortfall.model.SymbolChange;
+
+/**
+ * What {@link Day#TERMS} changes in the middle of its run, and the book that results. The changes are small beside a
+ * probe's step, so the probes go on crossing.
+ */
+public final class TermsDay {
+    // At scale 1.
+    private static final int SPLITS = 200;
+    private static final int NEW_SYMBOLS = 1_000;
+    private static final int EXPIRIES = 10_000;
+
+    private static final int NEW_SHARES = 2;
+    private static final int GROUPS = 11;
+    private static final long GROUP_OFFSET = Decimals.ONE / 10;
+    private static final long RATE_RISE = Decimals.ONE / 100;
+    private static final long HOUSE_MULTIPLIER = Decimals.ONE * 11 / 10;
+
+    private final Workload workload;
+    private final WorkloadInstruments instruments;
+    private final long eventNs;
+    private final BitSet split = new BitSet();
+    private final BitSet renamed = new BitSet();
+
+    /** The options that expire. They are the least popular, as most of a day's expiries are. */
+    private final BitSet expiring = new BitSet();
+
+    private final long[] settlementsCents;
+
+    /** A day on which nothing changes. */
+    TermsDay(Workload workload) {
+        this(workload, Long.MAX_VALUE);
+    }
+
+    private TermsDay(Workload workload, long eventNs) {
+        this.workload = workload;
+        this.eventNs = eventNs;
+        instruments = workload.instruments();
+        settlementsCents = new long[changesTerms() ? instruments.count() : 0];
+    }
+
+    /** Nothing changes unless the schedule is for such a day. */
+    public static TermsDay of(Workload workload, Schedule schedule) {
+        if (schedule.day() != Day.TERMS) {
+            return new TermsDay(workload);
+        }
+        TermsDay day = new TermsDay(workload, schedule.eventS() * Schedule.NS_PER_S);
+        day.choose(workload.prices(schedule));
+        return day;
+    }
+
+    private void choose(PricePaths prices) {
+        spreadOverStocks(SPLITS, stock -> instruments.leader(stock) == stock).forEach(split::set);
+        spreadOverStocks(NEW_SYMBOLS, stock -> !split.get(stock)).forEach(renamed::set);
+        IntStream.iterate(instruments.options.end() - 1, instruments.options::holds, option -> option - 1)
+                .filter(option -> !split.get(instruments.underlying(option)))
+                .limit(scaled(EXPIRIES))
+                .forEach(expiring::set);
+        expiring.stream().forEach(option -> {
+            Instrument terms = instruments.definition(option);
+            long aboveStrike =
+                    prices.cents(instruments.underlying(option), eventNs) - terms.strike() / WorkloadInstruments.CENT;
+            settlementsCents[option] = Math.max(0, terms.kind() == Kind.CALL ? aboveStrike : -aboveStrike);
+        });
+    }
+
+    private IntStream spreadOverStocks(int atScaleOne, IntPredicate eligible) {
+        int[] stocks =
+                IntStream.range(0, instruments.stocks.count()).filter(eligible).toArray();
+        int count = Math.min(stocks.length, scaled(atScaleOne));
+        return IntStream.range(0, count).map(nth -> stocks[(int) ((long) nth * stocks.length / count)]);
+    }
+
+    private int scaled(int atScaleOne) {
+        return (int) Math.ceil(atScaleOne * workload.shape().scale());
+    }
+
+    public boolean changesTerms() {
+        return eventNs != Long.MAX_VALUE;
+    }
+
+    /** When the changes are sent, and the splits take effect. */
+    public long eventNs() {
+        return eventNs;
+    }
+
+    /** A loaded book lasts a month, so before the run some of its options are given this day as their last. */
+    public List<Input> expiryDates(LocalDate today) {
+        return expiring.stream()
+                .<Input>mapToObj(option -> InstrumentChange.ofExpiry(instruments.name(option), today))
+                .toList();
+    }
+
+    /** They are announced ahead, as real ones are. The times are source times. */
+    public List<Input> splits(long effectiveNs, long sentNs) {
+        return split.stream()
+                .<Input>mapToObj(stock ->
+                        new Split("actions", stock + 1L, instruments.name(stock), NEW_SHARES, 1, effectiveNs, sentNs))
+                .toList();
+    }
+
+    /** All the rest, which is sent at once. */
+    public List<Input> changes() {
+        WorkloadAccounts accounts = workload.accounts();
+        Stream<Input> rates = IntStream.range(0, instruments.stocks.count()).mapToObj(this::changeOf);
+        Stream<Input> multipliers = IntStream.range(0, accounts.count())
+                .filter(account -> houseMultiplier(account) != Decimals.ONE)
+                .mapToObj(account -> new AccountChange(accounts.name(account), null, null, HOUSE_MULTIPLIER));
+        Stream<Input> symbols = renamed.stream()
+                .mapToObj(stock -> new SymbolChange(instruments.name(stock), instruments.name(stock) + ".NEW"));
+        Stream<Input> expiries = expiring.stream()
+                .mapToObj(option ->
+                        new Expiry(instruments.name(option), settlementCents(option) * WorkloadInstruments.CENT));
+        return Stream.of(rates, multipliers, symbols, expiries)
+                .flatMap(inputs -> inputs)
+                .toList();
+    }
+
+    /** How many shares or contracts one of the opening book's has become by this time. Its price is divided by that. */
+    public int splitFactor(int instrument, long timeNs) {
+        return timeNs >= eventNs && split.get(instruments.underlying(instrument)) ? NEW_SHARES : 1;
+    }
+
+    /** The same, once the day is over. */
+    int splitFactor(int instrument) {
+        return splitFactor(instrument, eventNs);
+    }
+
+    boolean expires(int instrument) {
+        return expiring.get(instrument);
+    }
+
+    long settlementCents(int option) {
+        return settlementsCents[option];
+    }
+
+    long houseMultiplier(int account) {
+        boolean changes =
+                changesTerms() && account % 4 == 1 && workload.probes().probeOf(account) < 0;
+        return changes ? HOUSE_MULTIPLIER : Decimals.ONE;
+    }
+
+    /** The instrument's terms once the day is over, under its first name. */
+    Instrument definition(int index) {
+        Instrument terms = instruments.definition(index);
+        if (changesTerms() && instruments.stocks.holds(index)) {
+            terms = changeOf(index).applyTo(terms, _ -> null);
+        }
+        int factor = splitFactor(index);
+        boolean isAlwaysLiquid = terms.liquidQuantity() == Instrument.ALWAYS_LIQUID;
+        return factor == 1
+                ? terms
+                : new Instrument(
+                        terms.instrument(),
+                        terms.kind(),
+                        terms.price() / factor,
+                        terms.exactMultiplier(),
+                        terms.underlying(),
+                        terms.strike() / factor,
+                        terms.expiry(),
+                        terms.contractMargin(),
+                        terms.rates(),
+                        isAlwaysLiquid ? Instrument.ALWAYS_LIQUID : terms.liquidQuantity() * factor,
+                        terms.currency(),
+                        terms.feed(),
+                        terms.deliverable(),
+                        terms.ownRisk());
+    }
+
+    private InstrumentChange changeOf(int stock) {
+        String name = instruments.name(stock);
+        Rates old = instruments.definition(stock).rates();
+        RiskTerms sector = new RiskTerms(null, "SECTOR" + stock % GROUPS, GROUP_OFFSET, null, null, null, null);
+        return InstrumentChange.ofRates(name, RatesChange.of(old.longRate() + RATE_RISE, old.shortRate() + RATE_RISE))
+                .then(InstrumentChange.ofRisk(name, sector));
+    }
+}
