@@ -275,6 +275,15 @@ class BookerTest {
         assertFlagged("ACME 20", "BETA -40");
     }
 
+    @ParameterizedTest
+    @CsvSource({"priced one two", "one two priced"})
+    void aSpreadWhoseFormsHaveDifferentOrdersIsNotDoubled(String forms) {
+        for (String form : forms.split(" ", -1)) {
+            book(inForm(form).replace("37=O", "37=" + form));
+        }
+        assertFlagged("ACME 10", "BETA -20");
+    }
+
     @Test
     void aSpreadWithNoOrderIsBookedOnce() {
         book(report("17=S|37=|442=3|" + LEGS), report("17=1|37=|442=2"));

@@ -13,21 +13,31 @@ final class SpreadOrder {
     private final Map<ExecutionId, Execution> summarised = new LinkedHashMap<>();
     private final Map<ExecutionId, ExecutionId> twins = new HashMap<>();
     boolean hasSummary;
+    boolean hasMarkedLeg;
 
     /** Adds a leg, and returns the same leg in the other form if that has come. A repeat gets the same answer. */
     Optional<ExecutionId> pair(Execution leg, boolean isInSummary) {
         (isInSummary ? summarised : reported).putIfAbsent(leg.id(), leg);
         for (Execution other : (isInSummary ? reported : summarised).values()) {
-            if (!twins.containsKey(leg.id())
-                    && !twins.containsKey(other.id())
-                    && other.instrument().equals(leg.instrument())
-                    && other.exactQuantity().equals(leg.exactQuantity())
-                    && other.price() == leg.price()) {
+            if (!twins.containsKey(leg.id()) && !twins.containsKey(other.id()) && areAlike(leg, other)) {
                 twins.put(leg.id(), other.id());
                 twins.put(other.id(), leg.id());
             }
         }
         return Optional.ofNullable(twins.get(leg.id()));
+    }
+
+    /** Whether it has come only in the form that this leg is not in, and with a leg of the same figures. */
+    boolean lacks(Execution leg, boolean isInSummary) {
+        return (isInSummary ? hasMarkedLeg && !hasSummary : reported.isEmpty())
+                && (isInSummary ? reported : summarised).values().stream().anyMatch(other -> areAlike(leg, other));
+    }
+
+    private static boolean areAlike(Execution one, Execution other) {
+        return one.account().equals(other.account())
+                && one.instrument().equals(other.instrument())
+                && one.exactQuantity().equals(other.exactQuantity())
+                && one.price() == other.price();
     }
 
     Optional<Execution> anyReported() {

@@ -25,6 +25,7 @@ final class Spreads {
     private static final Side FROM_REPORTS = Side.BUY;
     private static final Side FROM_SUMMARIES = Side.SELL;
     private static final int MOST_RECENT_FILLS = 50_000;
+    private static final int NEARBY_ORDERS = 100;
 
     private final Sightings sightings;
     private final SequencedMap<ExecutionId, SpreadOrder> recent = new LinkedHashMap<>();
@@ -52,6 +53,10 @@ final class Spreads {
         ExecutionId fromReports = fromReports(fill.id(), traded.order());
         return withOrder(fromReports, order -> {
             boolean books = !sightings.has(fromSummaries(fill.id(), traded.order()));
+            if (books && traded.isLeg() && !order.hasSummary && mayBeAnotherOrders(List.of(fill), false)) {
+                return leftInDoubt(List.of(fill));
+            }
+            order.hasMarkedLeg |= traded.isLeg();
             Step step = take(order, List.of(fill), false, books);
             return books && (traded.isLeg() || order.hasSummary) ? step.and(choose(fromReports, fill)) : step;
         });
@@ -69,6 +74,9 @@ final class Spreads {
                         return take(order, legs, true, false)
                                 .and(reported.map(leg -> choose(fromReports, leg))
                                         .orElse(List.of()));
+                    }
+                    if (!isChosen && mayBeAnotherOrders(legs, true)) {
+                        return leftInDoubt(legs);
                     }
                     if (!legs.isEmpty()) {
                         return take(order, legs, true, true).and(choose(fromSummaries, legs.getFirst()));
@@ -95,6 +103,19 @@ final class Spreads {
                                 order.getKey().execId(),
                                 leg.account(),
                                 FROM_SUMMARIES)));
+    }
+
+    /** Some venues give the legs other OrderIDs than their summary, and then nothing certain ties the two. */
+    private boolean mayBeAnotherOrders(List<Execution> legs, boolean isSummary) {
+        return recent.reversed().values().stream()
+                .limit(NEARBY_ORDERS)
+                .anyMatch(order -> legs.stream().anyMatch(leg -> order.lacks(leg, isSummary)));
+    }
+
+    private static Step leftInDoubt(List<Execution> legs) {
+        String cause = "a leg of its figures is booked under another " + Field.ORDER_ID + ", and may be the same";
+        return new Step(
+                List.of(), legs.stream().map(leg -> Step.unbooked(leg, cause)).toList(), cause);
     }
 
     private static Step take(SpreadOrder order, List<Execution> legs, boolean isSummary, boolean books) {
