@@ -148,8 +148,7 @@ class DayIT {
     private void trade() throws Exception {
         Messages fund = buying("FUND", "ACME");
         Messages oil = Messages.buying(FUTURES.fixVersion(), "OIL", "CL");
-        String frontMonth =
-                "167=FUT|200=" + tuesday.format(DateTimeFormatter.ofPattern("yyyyMM")) + "|" + tradeDateTag();
+        String frontMonth = "167=FUT|541=" + tuesday.format(DateTimeFormatter.BASIC_ISO_DATE) + "|" + tradeDateTag();
         report(fund.fill("S1", 2000, "147.10"));
         report(fund.fill("S2", 300, "146.90"));
         report(buying("BEAR", "THIN").onSide(SELL_SHORT).fill("S3", 1000, "8.05"));
