@@ -4,6 +4,7 @@ import org.shortfall.ledger.state.ListedInstrument;
 import org.shortfall.margin.Book;
 import org.shortfall.margin.Terms;
 import org.shortfall.model.Method;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.Version;
 
 /** The effects that take more than one call on a {@link Book}. */
@@ -25,7 +26,7 @@ public final class BookEffects {
 
     public static void activated(Book book, Version version) {
         book.activate(version);
-        if (version.has(Version.V2)) {
+        if (version.has(RuleChange.STRICT_OPENINGS)) {
             book.keepProvenance();
         }
     }

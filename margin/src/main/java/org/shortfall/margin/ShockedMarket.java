@@ -9,6 +9,7 @@ import org.shortfall.model.Decimals;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.Version;
 
 /**
@@ -29,7 +30,7 @@ public record ShockedMarket(Market real, long stockMove, Map<Integer, Long> mark
         if (moved == underlying.mark()) {
             return listing;
         }
-        long gain = version().has(Version.V2)
+        long gain = version().has(RuleChange.MODEL_VECTORS)
                 ? Anchor.of(real, instrument).gainAt(moved)
                 : VectorInterpolation.gain(listing, underlying, moved);
         return listing.withMark(Math.clamp(real.valuedAt(instrument) + gain, 0, Limits.MAX_PRICE));
@@ -42,7 +43,7 @@ public record ShockedMarket(Market real, long stockMove, Map<Integer, Long> mark
         Long given = marks.get(instrument);
         boolean moves = kind == Kind.STOCK
                 || kind == Kind.INDEX
-                || (kind == Kind.FUTURE && version().has(Version.V2));
+                || (kind == Kind.FUTURE && version().has(RuleChange.FUTURES_SCAN));
         if (given != null || !moves) {
             return given == null ? listing.mark() : given;
         }

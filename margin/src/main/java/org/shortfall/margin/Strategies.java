@@ -13,7 +13,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.margin.StrategyCharge.Portion;
 import org.shortfall.model.Kind;
-import org.shortfall.model.Version;
+import org.shortfall.model.RuleChange;
 
 /** Gathers those of one account's positions that {@link Reference} charges by the rules, pairs them and charges them. */
 final class Strategies {
@@ -28,7 +28,7 @@ final class Strategies {
 
     Strategies(Market market) {
         this.market = market;
-        pairs = market.version().has(Version.V2);
+        pairs = market.version().has(RuleChange.STRATEGIES);
         loanHorizon = Maintenance.loanHorizon(pairs ? market.today() : Market.NO_DATE);
     }
 

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Method;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.Scenarios;
 import org.shortfall.model.Version;
 
@@ -29,14 +30,14 @@ final class Stresses {
 
     private final Method method;
     private final Market market;
-    private final boolean isV2;
+    private final Version version;
     private final SortedMap<Key<Integer>, List<StressedLeg>> classes = new TreeMap<>();
     private final SortedMap<Key<Integer>, List<StressedLeg>> scans = new TreeMap<>();
 
     Stresses(Method method, Market market) {
         this.method = method;
         this.market = market;
-        isV2 = market.version().has(Version.V2);
+        version = market.version();
     }
 
     /** A long stock with no loan value gains nothing from a hedge, and so stays out of its class. */
@@ -58,13 +59,15 @@ final class Stresses {
         Terms terms = listing.terms();
         Terms head =
                 terms.kind().isOption() ? market.listing(terms.underlying()).terms() : terms;
-        if (isV2 && head.kind() == Kind.FUTURE) {
+        if (version.has(RuleChange.FUTURES_SCAN) && head.kind() == Kind.FUTURE) {
             add(scans, keyOf(instrument, terms), scanned(instrument, terms, head, quantity));
             return true;
         }
         boolean isInClass = terms.kind().isOption()
-                ? isV2 || !listing.scenarios().isEmpty()
-                : terms.kind() == Kind.STOCK && !(isV2 && hasNoLoanValue(terms, quantity.signum() > 0));
+                ? version.has(RuleChange.MODEL_VECTORS) || !listing.scenarios().isEmpty()
+                : terms.kind() == Kind.STOCK
+                        && !(version.has(RuleChange.CLASSES_AND_GROUPS)
+                                && hasNoLoanValue(terms, quantity.signum() > 0));
         if (method != Method.PORTFOLIO || !isInClass) {
             return false;
         }
@@ -87,13 +90,14 @@ final class Stresses {
         Terms terms = listing.terms();
         BigDecimal units = Rules.units(terms, quantity);
         IntStream points = IntStream.range(0, Scenarios.POINTS)
-                .map(point -> isV2 ? ClassCharge.ownPoint(head.rates(), point) : point);
+                .map(point ->
+                        version.has(RuleChange.CLASSES_AND_GROUPS) ? ClassCharge.ownPoint(head.rates(), point) : point);
         if (!terms.kind().isOption()) {
             List<Long> gains = points.mapToObj(point -> Rules.stockGain(terms.rates(), listing.mark(), point))
                     .toList();
             return new StressedLeg(instrument, quantity, units, gains, ZERO, null);
         }
-        RiskVector vector = isV2 ? market.vector(instrument) : null;
+        RiskVector vector = version.has(RuleChange.MODEL_VECTORS) ? market.vector(instrument) : null;
         List<Long> own = vector == null ? listing.scenarios() : vector.gains();
         BigDecimal minimum = Rules.times(units.abs(), Rules.classMinimum(units.signum() < 0, listing.mark()));
         return new StressedLeg(
@@ -101,7 +105,9 @@ final class Stresses {
     }
 
     private Key<Integer> keyOf(int instrument, Terms terms) {
-        return new Key<>(isV2 ? market.classOf(instrument) : terms.head(instrument), terms.currency());
+        return new Key<>(
+                version.has(RuleChange.CLASSES_AND_GROUPS) ? market.classOf(instrument) : terms.head(instrument),
+                terms.currency());
     }
 
     private static <K, V> void add(Map<K, List<V>> lists, K key, V value) {
@@ -141,7 +147,7 @@ final class Stresses {
     }
 
     private @Nullable Membership groupOf(Key<Integer> riskClass) {
-        return isV2 ? market.groupOf(riskClass.name) : null;
+        return version.has(RuleChange.CLASSES_AND_GROUPS) ? market.groupOf(riskClass.name) : null;
     }
 
     private ClassCharge classCharge(Key<Integer> key) {

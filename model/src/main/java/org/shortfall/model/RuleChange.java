@@ -51,7 +51,28 @@ public enum RuleChange {
 
     // Replication and shards.
 
-    // The journal itself.
+    // Version 2, in the same order.
+    FORGOTTEN_INSTRUMENTS(V2, "A settled option or future is forgotten in time, and its id is used again."),
+    REUSED_FEEDS(V2, "A feed that no instrument names gives its place to a new one."),
+    DOUBTS(V2, "Accounts and instruments can be in doubt. Before, only suspense made an answer incomplete."),
+    KEPT_ORIGINALS(V2, "The shard keeps what each fill said, to compare repeats and busts with."),
+    TAKEN_NUMBERS_CONFLICT(V2, "An input conflicts if its number is known to belong to another."),
+    AMENDMENTS_WAIT(V2, "A bust or correction whose trade can no longer arrive waits for an operator."),
+    STRICT_OPENINGS(V2, "A repeated opening is compared with the first, and a future's states its carried price."),
+    DATED_POSTINGS(V2, "The shard keeps recent postings with their times, to compare a statement at its cut-off."),
+    CHECKED_PRICES(V2, "A mark can be suspect or unmentioned by its feed, and a currency can't be priced at zero."),
+    OPTION_FLOOR(V2, "An option's value is never far below the amount by which it is in the money."),
+    CHECKED_SETTLEMENTS(V2, "Anything but a currency can be settled, unless it is early or its price is implausible."),
+    FIRM_WIDE_SPLITS(V2, "One shard decides on a split for all, and one that comes too late is doubted, not refused."),
+    SPLITS_AS_CLEARED(V2, "A split that is not whole changes what an option delivers, not its strike and multiplier."),
+    NO_OPTIONS_ON_OPTIONS(V2, "An option can't be the underlying of another."),
+    STRATEGIES(V2, "Method rules pairs options into strategies, and a long-dated option has loan value."),
+    RISK_TERMS(V2, "Default rates follow an instrument's kind and leverage, and its risk terms count."),
+    CLASSES_AND_GROUPS(V2, "Method portfolio nets named classes and groups, without stock that has no loan value."),
+    MODEL_VECTORS(V2, "The model gives each option a vector, and a supplied one stands only for a while."),
+    FUTURES_SCAN(V2, "Futures and their options are charged by a scan, and move in a supposed shock."),
+    FORKS(V2, "A shard can fork."),
+    DATED_ENTRIES(V2, "A position is dated by its entry, and no longer by the last epoch."),
     STORED_VERSION(V2, "A snapshot says which version is in effect.");
 
     private final Version since;

@@ -26,16 +26,6 @@ public record StoredReason(Reason.Cause cause, String instrument, String feed, P
         return new StoredReason(cause, "", "", Phrase.NONE, Phrase.NONE);
     }
 
-    /** Keeps the reason's words as they are. */
-    public static StoredReason verbatim(Reason reason) {
-        return new StoredReason(
-                reason.cause(),
-                reason.instrument(),
-                reason.feed(),
-                Phrase.value(reason.input()),
-                Phrase.value(reason.detail()));
-    }
-
     public StoredReason withInstrument(String name) {
         return new StoredReason(cause, name, feed, input, detail);
     }

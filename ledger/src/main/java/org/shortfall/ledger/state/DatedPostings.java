@@ -17,7 +17,7 @@ import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.model.Decimals;
-import org.shortfall.model.Version;
+import org.shortfall.model.RuleChange;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
 
@@ -79,7 +79,7 @@ public final class DatedPostings implements Section {
 
     DatedPostings(Sections state) {
         this.state = state;
-        state.versions.onActivation(Version.V2, () -> forgottenUntilNs = state.calendar.nowNs());
+        state.versions.onActivation(RuleChange.DATED_POSTINGS, () -> forgottenUntilNs = state.calendar.nowNs());
     }
 
     long presentNs() {
@@ -97,7 +97,7 @@ public final class DatedPostings implements Section {
         if (follower != null) {
             follower.accept(posting);
         }
-        if (state.versions.has(Version.V2)) {
+        if (state.versions.has(RuleChange.DATED_POSTINGS)) {
             latest.add(posting);
         }
         if (latest.size() > KEPT) {
@@ -109,7 +109,7 @@ public final class DatedPostings implements Section {
     }
 
     void settled(int instrument) {
-        if (state.versions.has(Version.V2)) {
+        if (state.versions.has(RuleChange.DATED_POSTINGS)) {
             settledNs.put(instrument, presentNs());
         }
     }
@@ -134,7 +134,7 @@ public final class DatedPostings implements Section {
     /** Hands over all that is after the cut-off, on any thread and later. Null if some of that is no longer kept. */
     @Nullable
     public Consumer<Consumer<Posting>> after(long cutOffNs) {
-        long forgottenNs = state.versions.has(Version.V2) ? forgottenUntilNs : state.calendar.nowNs();
+        long forgottenNs = state.versions.has(RuleChange.DATED_POSTINGS) ? forgottenUntilNs : state.calendar.nowNs();
         if (Math.max(forgottenNs, state.recentFills.forgottenUntilNs()) > cutOffNs) {
             return null;
         }

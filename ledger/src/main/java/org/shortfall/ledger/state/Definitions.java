@@ -139,8 +139,8 @@ final class Definitions {
     }
 
     Verdict scenarios(Scenarios sent) {
-        boolean isV2 = state.versions.has(Version.V2);
-        if (sent.underlyingPrice() != null && !isV2) {
+        boolean isModelled = state.versions.has(RuleChange.MODEL_VECTORS);
+        if (sent.underlyingPrice() != null && !isModelled) {
             return Verdict.refused(
                     "underlying_price needs version 2, which takes effect once all three nodes of the shard have it");
         }
@@ -156,7 +156,7 @@ final class Definitions {
         }
         if (old != null
                 && old.scenarios().equals(scenarios.gains())
-                && (!isV2 || state.repricing.supplied.isRepeat(id, scenarios.underlyingPrice()))) {
+                && (!isModelled || state.repricing.supplied.isRepeat(id, scenarios.underlyingPrice()))) {
             return Verdict.DUPLICATE;
         }
         suspense.supersede(scenarios);
@@ -187,7 +187,10 @@ final class Definitions {
         if (forgotten != null) {
             return forgotten;
         }
-        if (isFx && given.price() == 0 && state.versions.has(Version.V2) && (old == null || old.openingPrice() != 0)) {
+        if (isFx
+                && given.price() == 0
+                && state.versions.has(RuleChange.CHECKED_PRICES)
+                && (old == null || old.openingPrice() != 0)) {
             return PriceDoubts.worthlessCurrency(name);
         }
         if (given.kind().isOption() && names.id(name) == names.id(Objects.requireNonNull(given.underlying()))) {
@@ -199,7 +202,7 @@ final class Definitions {
         if (given.kind().isOption()
                 && old != null
                 && !old.terms().kind().isOption()
-                && state.versions.has(Version.V2)
+                && state.versions.has(RuleChange.NO_OPTIONS_ON_OPTIONS)
                 && !instruments.optionsOn(names.id(name)).isEmpty()) {
             return Verdict.refused(name + " has options on it, so it can't become an option");
         }
@@ -220,7 +223,9 @@ final class Definitions {
      * suspense, since those may name any feed.
      */
     private int idleFeed() {
-        return state.versions.has(Version.V2) && !suspense.holdsTerms() ? instruments.firstUnusedFeed() : Names.UNKNOWN;
+        return state.versions.has(RuleChange.REUSED_FEEDS) && !suspense.holdsTerms()
+                ? instruments.firstUnusedFeed()
+                : Names.UNKNOWN;
     }
 
     private void admitFeed(String feed) {
@@ -242,7 +247,7 @@ final class Definitions {
     }
 
     private boolean isBarredAsUnderlying(int id) {
-        return state.versions.has(Version.V2)
+        return state.versions.has(RuleChange.NO_OPTIONS_ON_OPTIONS)
                 && instruments.isListed(id)
                 && instruments.get(id).terms().kind().isOption();
     }

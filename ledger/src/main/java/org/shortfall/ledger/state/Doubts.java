@@ -14,7 +14,6 @@ import org.shortfall.margin.Book;
 import org.shortfall.model.Reason;
 import org.shortfall.model.ReportId;
 import org.shortfall.model.RuleChange;
-import org.shortfall.model.Version;
 
 /**
  * The one way for the journal to flag answers. A doubt is on an account or on an instrument, and is replicated state that
@@ -59,23 +58,6 @@ public final class Doubts {
     /** Ends the account's doubts with this cause and input, and says whether there were any. */
     boolean end(int account, Reason.Cause cause, Phrase input) {
         return changedIf(onAccounts.end(account, cause, input), account);
-    }
-
-    // The next four keep a reason's words in the state hash. Pass a StoredReason or a Phrase instead.
-    boolean raise(int account, Reason reason) {
-        return raise(account, StoredReason.verbatim(reason));
-    }
-
-    boolean raiseUntilBooked(int account, Reason reason, ReportId report) {
-        return raiseUntilBooked(account, StoredReason.verbatim(reason), report);
-    }
-
-    boolean end(int account, Reason.Cause cause, String input) {
-        return end(account, cause, Phrase.value(input));
-    }
-
-    void raiseOnInstrument(int instrument, Reason reason) {
-        raiseOnInstrument(instrument, StoredReason.verbatim(reason));
     }
 
     void endAllOf(int account) {
@@ -149,7 +131,7 @@ public final class Doubts {
 
     /** Whether doubts are recorded. Under version 1, only suspense could make an answer incomplete. */
     boolean isInForce() {
-        return state.versions.has(Version.V2);
+        return state.versions.has(RuleChange.DOUBTS);
     }
 
     private boolean changedIf(boolean changed, int account) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.model.Instrument;
-import org.shortfall.model.Version;
+import org.shortfall.model.RuleChange;
 import org.shortfall.protocol.ByteReader;
 
 /**
@@ -73,7 +73,7 @@ public final class ExpiredInstruments implements Section {
         this.state = state;
         names = state.names.instruments();
         forgetting = new Forgetting(state, effects);
-        state.versions.onActivation(Version.V2, this::takeEarlierSettlements);
+        state.versions.onActivation(RuleChange.FORGOTTEN_INSTRUMENTS, this::takeEarlierSettlements);
     }
 
     /** No statement from before this time can be worked out, as it may hold what has been forgotten. Safe on any thread. */
@@ -83,7 +83,8 @@ public final class ExpiredInstruments implements Section {
 
     void settled(int id) {
         Definition definition = state.instruments.get(id);
-        if (!state.versions.has(Version.V2) || !definition.terms().kind().expires()) {
+        if (!state.versions.has(RuleChange.FORGOTTEN_INSTRUMENTS)
+                || !definition.terms().kind().expires()) {
             return;
         }
         LocalDate expiry = definition.expiry();

@@ -30,7 +30,6 @@ import org.shortfall.model.Rates;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Validator;
-import org.shortfall.model.Version;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.Marks;
 
@@ -78,8 +77,8 @@ public final class InstrumentTable implements Section {
         this.names = names;
         this.feeds = feeds;
         this.effects = effects;
-        versions.onActivation(Version.V2, () -> forEachListed(this::reviseTerms));
-        versions.onActivation(RuleChange.FUNDS_MOVE_WITH_THEIR_CLASS.since(), () -> forEachListed(this::reviseFunds));
+        versions.onActivation(RuleChange.RISK_TERMS, () -> forEachListed(this::reviseTerms));
+        versions.onActivation(RuleChange.FUNDS_MOVE_WITH_THEIR_CLASS, () -> forEachListed(this::reviseFunds));
     }
 
     private void reviseFunds(int riskClass) {
@@ -242,7 +241,7 @@ public final class InstrumentTable implements Section {
         }
         effects.listed(presentMarket().entry(id), definition.terms());
         restoreStandIn(id);
-        if (versions.has(Version.V2)) {
+        if (versions.has(RuleChange.MODEL_VECTORS)) {
             anchors.outdated.add(id);
         }
         reviseFunds(id);
@@ -269,7 +268,7 @@ public final class InstrumentTable implements Section {
 
     /** From version 2 the books hear only of the vectors that stand, from {@link Repricing}. */
     private void announceScenarios(int id) {
-        if (!versions.has(Version.V2)) {
+        if (!versions.has(RuleChange.MODEL_VECTORS)) {
             effects.scenarios(id, get(id).scenarios());
         }
     }

@@ -5,7 +5,7 @@ import java.math.BigInteger;
 import java.util.Objects;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Outcome;
-import org.shortfall.model.Version;
+import org.shortfall.model.RuleChange;
 
 /** The cash that each account was opened with, to tell the same file from a later day's. */
 final class OpeningCash {
@@ -20,7 +20,7 @@ final class OpeningCash {
     }
 
     void opened(int account, BigDecimal cash) {
-        if (state.versions.has(Version.V2)) {
+        if (state.versions.has(RuleChange.STRICT_OPENINGS)) {
             amounts.put(account, cash);
             state.newAccounts.defined(account, cash);
         }
@@ -34,7 +34,7 @@ final class OpeningCash {
      * opened then, the first amount given under version 2 is taken to be it.
      */
     boolean agrees(int account, BigDecimal cash) {
-        if (state.versions.has(Version.V2) && amounts.get(account) == null) {
+        if (state.versions.has(RuleChange.STRICT_OPENINGS) && amounts.get(account) == null) {
             amounts.put(account, cash);
         }
         return Objects.requireNonNullElse(amounts.get(account), cash).compareTo(cash) == 0;

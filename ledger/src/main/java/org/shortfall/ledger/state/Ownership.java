@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
-import org.shortfall.model.Version;
+import org.shortfall.model.RuleChange;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
@@ -92,7 +92,7 @@ public final class Ownership implements Section {
     }
 
     void begin(Fork fork) {
-        if (state.versions.has(Version.V2) && fork.version() == version + 1 && fork.parent() == shard) {
+        if (state.versions.has(RuleChange.FORKS) && fork.version() == version + 1 && fork.parent() == shard) {
             take(fork, true);
         }
     }

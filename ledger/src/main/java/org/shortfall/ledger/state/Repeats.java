@@ -17,7 +17,6 @@ import org.shortfall.model.Reason;
 import org.shortfall.model.ReportId;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Trade;
-import org.shortfall.model.Version;
 
 /** The verdicts on inputs whose identity is taken, and on amendments whose original is not at hand. */
 public final class Repeats {
@@ -37,7 +36,8 @@ public final class Repeats {
             case NEW -> throw new IllegalArgumentException(id + " is no repeat");
             case SAME -> Verdict.DUPLICATE;
             case DIFFERENT -> conflict(id, input);
-            case ELSEWHERE -> state.versions.has(Version.V2) ? conflict(id, input) : Verdict.DUPLICATE;
+            case ELSEWHERE ->
+                state.versions.has(RuleChange.TAKEN_NUMBERS_CONFLICT) ? conflict(id, input) : Verdict.DUPLICATE;
             case INDEXED -> new Verdict(Outcome.DUPLICATE, NOT_COMPARED, question(id, fingerprint, input));
             case UNKNOWN -> unchecked(id, input);
             case CLOSED -> Verdict.closed(id.source());
@@ -46,9 +46,7 @@ public final class Repeats {
 
     /** The input may be a real trade under a reused identity, so its account is in doubt until an operator has looked. */
     Verdict conflict(ReportId id, Input.ForAccount input) {
-        if (state.versions.has(Version.V2)) {
-            state.doubts.raise(accountOf(input), reason(Reason.Cause.CONFLICT, id, input));
-        }
+        state.doubts.raise(accountOf(input), reason(Reason.Cause.CONFLICT, id, input));
         return Verdict.CONFLICT;
     }
 

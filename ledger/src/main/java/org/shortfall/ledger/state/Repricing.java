@@ -15,7 +15,7 @@ import org.shortfall.margin.Anchor;
 import org.shortfall.margin.RiskVector;
 import org.shortfall.margin.Terms;
 import org.shortfall.model.Reason;
-import org.shortfall.model.Version;
+import org.shortfall.model.RuleChange;
 import org.shortfall.protocol.ByteReader;
 
 /**
@@ -50,7 +50,7 @@ final class Repricing implements Section {
         outdated = anchors.outdated;
         supplied = new SuppliedVectors(instruments, state.calendar);
         state.progress.betweenInputs(this::refresh);
-        state.versions.onActivation(Version.V2, this::begin);
+        state.versions.onActivation(RuleChange.MODEL_VECTORS, this::begin);
     }
 
     /**
@@ -70,7 +70,7 @@ final class Repricing implements Section {
 
     /** The instrument has just been given a vector, which is for this price or else for its underlying's present mark. */
     void supplied(int id, @Nullable Long underlyingPrice) {
-        if (state.versions.has(Version.V2) && instruments.isOption(id)) {
+        if (state.versions.has(RuleChange.MODEL_VECTORS) && instruments.isOption(id)) {
             supplied.start(id, underlyingPrice, state.calendar.bodyNs());
             outdated.add(id);
         }
@@ -79,7 +79,7 @@ final class Repricing implements Section {
     /** Follows an epoch's marks. The journal's time and date were these until then. */
     void afterEpoch(long beforeNs, int dayBefore) {
         anchors.review(beforeNs, state.calendar.nowNs(), instruments::mark);
-        if (instruments.today() != dayBefore && state.versions.has(Version.V2)) {
+        if (instruments.today() != dayBefore && state.versions.has(RuleChange.MODEL_VECTORS)) {
             instruments.forEachListed(id -> {
                 Terms terms = instruments.get(id).terms();
                 if (terms.kind().isOption()

@@ -9,8 +9,8 @@ import java.util.function.UnaryOperator;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.model.FirmOrder;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.Split;
-import org.shortfall.model.Version;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
 import org.shortfall.protocol.Smile;
@@ -31,7 +31,8 @@ final class SplitAgreement implements Section {
 
     SplitAgreement(SplitCalendar calendar, Versions versions) {
         this.calendar = calendar;
-        versions.onActivation(Version.V2, () -> told = calendar.inEffect().size());
+        versions.onActivation(
+                RuleChange.FIRM_WIDE_SPLITS, () -> told = calendar.inEffect().size());
     }
 
     /** The splits that have taken effect since this was last called. */

@@ -70,7 +70,7 @@ final class Versions implements Section {
 
     private void set(Version version) {
         active = version;
-        if (version.has(Version.V2)) {
+        if (version.has(RuleChange.DATED_ENTRIES)) {
             progress.dateByEntries();
         }
         effects.activated(version);
