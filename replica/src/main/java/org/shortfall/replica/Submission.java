@@ -1,10 +1,13 @@
 package org.shortfall.replica;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.protocol.Body;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
 import org.shortfall.protocol.InputBatch;
+import org.shortfall.protocol.Postings;
 
 /**
  * A batch on its way to the leader's queue. Only the batch is journaled.
@@ -31,6 +34,21 @@ record Submission(InputBatch batch, long connection, Priority priority) {
         if (batches.size() != 1) {
             throw new InvalidInputException("a submission holds " + batches.size() + " batches");
         }
+        requireReadable(batches.getFirst().body());
         return new Submission(batches.getFirst(), connection, priority);
+    }
+
+    /**
+     * A journaled body in an unknown format stops every replica, as it may be a later release's. Plain fills, which are most
+     * of the traffic, hold no format but their code.
+     */
+    private static void requireReadable(ByteBuffer body) {
+        if (!body.hasRemaining() || (body.get(0) & ~Body.FRACTIONAL) != Body.FILLS) {
+            try {
+                Body.decode(body.array(), body.arrayOffset(), body.remaining(), new Postings(Postings.Type.FILLS, 0));
+            } catch (RuntimeException e) {
+                throw new InvalidInputException("a forwarded batch can't be read: " + e.getMessage());
+            }
+        }
     }
 }
