@@ -169,7 +169,8 @@ final class FuzzInputs {
                     addTerms(row);
                 }
             }
-            case SCENARIOS, EXERCISES, ASSIGNMENTS -> row.put("instrument", values.any(FuzzValues.OPTIONS));
+            case SCENARIOS, ADJUSTMENTS, EXERCISES, ASSIGNMENTS ->
+                row.put("instrument", values.any(FuzzValues.OPTIONS));
             case SPLITS, DIVIDENDS -> row.put("instrument", values.any(FuzzValues.STOCKS));
             case FILLS -> row.putIfAbsent("time", values.of("time"));
             case BUSTS, CORRECTIONS -> {

@@ -53,6 +53,7 @@ record InputEndpoints(
                 openings("/v1/positions", RowKind.POSITIONS),
                 rows("/v1/instruments", Role.ADMIN, RowKind.INSTRUMENTS),
                 rows("/v1/splits", Role.ADMIN, RowKind.SPLITS),
+                rows("/v1/adjustments", Role.ADMIN, RowKind.ADJUSTMENTS),
                 rows("/v1/symbol-changes", Role.ADMIN, RowKind.SYMBOL_CHANGES),
                 rows("/v1/aliases", Role.ADMIN, RowKind.ALIASES),
                 rows("/v1/dividends", Role.ADMIN, RowKind.DIVIDENDS),

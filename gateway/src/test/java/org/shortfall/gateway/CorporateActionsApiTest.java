@@ -44,7 +44,9 @@ class CorporateActionsApiTest {
         assertThat(get("/v1/instruments").findValuesAsText("instrument"))
                 .contains("META")
                 .doesNotContain("FB");
-        assertThat(get("/v1/actions").get("aliases").findValuesAsText("alias")).containsExactly("FB", "FB");
+        assertThat(get("/v1/actions").get("aliases").findValuesAsText("alias"))
+                .filteredOn(alias -> !alias.startsWith("ODD"))
+                .containsExactly("FB", "FB");
         assertThat(breaks(Instant.now(), account, "FB", "100", "0")).isEmpty();
         assertThat(breaks(Instant.now(), account, "META", "100", "0")).isEmpty();
     }
@@ -102,6 +104,61 @@ class CorporateActionsApiTest {
 
         awaitEquity(account, "9400.00");
         assertThat(get("/v1/accounts/" + account).get("requirement").asText()).isEqualTo("0.00");
+    }
+
+    @Test
+    void aSplitRenamesAnOptionForFeedsFillsAndStatements() throws Exception {
+        String account = holder("TWO", "manual");
+        String high = "TWO   990320C00200000";
+        String low = "TWO   990320C00100000";
+        String call = "{'instrument':'%s','kind':'call','price':'%s','underlying':'TWO','strike':'%s','feed':'chain'}";
+        post("instruments", call.formatted(high, "2", "200") + "," + call.formatted(low, "20", "100"));
+        post("positions", "{'account':'%s','instrument':'%s','quantity':1}".formatted(account, high));
+        Instant before = Instant.now();
+
+        post("splits", "{'source':'split','sequence':1,'instrument':'TWO','new_shares':2,'old_shares':1}");
+        publish("chain", 1, low, "3");
+        awaitEquity(account, "10600.00");
+
+        assertThat(breaks(before, account, high, "1", "0").findValuesAsText("instrument"))
+                .containsExactly("TWO");
+        assertThat(breaks(Instant.now(), account, low, "2", "0").findValuesAsText("instrument"))
+                .containsExactly("TWO");
+        assertThat(get("/v1/instruments").findValuesAsText("instrument"))
+                .contains(low)
+                .doesNotContain(high);
+
+        post("instruments", call.formatted(high, "0.1", "200"));
+        post(
+                "fills",
+                "{'source':'split','sequence':2,'account':'%s','instrument':'%s','quantity':1,'price':'0.1'}"
+                        .formatted(account, high));
+        publish("chain", 2, high, "0.2");
+        awaitEquity(account, "10610.00");
+    }
+
+    @Test
+    void anAdjustmentThatIsSentAheadTakesEffectOnAQuietShard() throws Exception {
+        String account = holder("ODD", "manual");
+        post(
+                "instruments",
+                "{'instrument':'ODD-C','kind':'call','price':'15','underlying':'ODD','strike':'120','feed':'manual'}");
+        post("positions", "{'account':'%s','instrument':'ODD-C','quantity':1}".formatted(account));
+        post("splits", "{'source':'odd','sequence':1,'instrument':'ODD','new_shares':3,'old_shares':2}");
+        assertThat(get("/v1/accounts/" + account).findValuesAsText("reason")).contains("unadjusted_option");
+
+        post(
+                "adjustments",
+                "{'instrument':'ODD-C','new_symbol':'ODD1-C','strike':'80','multiplier':150,'effective':'%s'}"
+                        .formatted(Instant.now().plusMillis(700)));
+        HttpCluster.await(
+                () -> !get("/v1/accounts/" + account).findValuesAsText("reason").contains("unadjusted_option"));
+
+        post(
+                "fills",
+                "{'source':'odd','sequence':2,'account':'%s','instrument':'ODD1-C','quantity':-1,'price':'11'}"
+                        .formatted(account));
+        awaitEquity(account, "11650.00");
     }
 
     /** An account of shard 2 that holds 100 shares at 100. */

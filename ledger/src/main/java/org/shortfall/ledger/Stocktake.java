@@ -185,9 +185,15 @@ public final class Stocktake {
         return stated != null ? stated : market.entry(lot.instrument()).terms().price();
     }
 
+    /** Empty for an option whose symbol was still another's then. */
+    private String nameAtCutOff(int id) {
+        String name = names.instruments().nameAt(id, cutOffNs);
+        return names.instruments().survivor(names.instruments().idAt(name, cutOffNs)) == id ? name : "";
+    }
+
     private Article article(int id, LaterPostings later) {
         // No statement can name an id that is only another's alias, or was merged into another.
-        String name = names.instruments().survives(id) ? names.instruments().name(id) : "";
+        String name = names.instruments().survives(id) ? nameAtCutOff(id) : "";
         if (!market.isListed(id)) {
             return new Article(name, Use.UNDEFINED, null);
         }

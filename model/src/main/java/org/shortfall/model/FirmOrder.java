@@ -18,6 +18,7 @@ public final class FirmOrder {
     public static Optional<String> instrumentOf(Input input) {
         return switch (input) {
             case Split split -> Optional.of(split.instrument());
+            case OptionAdjustment adjustment -> Optional.of(adjustment.instrument());
             case Expiry expiry -> Optional.of(expiry.instrument());
             case PriceConfirmation confirmation -> Optional.of(confirmation.instrument());
             case Dividend dividend -> Optional.of(dividend.instrument());

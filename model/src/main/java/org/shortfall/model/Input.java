@@ -32,6 +32,7 @@ public sealed interface Input {
                     Instrument,
                     InstrumentChange,
                     IssueToken,
+                    OptionAdjustment,
                     PriceConfirmation,
                     PriceOverride,
                     PriceRelease,

@@ -31,6 +31,7 @@ public enum InputKind {
     ISSUE_TOKEN("IssueToken", IssueToken.class, V1, Role.ADMIN),
     LOAD_NOTICE("LoadNotice", LoadNotice.class, V2, Role.ADMIN),
     OPENING_POSITION("OpeningPosition", OpeningPosition.class, V1, Role.ADMIN),
+    OPTION_ADJUSTMENT("option-adjustment", OptionAdjustment.class, Version.V3, Role.ADMIN),
     PRICE_CONFIRMATION("price-confirmation", PriceConfirmation.class, Version.V2, Role.ADMIN),
     PRICE_OVERRIDE("PriceOverride", PriceOverride.class, V1, Role.ADMIN),
     PRICE_RELEASE("PriceRelease", PriceRelease.class, V1, Role.ADMIN),
@@ -83,6 +84,7 @@ public enum InputKind {
             case IssueToken _ -> ISSUE_TOKEN;
             case LoadNotice _ -> LOAD_NOTICE;
             case OpeningPosition _ -> OPENING_POSITION;
+            case OptionAdjustment _ -> OPTION_ADJUSTMENT;
             case PriceConfirmation _ -> PRICE_CONFIRMATION;
             case PriceOverride _ -> PRICE_OVERRIDE;
             case PriceRelease _ -> PRICE_RELEASE;

@@ -20,6 +20,7 @@ public final class InstrumentsNamed {
             case InstrumentChange terms -> of(terms.instrument(), terms.underlying(), foreign(terms.currency()));
             case Scenarios scenarios -> of(scenarios.instrument());
             case SymbolChange change -> of(change.newSymbol());
+            case OptionAdjustment adjustment -> of(adjustment.newSymbol());
             case Alias alias -> of(alias.alias());
             default -> Stream.of();
         };

@@ -74,7 +74,9 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
         UNDATED_OPENING(
                 Flag.INCOMPLETE,
                 true,
-                "the opening had no cut-off, so an input from before its load may count twice: reconcile the account");
+                "the opening had no cut-off, so an input from before its load may count twice: reconcile the account"),
+        UNADJUSTED_OPTION(
+                Flag.INCOMPLETE, false, "a corporate action may have changed the option's terms: adjust or confirm it");
 
         private final Flag flag;
         private final boolean dismissible;

@@ -77,6 +77,8 @@ public final class Validator {
             case Split split -> name("source", split.source());
             case Dividend dividend -> name("source", dividend.source());
             case SymbolChange change -> name("new_symbol", change.newSymbol());
+            case OptionAdjustment adjustment ->
+                name("new_symbol", Objects.requireNonNullElse(adjustment.newSymbol(), ""));
             case Alias alias -> name("alias", alias.alias());
             case Delivery delivery -> {
                 name("source", delivery.source());
@@ -110,6 +112,10 @@ public final class Validator {
 
     public static void delivery(String name, Kind kind) {
         require(kind.isOption(), name + " is not an option, so it can't be exercised or assigned");
+    }
+
+    public static void adjustment(String name, Kind kind) {
+        require(kind.isOption(), name + " is not an option, so it can't be adjusted");
     }
 
     public static void dividend(String name, Kind kind) {

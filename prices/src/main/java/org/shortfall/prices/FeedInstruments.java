@@ -69,6 +69,10 @@ final class FeedInstruments {
 
     void alias(int spelling, String name, int id) {
         aliases.put(name, id);
+        if (!isDefined(id)) {
+            // The name has been freed, so its next definition is a new instrument's.
+            ids.removeKey(name);
+        }
         int known = meanings.length;
         if (spelling >= known) {
             meanings = Arrays.copyOf(meanings, 2 * spelling + 1);

@@ -1,6 +1,7 @@
 package org.shortfall.protocol;
 
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.shortfall.model.FirmOrder;
 import org.shortfall.model.Input;
 import org.shortfall.model.InvalidInputException;
@@ -23,6 +24,11 @@ public record Carried(int origin, long number, long after, Version version, List
         if (!inputs.stream().allMatch(FirmOrder::isCarried)) {
             throw new InvalidInputException("only firm-wide inputs are carried between shards");
         }
+    }
+
+    /** When its origin accepted it, or very little later. */
+    public long acceptedNs() {
+        return TimeUnit.MICROSECONDS.toNanos(number);
     }
 
     /** The same, as the oldest of its origin's outbox. A shard that has lost an earlier one can never get that again. */

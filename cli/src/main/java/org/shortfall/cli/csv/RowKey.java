@@ -16,6 +16,7 @@ import org.shortfall.model.GapDismissal;
 import org.shortfall.model.Input;
 import org.shortfall.model.InstrumentChange;
 import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.OptionAdjustment;
 import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.PriceOverride;
 import org.shortfall.model.PriceRelease;
@@ -49,6 +50,8 @@ record RowKey(String columns, String first, String second, String third, long nu
             case Split row -> numbered(row.source(), row.sequence());
             case Dividend row -> numbered(row.source(), row.sequence());
             case Delivery row -> numbered(row.source(), row.sequence());
+            case OptionAdjustment row ->
+                new RowKey("instrument and effective", row.instrument(), "", "", row.effectiveNs());
             case SymbolChange row -> new RowKey("instrument", row.instrument(), "", "", 0);
             case Alias row -> new RowKey("alias", row.alias(), "", "", 0);
             case Expiry row -> new RowKey("instrument", row.instrument(), "", "", 0);
@@ -84,6 +87,8 @@ record RowKey(String columns, String first, String second, String third, long nu
                 new ExecutionCorrection(c.id(), c.refExecId(), c.instrument(), c.exactSize(), c.price(), 0);
             case Delivery d ->
                 new Delivery(d.source(), d.sequence(), d.account(), d.book(), d.option(), d.contracts(), 0);
+            case OptionAdjustment a ->
+                new OptionAdjustment(a.instrument(), a.newSymbol(), a.strike(), a.multiplier(), a.deliverable(), 0, 1);
             case CashMovement c -> new CashMovement(c.source(), c.sequence(), c.account(), c.amount(), c.currency());
             default -> input;
         };

@@ -323,6 +323,23 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
         "422": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/adjustments:
+    post:
+      operationId: adjustOptions
+      summary: "State options' new terms after a corporate action (role admin)"
+      parameters:
+        - $ref: "#/components/parameters/after"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/OptionAdjustment"}}
+      responses:
+        "200":
+          description: Every row is durable at two sites
+          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "422": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/symbol-changes:
     post:
       operationId: changeSymbols
@@ -972,6 +989,18 @@ components:
         instrument: {$ref: "#/components/schemas/Name"}
         new_shares: {type: integer, format: int64}
         old_shares: {type: integer, format: int64}
+        effective: {type: string, format: date-time}
+    OptionAdjustment:
+      type: object
+      additionalProperties: false
+      description: A term that is left out is kept
+      required: [instrument]
+      properties:
+        instrument: {$ref: "#/components/schemas/Name"}
+        new_symbol: {$ref: "#/components/schemas/Name"}
+        strike: {$ref: "#/components/schemas/Decimal"}
+        multiplier: {$ref: "#/components/schemas/Decimal"}
+        deliverable: {$ref: "#/components/schemas/Decimal"}
         effective: {type: string, format: date-time}
     SymbolChange:
       type: object

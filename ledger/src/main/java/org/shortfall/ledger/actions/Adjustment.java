@@ -23,6 +23,15 @@ public record Adjustment(
         return new Adjustment(splits, null, expiry);
     }
 
+    /** Oldest first. */
+    public List<Conversion> conversions() {
+        return splits == null ? List.of() : splits.conversions();
+    }
+
+    public @Nullable Conversion latestConversion() {
+        return splits == null ? null : splits.conversions().getLast();
+    }
+
     /** The mark in force, where {@code latestTick} is the price of the latest tick, in whatever shares. */
     public long mark(long latestTick) {
         if (settlement != null) {

@@ -9,9 +9,11 @@ import org.shortfall.model.Added;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Multiplier;
+import org.shortfall.model.OptionAdjustment;
+import org.shortfall.model.naming.OsiSymbol;
 
 /**
- * What one split did to one instrument: the stock, or an option on it.
+ * What one split did to the stock or to an option on it, or what an adjustment did to its option.
  *
  * @param ratio what converts its quantities and prices
  * @param position where it took effect
@@ -19,6 +21,8 @@ import org.shortfall.model.Multiplier;
  * @param scenarios the vector until then
  * @param override the operator's price that was the mark then, if any
  * @param delivery what converts an option's deliverable, where nothing else of it changes
+ * @param inCents whether an option's new strike is rounded to the cent, as its OSI symbol needs
+ * @param stated the adjustment, if it is not a split
  */
 public record Conversion(
         Ratio ratio,
@@ -27,28 +31,73 @@ public record Conversion(
         Instrument before,
         List<Long> scenarios,
         @Nullable Long override,
-        @Added @Nullable Ratio delivery) {
+        @Added @Nullable Ratio delivery,
+        @Added boolean inCents,
+        @Added @Nullable OptionAdjustment stated) {
+
+    public static Conversion unchanged(
+            long effectiveNs, long position, Instrument before, List<Long> scenarios, @Nullable Long override) {
+        return new Conversion(Ratio.NONE, effectiveNs, position, before, scenarios, override, null, false, null);
+    }
+
+    /** A split as version 1 applied it, which could change an option's multiplier. */
+    public Conversion bySplitAlone(Ratio split) {
+        return with(split, null, false, null);
+    }
 
     /**
-     * The same split as the clearing house applies it. Unless it is whole, an option goes on trading as it did, at the
-     * same strike and multiplier, and delivers the new shares for its old ones.
+     * A split. Unless it is whole, an option keeps its strike and multiplier until it is adjusted, and delivers the new
+     * shares for its old ones.
      */
-    public Conversion asCleared() {
-        return before.kind().isOption() && !ratio.isWhole()
-                ? new Conversion(Ratio.NONE, effectiveNs, position, before, scenarios, override, ratio)
-                : this;
+    public Conversion bySplit(Ratio split, boolean roundsStrike) {
+        return before.kind().isOption() && !split.isWhole()
+                ? with(Ratio.NONE, split, false, null)
+                : with(split, null, roundsStrike, null);
+    }
+
+    public Conversion asStated(OptionAdjustment adjustment) {
+        Multiplier multiplier = Objects.requireNonNullElse(adjustment.multiplier(), before.exactMultiplier());
+        return with(Ratio.ofMultipliers(multiplier, before.exactMultiplier()), null, false, adjustment);
+    }
+
+    private Conversion with(
+            Ratio newRatio, @Nullable Ratio newDelivery, boolean roundsStrike, @Nullable OptionAdjustment adjustment) {
+        return new Conversion(
+                newRatio, effectiveNs, position, before, scenarios, override, newDelivery, roundsStrike, adjustment);
+    }
+
+    /** What converts the price of an option's underlying. */
+    public Ratio ofUnderlying() {
+        return stated != null ? Ratio.NONE : Objects.requireNonNullElse(delivery, ratio);
     }
 
     /** Restates terms that were given for the old shares. */
     public Instrument terms(Instrument old) {
+        if (stated != null) {
+            return statedTerms(old, stated);
+        }
         boolean isOption = old.kind().isOption();
+        long strike = isOption ? Math.max(1, ratio.price(old.strike())) : old.strike();
         return resized(
                 old,
                 ratio.price(old.price()),
                 isOption ? ratio.optionMultiplier(old.exactMultiplier()) : old.exactMultiplier(),
-                isOption ? Math.max(1, ratio.price(old.strike())) : old.strike(),
+                inCents ? OsiSymbol.inCents(strike) : strike,
                 ratio.liquidQuantity(old.liquidQuantity()),
                 delivery == null ? old.deliverable() : delivery.deliverable(delivers(old)));
+    }
+
+    private Instrument statedTerms(Instrument old, OptionAdjustment adjustment) {
+        Multiplier multiplier = multiplierAfter();
+        Multiplier deliverable = Objects.requireNonNullElse(
+                adjustment.deliverable(), multiplier.equals(old.exactMultiplier()) ? delivers(old) : multiplier);
+        return resized(
+                old,
+                ratio.price(old.price()),
+                multiplier,
+                Objects.requireNonNullElse(adjustment.strike(), old.strike()),
+                old.liquidQuantity(),
+                deliverable.equals(multiplier) ? null : deliverable);
     }
 
     static Multiplier delivers(Instrument option) {
@@ -116,6 +165,9 @@ public record Conversion(
     }
 
     Multiplier multiplierAfter() {
+        if (stated != null) {
+            return Objects.requireNonNullElse(stated.multiplier(), before.exactMultiplier());
+        }
         return before.kind().isOption() ? ratio.optionMultiplier(before.exactMultiplier()) : before.exactMultiplier();
     }
 }

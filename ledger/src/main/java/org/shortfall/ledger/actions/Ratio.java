@@ -1,6 +1,7 @@
 package org.shortfall.ledger.actions;
 
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.List;
 import org.shortfall.model.Decimals;
@@ -12,6 +13,11 @@ import org.shortfall.model.Quantity;
 /** New shares for old. Every result is cut towards zero, so that longs and shorts mirror each other. */
 public record Ratio(long newShares, long oldShares) {
     static final Ratio NONE = new Ratio(1, 1);
+
+    /** An option's price is for each unit of its multiplier, so it converts as a share's would. */
+    static Ratio ofMultipliers(Multiplier after, Multiplier before) {
+        return new Ratio(after.hundredMillionths(), before.hundredMillionths());
+    }
 
     /** A whole holding becomes whole shares. One that has a fraction may go on having one. */
     public BigDecimal quantity(BigDecimal before) {
@@ -40,7 +46,8 @@ public record Ratio(long newShares, long oldShares) {
     }
 
     boolean convertsExactly(long price) {
-        return price % newShares * oldShares % newShares == 0 && Math.abs(price(price)) < Limits.MAX_PRICE;
+        return times(price, oldShares).mod(BigInteger.valueOf(newShares)).signum() == 0
+                && Math.abs(price(price)) < Limits.MAX_PRICE;
     }
 
     public List<Long> scenarios(List<Long> before) {
@@ -61,11 +68,16 @@ public record Ratio(long newShares, long oldShares) {
         return scale(before, newShares, oldShares, Instrument.ALWAYS_LIQUID / 2);
     }
 
-    /** Both factors are at most 10^9, so the remainder's product fits. */
     private static long scale(long value, long times, long over, long limit) {
-        if (Math.abs(value / over) > limit / times) {
-            return Long.signum(value) * limit;
-        }
-        return Math.clamp(value / over * times + value % over * times / over, -limit, limit);
+        BigInteger most = BigInteger.valueOf(limit);
+        return times(value, times)
+                .divide(BigInteger.valueOf(over))
+                .min(most)
+                .max(most.negate())
+                .longValue();
+    }
+
+    private static BigInteger times(long one, long other) {
+        return BigInteger.valueOf(one).multiply(BigInteger.valueOf(other));
     }
 }

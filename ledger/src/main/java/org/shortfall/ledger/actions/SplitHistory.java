@@ -153,7 +153,7 @@ public record SplitHistory(List<Conversion> conversions, List<Quote> quotes) {
                 deliverable(given, present));
     }
 
-    /** A multiplier that a split has replaced stands for the present one. Only version 1's splits replaced any. */
+    /** A multiplier that an adjustment, or a split under version 1, has replaced stands for the present one. */
     public Multiplier inPresentShares(Multiplier given, Instrument present) {
         boolean replaced = conversions.stream()
                 .anyMatch(conversion -> conversion.before().exactMultiplier().equals(given)
@@ -163,7 +163,7 @@ public record SplitHistory(List<Conversion> conversions, List<Quote> quotes) {
 
     private @Nullable Multiplier deliverable(Instrument given, Instrument present) {
         boolean replaced = conversions.stream()
-                .filter(conversion -> conversion.delivery() != null)
+                .filter(conversion -> conversion.delivery() != null || conversion.stated() != null)
                 .anyMatch(conversion -> given.deliverable() == null
                         || given.deliverable().equals(Conversion.delivers(conversion.before())));
         return replaced ? present.deliverable() : given.deliverable();

@@ -40,6 +40,15 @@ public enum Wording {
     UNDERLYING_SETTLED("its underlying has been settled"),
 
     // Corporate actions and terms.
+    AFTER_SPLIT("a split of %s for %s"),
+    AFTER_DIVIDEND("a dividend of %s"),
+    AFTER_MERGER("a merger into %s"),
+    SYMBOL_TAKEN("%s has its new symbol, and must be adjusted or renamed first"),
+    ADJUSTMENT_OVERTAKEN("its adjustment and a split came in the wrong order"),
+    TRADED_AS("%s was by then another contract's symbol: reconcile the account, and dismiss this"),
+    QUOTED_AS("its mark came under %s, which was by then another contract's symbol: price it, then confirm it"),
+    DELIVERED_ON_OLD_TERMS("it was exercised or assigned on its old terms: reconcile the account, and dismiss this"),
+    TRADED_BEFORE_MERGER("the trade missed a split or dividend of %s: reconcile the account, and dismiss this"),
     LATER_SPLIT_FIRST("a later split took effect here first: reconcile its holders, then confirm it"),
     FILLS_IN_OLD_SHARES(
             "fills from %s to %s were converted as if they were in the old shares: reconcile its holders, then confirm it"),

@@ -86,7 +86,7 @@ final class KeptCodec {
             out.varint(names.accounts().id(trade.account()));
         }
         out.varint(names.books().id(trade.book()))
-                .varint(instrumentCode(names.instruments().id(trade.instrument())))
+                .varint(instrumentCode(names.instruments().id(trade)))
                 .signed(QuantityCode.of(trade.exactQuantity()))
                 .signed(trade.price())
                 .i64(trade.timeNs());
@@ -97,9 +97,9 @@ final class KeptCodec {
         return (long) names.instruments().generationOf(id) << Integer.SIZE | id;
     }
 
-    private String instrumentOf(long code) {
+    private String instrumentOf(long code, long timeNs) {
         return instrumentCode((int) code) == code
-                ? names.instruments().name(names.instruments().survivor((int) code))
+                ? names.instruments().nameAt((int) code, timeNs)
                 : Instrument.FORGOTTEN;
     }
 
@@ -108,12 +108,15 @@ final class KeptCodec {
                 ? text.account()
                 : names.accounts().name((int) in.varint());
         String book = names.books().name((int) in.varint());
-        String instrument = instrumentOf(in.varint());
+        long code = in.varint();
         Quantity quantity = new Quantity(QuantityCode.millionths(in.signed()));
+        long price = in.signed();
+        long timeNs = in.i64();
+        String instrument = instrumentOf(code, timeNs);
         return switch (id) {
             case NumberedId(String source, long sequence) ->
-                new Fill(source, sequence, account, book, instrument, quantity, in.signed(), in.i64());
-            case ExecutionId text -> new Execution(text, book, instrument, quantity.abs(), in.signed(), in.i64());
+                new Fill(source, sequence, account, book, instrument, quantity, price, timeNs);
+            case ExecutionId text -> new Execution(text, book, instrument, quantity.abs(), price, timeNs);
         };
     }
 

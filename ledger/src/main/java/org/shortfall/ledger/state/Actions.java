@@ -56,6 +56,7 @@ public final class Actions {
         state.postings.settled(id);
         // Fills that waited for a split of the underlying have nothing to wait for now.
         state.met.add(Need.instrument(id));
+        state.unadjusted.end(id);
         state.expired.settled(id);
         return Verdict.SAVED;
     }

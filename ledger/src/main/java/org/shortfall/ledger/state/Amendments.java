@@ -165,8 +165,9 @@ final class Amendments {
         return switch (identities.judge(source, fill.sequence(), bookings.fingerprint(fill))) {
             case NEW -> new Missing();
             case SAME, DIFFERENT ->
-                bookings.asSaved(source, fill) instanceof Fill saved && bookings.couldHavePlaced(saved)
-                        ? new Found(Kept.Root.of(atItsOwnTime(source, saved)), Rank.ORIGINAL)
+                bookings.asSaved(source, atItsOwnTime(source, fill)) instanceof Fill saved
+                                && bookings.couldHavePlaced(saved)
+                        ? new Found(Kept.Root.of(saved), Rank.ORIGINAL)
                         : different(fill.id());
             case ELSEWHERE -> new Unfit(fill.id() + " was not saved for account " + fill.account());
             case INDEXED -> new NotAtHand(amendment, true);

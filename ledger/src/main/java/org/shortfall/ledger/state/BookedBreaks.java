@@ -44,7 +44,7 @@ final class BookedBreaks {
                     .filter(line -> line.change().signum() != 0)
                     .map(line -> new Line(
                             adjustment.cutOffNs(),
-                            state.names.instruments().id(line.instrument()),
+                            state.names.instruments().idAt(line.instrument(), adjustment.cutOffNs()),
                             line.change().millionths()));
             lines.put(account, Stream.concat(of(account), added).toList());
         }

@@ -55,13 +55,18 @@ final class Bookings {
     Verdict fill(
             int source,
             long sequence,
-            int fingerprint,
+            int fingerprintAsSent,
             int account,
             int book,
             int spelling,
             long millionths,
             long price,
             long timeNs) {
+        int instrument = trades.instrumentAt(spelling, timeNs);
+        // A split may have given the name to another instrument, even within this batch.
+        int fingerprint = names.instruments().formerOwners.isEmpty()
+                ? fingerprintAsSent
+                : fingerprint(account, book, instrument, millionths, price);
         Sight seen = identities.judge(source, sequence, fingerprint);
         if (seen == Sight.SAME) {
             return Verdict.DUPLICATE;
@@ -72,7 +77,6 @@ final class Bookings {
                     ? Verdict.DUPLICATE
                     : repeats.of(seen, fill.id(), fingerprint, fill);
         }
-        int instrument = names.instruments().meaning(spelling);
         if (instruments.refusesTrade(instrument, price)) {
             return instruments.tradeRefusal(instrument);
         }
@@ -149,7 +153,7 @@ final class Bookings {
             suspense.supersede(trade);
         } else {
             int account = names.accounts().id(trade.account());
-            int instrument = names.instruments().id(trade.instrument());
+            int instrument = names.instruments().id(trade);
             int book = names.books().id(trade.book());
             trades.amend(account, book, instrument, -trade.exactQuantity().millionths(), trade.price(), trade.timeNs());
             suspectFills.reversed(account, trade.id());
@@ -166,12 +170,12 @@ final class Bookings {
     /** False if the trade is not in suspense, though it names something undefined. */
     boolean couldHavePlaced(Trade trade) {
         int account = names.accounts().id(trade.account());
-        return suspense.holdsLike(trade) || need(account, names.instruments().id(trade.instrument()), 0) == null;
+        return suspense.holdsLike(trade) || need(account, names.instruments().id(trade), 0) == null;
     }
 
     boolean wouldWait(Trade trade) {
         int account = names.accounts().id(trade.account());
-        return needOfTrade(account, names.instruments().id(trade.instrument()), trade.price(), trade.timeNs()) != null;
+        return needOfTrade(account, names.instruments().id(trade), trade.price(), trade.timeNs()) != null;
     }
 
     /** A numbered fill under the symbol of the instrument that it was saved in, or null if it was saved otherwise. */
@@ -191,15 +195,20 @@ final class Bookings {
                 .orElse(null);
     }
 
+    /** See {@link Trades#instrumentAt}. */
+    int instrumentOf(Trade trade) {
+        return trades.instrumentAt(names.instruments().spellings().id(trade.instrument()), trade.timeNs());
+    }
+
     Trade inInstrument(Trade trade, int instrument) {
-        String symbol = names.instruments().name(names.instruments().survivor(instrument));
+        String symbol = names.instruments().nameAt(instrument, trade.timeNs());
         return symbol.equals(trade.instrument())
                 ? trade
                 : trade.corrected(symbol, trade.exactQuantity(), trade.price());
     }
 
     int fingerprint(Trade trade) {
-        return fingerprint(trade, names.instruments().id(trade.instrument()));
+        return fingerprint(trade, names.instruments().id(trade));
     }
 
     int fingerprint(Trade trade, int instrument) {
@@ -221,7 +230,7 @@ final class Bookings {
 
     private void place(long position, Trade fill, boolean amends) {
         int account = names.accounts().id(fill.account());
-        int instrument = names.instruments().id(fill.instrument());
+        int instrument = instrumentOf(fill);
         Need need = amends
                 ? needOfAmendment(account, instrument, fill.price(), fill.timeNs())
                 : needOfTrade(account, instrument, fill.price(), fill.timeNs());

@@ -51,7 +51,7 @@ final class Deliveries {
         if (seen != Sight.NEW) {
             return repeats.of(seen, delivery.id(), fingerprint, delivery);
         }
-        int option = names.instruments().meaning(spelling);
+        int option = trades.instrumentAt(spelling, delivery.timeNs());
         if (state.instruments.isListed(option)) {
             var _ = underlyingTrade(delivery, option);
         }
@@ -71,7 +71,7 @@ final class Deliveries {
         }
         int account = names.accounts().id(delivery.account());
         int book = names.books().id(delivery.book());
-        int option = names.instruments().id(delivery.option());
+        int option = names.instruments().idAt(delivery.option(), delivery.timeNs());
         UnderlyingTrade delivered = underlyingTrade(delivery, option);
         trades.trade(account, book, option, -delivery.contracts().millionths(), 0, delivery.timeNs());
         trades.trade(
@@ -92,10 +92,10 @@ final class Deliveries {
     /** One that was saved before its instrument turned out not to suit it can only go on waiting. */
     private @Nullable Need need(Delivery delivery) {
         int account = names.accounts().id(delivery.account());
-        int option = names.instruments().id(delivery.option());
+        int option = names.instruments().idAt(delivery.option(), delivery.timeNs());
         if (!state.accounts.isDefined(account) || state.cutOffs.coversTrade(account, delivery.timeNs())) {
             return Need.account(account);
-        } else if (!state.instruments.isListed(option)) {
+        } else if (!state.instruments.isListed(option) || state.unadjusted.holdsBack(option, delivery.timeNs())) {
             return Need.instrument(option);
         }
         try {

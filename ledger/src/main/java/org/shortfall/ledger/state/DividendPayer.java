@@ -14,10 +14,13 @@ import org.shortfall.ledger.actions.PaidDividends;
 import org.shortfall.ledger.actions.Quote;
 import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.actions.SplitHistory;
+import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.state.CutOffs.Closed;
 import org.shortfall.ledger.state.Dividends.Entry;
 import org.shortfall.margin.Book;
+import org.shortfall.model.Decimals;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Limits;
@@ -29,6 +32,9 @@ import org.shortfall.model.Validator;
 
 /** Takes dividends, and pays each once the shard's time has reached its ex time. */
 public final class DividendPayer {
+    /** A clearing house may adjust the options for a dividend of over 5% of the price. */
+    private static final int LARGE_DIVIDENDS_IN_PRICE = 20;
+
     private final Sections state;
     private final Dividends dividends;
     private final Effects effects;
@@ -56,7 +62,7 @@ public final class DividendPayer {
         Entry earlier = dividends.find(dividend.id());
         if (earlier != null) {
             Dividend first = earlier.dividend();
-            boolean same = earlier.instrument() == id
+            boolean same = state.names.instruments().survivor(earlier.instrument()) == id
                     && first.amount() == dividend.amount()
                     && first.exTimeNs() == dividend.exTimeNs();
             return same ? Verdict.DUPLICATE : Verdict.CONFLICT;
@@ -110,6 +116,7 @@ public final class DividendPayer {
         pay(payable, false);
         for (Entry entry : payable) {
             doubtIfTooLate(entry);
+            doubtOptionsIfLarge(entry);
             state.undated.paidDividend(entry.instrument(), entry.dividend().exTimeNs());
             dividends.markPaid(entry);
             lowerMark(entry, marks);
@@ -189,6 +196,16 @@ public final class DividendPayer {
                     StoredReason.of(Reason.Cause.LATE_DIVIDEND)
                             .withInstrument(entry.dividend().instrument())
                             .withInput(entry.dividend().id()));
+        }
+    }
+
+    private void doubtOptionsIfLarge(Entry entry) {
+        Dividend dividend = entry.dividend();
+        if (Math.abs(dividend.amount()) > state.adjustments.marketMark(entry.instrument()) / LARGE_DIVIDENDS_IN_PRICE) {
+            state.unadjusted.doubtAllOn(
+                    entry.instrument(),
+                    dividend.exTimeNs(),
+                    Phrase.of(Wording.AFTER_DIVIDEND, Decimals.format(dividend.amount())));
         }
     }
 

@@ -55,6 +55,10 @@ public final class Dividends implements Section {
         return countByInstrument.get(instrument) > 0;
     }
 
+    boolean anyToComeOf(int instrument) {
+        return toCome.stream().anyMatch(entry -> entry.instrument == instrument);
+    }
+
     void add(Entry entry) {
         keep(entry);
         toCome.add(entry);

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
+import org.shortfall.model.Trade;
 import org.shortfall.protocol.ByteReader;
 
 /**
@@ -22,6 +23,11 @@ import org.shortfall.protocol.ByteReader;
  * <p>What a name means can change, so clients' batches use the {@link #spellings} instead.
  */
 public final class InstrumentNames extends Names {
+    /** Begins the spellings that exist only to give an id to a freed name. No user can send one. */
+    private static final String PLACEHOLDER = "\0freed ";
+
+    final FormerNames formerOwners;
+
     private final Names spellings;
     /** By spelling. Past the end, as for most shards throughout, a spelling means the instrument of its own id. */
     private volatile int[] meanings = {};
@@ -44,16 +50,17 @@ public final class InstrumentNames extends Names {
     private volatile int reusedGeneration;
 
     InstrumentNames() {
-        this(new Names());
+        this(new Names(), new FormerNames());
     }
 
-    private InstrumentNames(Names spellings) {
+    private InstrumentNames(Names spellings, FormerNames formerOwners) {
+        this.formerOwners = formerOwners;
         this.spellings = spellings;
     }
 
     /** The names with their present meanings, whatever changes later. On the apply thread. */
     public InstrumentNames frozen() {
-        InstrumentNames copy = new InstrumentNames(spellings);
+        InstrumentNames copy = new InstrumentNames(spellings, formerOwners);
         copy.meanings = meanings.clone();
         copy.symbols = symbols.clone();
         copy.forgottenIn = forgottenIn.clone();
@@ -147,6 +154,49 @@ public final class InstrumentNames extends Names {
         return at(meanings, spelling);
     }
 
+    /** The instrument that a spelling meant at this time. */
+    int meaningAt(int spelling, long timeNs) {
+        FormerNames.Former name = formerOwners.ofSpelling(spelling, timeNs);
+        return name == null ? meaning(spelling) : name.instrument();
+    }
+
+    public int idAt(String name, long timeNs) {
+        return meaningAt(spellings.id(name), timeNs);
+    }
+
+    /** The instrument that a trade's name meant at the trade's own time. */
+    public int id(Trade trade) {
+        return idAt(trade.instrument(), trade.timeNs());
+    }
+
+    /** A name that meant the instrument at this time. It is the present symbol, unless one was lost since. */
+    public String nameAt(int instrument, long timeNs) {
+        FormerNames.Former name = formerOwners.ofInstrument(instrument, timeNs);
+        return name == null ? name(survivor(instrument)) : spellings.name(name.spelling());
+    }
+
+    /** Whether the instrument's symbol meant another instrument at this time. */
+    boolean hadAnotherOwner(int instrument, long timeNs) {
+        FormerNames.Former name = formerOwners.ofSpelling(at(symbols, instrument), timeNs);
+        return name != null && name.instrument() != instrument;
+    }
+
+    /** Every name that means the instrument now, in the same order at every replica. */
+    List<String> namesOf(int instrument) {
+        return spellingsOf(instrument).stream()
+                .sorted()
+                .map(spellings::name)
+                .filter(name -> !name.startsWith(PLACEHOLDER))
+                .toList();
+    }
+
+    /** Makes a name that is no instrument's symbol mean a new id, which is undefined. */
+    void free(int spelling) {
+        int id = spellings.intern(PLACEHOLDER + spellings.size());
+        setMeaning(spelling, id);
+        setSymbol(id, spelling);
+    }
+
     /** Whether the instrument has been neither merged into another nor forgotten. */
     public boolean survives(int instrument) {
         return !spellings.isForgotten(instrument) && !isMerged(instrument);
@@ -228,7 +278,9 @@ public final class InstrumentNames extends Names {
     public Map<String, String> aliases() {
         Map<String, String> aliases = new TreeMap<>();
         changed(meanings, symbols).forEach(spelling -> aliases.put(spellings.name(spelling), name(meaning(spelling))));
-        aliases.entrySet().removeIf(alias -> alias.getKey().equals(alias.getValue()));
+        aliases.entrySet()
+                .removeIf(alias -> alias.getKey().equals(alias.getValue())
+                        || alias.getKey().startsWith(PLACEHOLDER));
         return aliases;
     }
 

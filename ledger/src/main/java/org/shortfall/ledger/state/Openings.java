@@ -1,5 +1,6 @@
 package org.shortfall.ledger.state;
 
+import java.util.List;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.margin.Book;
@@ -34,7 +35,8 @@ public final class Openings {
     }
 
     /** One that is saved here may still turn out to be a repeat or a conflict. */
-    Verdict take(int account, int book, int instrument, long millionths, @Nullable Long price) {
+    Verdict take(int account, int book, int spelling, long millionths, @Nullable Long price) {
+        int instrument = instrumentOf(account, spelling);
         if (state.instruments.isIndex(instrument)) {
             return state.instruments.tradeRefusal(instrument);
         }
@@ -49,7 +51,7 @@ public final class Openings {
             OpeningPosition opening = new OpeningPosition(
                     names.accounts().name(account),
                     names.books().name(book),
-                    names.instruments().name(instrument),
+                    names.instruments().nameAt(instrument, namesNs(account)),
                     new Quantity(millionths),
                     price);
             if (need != null) {
@@ -63,16 +65,21 @@ public final class Openings {
         changedPast(account);
         if (state.adjustments.has(instrument)
                 || isCarried(instrument)
+                || !names.instruments().formerOwners.of(spelling).isEmpty()
                 || (cutOffNs(account) != 0 && latestActionNs != 0)) {
             ObjIntConsumer<Book> add =
                     addition(state.progress.position(), account, book, instrument, millionths, price);
+            List<FormerNames.Former> owners = names.instruments().formerOwners.of(spelling);
             effects.judged(account, (target, id) -> {
-                Outcome outcome = target.judgeOpening(id, book, instrument, millionths);
+                Outcome outcome = wasOpened(owners, target, id, book, millionths)
+                        ? Outcome.DUPLICATE
+                        : target.judgeOpening(id, book, instrument, millionths);
                 if (outcome == Outcome.SAVED) {
                     add.accept(target, id);
                 }
                 return outcome;
             });
+            trades.followMerger(account, book, instrument, namesNs(account));
         } else {
             effects.opening(account, book, instrument, millionths);
         }
@@ -83,7 +90,7 @@ public final class Openings {
         return take(
                 names.accounts().intern(opening.account()),
                 names.books().intern(opening.book()),
-                names.instruments().intern(opening.instrument()),
+                names.instruments().spellings().intern(opening.instrument()),
                 opening.exactQuantity().millionths(),
                 opening.price());
     }
@@ -92,7 +99,8 @@ public final class Openings {
     void place(long position, OpeningPosition opening) {
         int account = names.accounts().id(opening.account());
         int book = names.books().id(opening.book());
-        int instrument = names.instruments().id(opening.instrument());
+        int spelling = names.instruments().spellings().id(opening.instrument());
+        int instrument = instrumentOf(account, spelling);
         long millionths = opening.exactQuantity().millionths();
         Need need = need(account, instrument);
         if (need != null
@@ -101,8 +109,34 @@ public final class Openings {
             suspense.add(position, opening, need != null ? need : Need.instrument(instrument));
         } else {
             changedPast(account);
-            effects.toAccount(account, addition(position, account, book, instrument, millionths, opening.price()));
+            ObjIntConsumer<Book> add = addition(position, account, book, instrument, millionths, opening.price());
+            List<FormerNames.Former> owners = names.instruments().formerOwners.of(spelling);
+            effects.toAccount(account, (target, id) -> {
+                if (!wasOpened(owners, target, id, book, millionths)) {
+                    add.accept(target, id);
+                }
+            });
+            trades.followMerger(account, book, instrument, namesNs(account));
         }
+    }
+
+    private int instrumentOf(int account, int spelling) {
+        return names.instruments().meaningAt(spelling, namesNs(account));
+    }
+
+    /** An opening uses the names of its cut-off, or else the present ones. */
+    private long namesNs(int account) {
+        return names.instruments().formerOwners.isEmpty() || cutOffNs(account) == 0
+                ? Long.MAX_VALUE
+                : cutOffNs(account);
+    }
+
+    /** A file that is loaded again must not open a name's next owner too. */
+    private static boolean wasOpened(
+            List<FormerNames.Former> owners, Book target, int account, int book, long millionths) {
+        return owners.stream()
+                .anyMatch(owner ->
+                        target.judgeOpening(account, book, owner.instrument(), millionths) == Outcome.DUPLICATE);
     }
 
     public static Verdict verdict(Outcome outcome) {

@@ -5,19 +5,31 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.actions.Ratio;
+import org.shortfall.model.Alias;
 import org.shortfall.model.Expiry;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InstrumentChange;
+import org.shortfall.model.OptionAdjustment;
+import org.shortfall.model.PriceOverride;
+import org.shortfall.model.PriceRelease;
+import org.shortfall.model.RiskTerms;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.Scenarios;
 import org.shortfall.model.Split;
+import org.shortfall.model.SymbolChange;
+import org.shortfall.model.naming.OsiSymbol;
 
 /**
  * Restates a carried input about an option, whose figures bear no date, if a split of its stock has taken effect here but
- * had not at the deciding shard. That shard converts the same figures when the split takes effect there.
+ * had not at the deciding shard. That shard converts the same figures when the split takes effect there. It also gives the
+ * option its name here, if that split or an adjustment whose time came since has changed it.
  */
-record OwnShares(Sections state) {
-    Input restate(Input carried) {
+record OwnShares(Sections state, long acceptedNs) {
+    Input restate(Input sent) {
+        Input carried = state.names.instruments().formerOwners.isEmpty() && !state.splitAgreement.mayBeAhead()
+                ? sent
+                : withOwnName(sent);
         Instrument terms = state.splitAgreement.mayBeAhead() ? termsFor(carried) : null;
         if (terms == null || !terms.kind().isOption()) {
             return carried;
@@ -26,15 +38,8 @@ record OwnShares(Sections state) {
         Input input = !ahead.isEmpty() && carried instanceof InstrumentChange ? terms : carried;
         for (Split split : ahead) {
             Instrument before = input instanceof Instrument restated ? restated : terms;
-            Conversion conversion = new Conversion(
-                            new Ratio(split.newShares(), split.oldShares()),
-                            split.effectiveNs(),
-                            0,
-                            before,
-                            List.of(),
-                            null,
-                            null)
-                    .asCleared();
+            Conversion conversion = Conversion.unchanged(split.effectiveNs(), 0, before, List.of(), null)
+                    .bySplit(new Ratio(split.newShares(), split.oldShares()), isRenamed(before.instrument()));
             Ratio ratio = conversion.ratio();
             input = switch (input) {
                 case Instrument old -> conversion.terms(old);
@@ -50,6 +55,55 @@ record OwnShares(Sections state) {
             };
         }
         return input;
+    }
+
+    private Input withOwnName(Input input) {
+        return switch (input) {
+            case Instrument it -> it.named(ownName(it.instrument(), it.underlying()));
+            case InstrumentChange it ->
+                InstrumentChange.ofRisk(ownName(it.instrument(), it.underlying()), RiskTerms.NONE)
+                        .then(it);
+            case Scenarios it -> new Scenarios(ownName(it.instrument(), null), it.gains(), it.underlyingPrice());
+            case Expiry it -> new Expiry(ownName(it.instrument(), null), it.price());
+            case PriceOverride it ->
+                new PriceOverride(ownName(it.instrument(), null), it.price(), it.operator(), it.reason(), it.timeNs());
+            case PriceRelease it -> new PriceRelease(ownName(it.instrument(), null), it.operator(), it.reason());
+            case Alias it -> new Alias(ownName(it.instrument(), null), it.alias());
+            case SymbolChange it -> new SymbolChange(ownName(it.instrument(), null), it.newSymbol());
+            default -> input;
+        };
+    }
+
+    /** @param underlying null if the input states none */
+    private String ownName(String name, @Nullable String underlying) {
+        if (!isRenamed(name)) {
+            return name;
+        }
+        InstrumentNames names = state.names.instruments();
+        int then = names.idAt(name, acceptedNs);
+        Conversion latest = state.adjustments.of(then).latestConversion();
+        OptionAdjustment stated = latest == null ? null : latest.stated();
+        if (stated != null && stated.effectiveNs() > Math.max(stated.sentNs(), acceptedNs)) {
+            return names.name(then);
+        }
+        String stock = underlying != null
+                ? names.symbol(underlying)
+                : names.everyMeaning(name)
+                        .filter(id -> state.instruments.isListed(id) && state.instruments.isOption(id))
+                        .mapToObj(id ->
+                                names.name(state.instruments.get(id).terms().underlying()))
+                        .findFirst()
+                        .orElse("");
+        OsiSymbol symbol = Objects.requireNonNull(OsiSymbol.parse(name));
+        for (Split split : state.splitAgreement.aheadBy(stock)) {
+            Ratio ratio = new Ratio(split.newShares(), split.oldShares());
+            symbol = ratio.isWhole() ? symbol.withStrike(OsiSymbol.inCents(ratio.price(symbol.strike()))) : symbol;
+        }
+        return symbol.toString();
+    }
+
+    private boolean isRenamed(String option) {
+        return state.versions.has(RuleChange.RENAMED_BY_SPLITS) && OsiSymbol.parse(option) != null;
     }
 
     /** Null for a change of a defined instrument, whose history recognises the figures that a split has replaced. */

@@ -76,7 +76,7 @@ final class PostingsApplier {
                 verdict = openings.take(
                         accounts[row],
                         books[row],
-                        names.instruments().meaning(instruments[row]),
+                        instruments[row],
                         postings.millionths(row),
                         postings.openingPrice(row));
             }

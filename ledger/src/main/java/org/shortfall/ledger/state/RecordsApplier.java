@@ -18,6 +18,7 @@ import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionAlias;
 import org.shortfall.model.Expiry;
 import org.shortfall.model.Fill;
+import org.shortfall.model.FirmOrder;
 import org.shortfall.model.GapDismissal;
 import org.shortfall.model.Input;
 import org.shortfall.model.InputKind;
@@ -27,6 +28,7 @@ import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.IssueToken;
 import org.shortfall.model.LoadNotice;
 import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.OptionAdjustment;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.PriceOverride;
@@ -61,6 +63,7 @@ final class RecordsApplier {
     private final Definitions definitions;
     private final Deliveries deliveries;
     private final Renamings renamings;
+    private final OptionAdjuster adjuster;
     private final Unbooked unbooked;
     private final Gaps gaps;
     private final StatedCurrencies currencies;
@@ -74,6 +77,7 @@ final class RecordsApplier {
         this.actions = actions;
         deliveries = new Deliveries(state, effects);
         renamings = new Renamings(state, ticks, effects);
+        adjuster = new OptionAdjuster(state, renamings, effects);
         definitions = new Definitions(state, met::add);
         unbooked = new Unbooked(state);
         gaps = new Gaps(state);
@@ -89,6 +93,9 @@ final class RecordsApplier {
         for (int i = 0; i < records.inputCount(); i++) {
             state.progress.nextInput();
             Input input = records.inputs().get(i);
+            if (FirmOrder.isCarried(input)) {
+                adjuster.reach(state.calendar.bodyNs());
+            }
             Subject subject = Subject.of(input);
             Verdict verdict;
             if (subject != null && doneBefore.get(i)) {
@@ -133,7 +140,8 @@ final class RecordsApplier {
     /** A batch that is not the next changes nothing, but takes its positions like any repeat. */
     void take(Carried batch, Verdicts verdicts) {
         if (state.carriage.isNext(batch) && state.versions.has(batch.version())) {
-            state.carriage.take(batch, () -> judgeEach(batch, this::applyCarried, verdicts));
+            state.carriage.take(
+                    batch, () -> judgeEach(batch, input -> applyCarried(input, batch.acceptedNs()), verdicts));
         } else {
             judgeEach(batch, _ -> Verdict.DUPLICATE, verdicts);
         }
@@ -141,9 +149,10 @@ final class RecordsApplier {
     }
 
     /** An input that can't be restated, such as a change of terms that still wait, applies as it came. */
-    private Verdict applyCarried(Input input) {
+    private Verdict applyCarried(Input input, long acceptedNs) {
+        adjuster.reach(acceptedNs);
         try {
-            return applyOrRefuse(new OwnShares(state).restate(input));
+            return applyOrRefuse(new OwnShares(state, acceptedNs).restate(input));
         } catch (InvalidInputException e) {
             return applyOrRefuse(input);
         }
@@ -185,6 +194,7 @@ final class RecordsApplier {
                 case Split split ->
                     state.splits.take(split.of(state.names.instruments().symbol(split.instrument())));
                 case Dividend dividend -> state.payer.take(dividend, ticks::tick);
+                case OptionAdjustment adjustment -> adjuster.take(adjustment);
                 case Delivery delivery -> deliveries.take(delivery);
                 case SymbolChange change -> renamings.change(change);
                 case Alias alias -> renamings.alias(alias);

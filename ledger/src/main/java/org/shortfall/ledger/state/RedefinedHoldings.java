@@ -34,6 +34,11 @@ final class RedefinedHoldings {
         }
     }
 
+    /** Its adjustment has put its fills right. */
+    void converted(int instrument) {
+        redefined.clear(instrument);
+    }
+
     /** Ends a body, all of whose changes share one search of the fills. */
     void flag() {
         if (redefined.isEmpty()) {

@@ -5,9 +5,12 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.actions.Adjustment;
+import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.actions.Quote;
+import org.shortfall.ledger.doubts.Phrase;
+import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.margin.Book;
-import org.shortfall.margin.Lot;
 import org.shortfall.model.Alias;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
@@ -49,6 +52,27 @@ final class Renamings {
         if (names.id(change.newSymbol()) == id && !names.name(id).equals(change.instrument())) {
             return Verdict.DUPLICATE;
         }
+        int buyer = names.id(change.newSymbol());
+        if (state.versions.has(RuleChange.STOCK_MERGERS)
+                && buyer != id
+                && isStock(id)
+                && isStock(buyer)
+                && names.name(buyer).equals(change.newSymbol())) {
+            List<Conversion> splits = state.adjustments.of(id).conversions();
+            boolean buyerGoesOn = !splits.isEmpty() || hasActions(buyer);
+            requireMergeable(
+                    buyerGoesOn ? obstacleToBuying(id, buyer) : obstacleToMerging(buyer, id, instruments.given(id)),
+                    change.newSymbol(),
+                    id);
+            state.unadjusted.doubtAllOn(
+                    id,
+                    splits.isEmpty() ? Long.MAX_VALUE : splits.getLast().effectiveNs(),
+                    Phrase.of(Wording.AFTER_MERGER, change.newSymbol()));
+            if (buyerGoesOn) {
+                buy(id, buyer);
+                return Verdict.SAVED;
+            }
+        }
         give(change.newSymbol(), id);
         if (state.calendar.of(id).count() > 0) {
             state.splitAgreement.rename(names.name(id), change.newSymbol());
@@ -70,11 +94,7 @@ final class Renamings {
             return false;
         }
         boolean merges = instruments.isListed(other) && names.name(other).equals(name);
-        String obstacle = merges ? obstacleToMerging(other, id) : null;
-        if (obstacle != null) {
-            throw new InvalidInputException("%s is defined as another instrument, which can't be merged into %s: %s"
-                    .formatted(name, names.name(id), obstacle));
-        }
+        requireMergeable(merges ? obstacleToMerging(other, id, instruments.given(id)) : null, name, id);
         int count = names.spellingsOf(id).size()
                 + (merges ? names.spellingsOf(other).size() : 1);
         if (count > MOST_NAMES && state.versions.has(RuleChange.LIMITED_NAMES) && !state.carriage.isTaking()) {
@@ -87,10 +107,50 @@ final class Renamings {
             merge(other, id);
         }
         if (wasItsSymbol) {
-            instruments.naming(other).forEach(member -> instruments.define(member, instruments.given(member)));
+            redefineThoseNaming(other);
         }
         state.met.add(Need.instrument(spelling));
         return true;
+    }
+
+    private void requireMergeable(@Nullable String obstacle, String name, int id) {
+        if (obstacle != null) {
+            throw new InvalidInputException("%s is defined as another instrument, which can't be merged into %s: %s"
+                    .formatted(name, names.name(id), obstacle));
+        }
+    }
+
+    private boolean isStock(int id) {
+        return instruments.isListed(id) && instruments.get(id).terms().kind() == Kind.STOCK;
+    }
+
+    /** The buyer keeps its terms, mark and history. A trade from before either's latest action goes by the target's. */
+    private void buy(int target, int buyer) {
+        String symbol = names.name(target);
+        Trades trades = new Trades(state, effects);
+        long untilNs = Math.max(trades.latestActionNs(target), trades.latestActionNs(buyer));
+        for (String name : names.namesOf(target)) {
+            int spelling = names.spellings().id(name);
+            names.formerOwners.add(new FormerNames.Former(spelling, target, untilNs));
+            point(spelling, name, buyer);
+        }
+        state.splitAgreement.rename(symbol, names.name(buyer));
+        state.calendar.merged(target, buyer);
+        moveHoldings(target, buyer);
+        redefineThoseNaming(target);
+    }
+
+    private @Nullable String obstacleToBuying(int target, int buyer) {
+        String differs = differenceBetween(target, buyer, instruments.given(buyer));
+        Adjustment adjustment = state.adjustments.of(target);
+        boolean hasMoreToCome = !state.calendar.of(target).toCome().isEmpty() || state.dividends.anyToComeOf(target);
+        return differs == null && (hasMoreToCome || adjustment.override() != null || adjustment.settlement() != null)
+                ? names.name(target) + " has been settled or overridden, or has a split or dividend still to come"
+                : differs;
+    }
+
+    private void redefineThoseNaming(int id) {
+        instruments.naming(id).forEach(member -> instruments.define(member, instruments.given(member)));
     }
 
     private void point(int spelling, String name, int id) {
@@ -98,9 +158,23 @@ final class Renamings {
         effects.named(spelling, name, id);
     }
 
-    private @Nullable String obstacleToMerging(int from, int into) {
+    /** @param terms those that {@code into} has, or is about to have */
+    @Nullable
+    String obstacleToMerging(int from, int into, Instrument terms) {
+        String differs = differenceBetween(from, into, terms);
+        return differs == null && hasActions(from)
+                ? "it has a split, dividend, expiry or override of its own"
+                : differs;
+    }
+
+    private boolean hasActions(int id) {
+        return state.adjustments.has(id)
+                || state.dividends.anyOf(id)
+                || state.calendar.of(id).count() > 0;
+    }
+
+    private @Nullable String differenceBetween(int from, int into, Instrument other) {
         Instrument one = instruments.given(from);
-        Instrument other = instruments.given(into);
         if (one.kind() != other.kind()
                 || !one.exactMultiplier().equals(other.exactMultiplier())
                 || !one.currency().equals(other.currency())) {
@@ -119,37 +193,39 @@ final class Renamings {
         } else if (state.adjustments.of(into).settlement() != null) {
             return other.instrument() + " has been settled";
         }
-        boolean hasActions = state.adjustments.has(from)
-                || state.dividends.anyOf(from)
-                || state.calendar.of(from).count() > 0;
-        return hasActions ? "it has a split, dividend, expiry or override of its own" : null;
+        return null;
     }
 
     /** {@code from} stays defined, with no name and no holders, as recorded fills and old tags refer to it. */
-    private void merge(int from, int into) {
+    void merge(int from, int into) {
         names.spellingsOf(from)
                 .forEach(spelling -> point(spelling, names.spellings().name(spelling), into));
-        effects.toHolders(book -> moveLots(book, from, into));
-        state.recentFills.replaceInstrument(from, into);
-        state.undated.merged(from, into);
-        instruments.optionsOn(from).forEach(option -> instruments.define(option, instruments.given(option)));
+        moveHoldings(from, into);
         Quote latest = instruments.latestTick(from);
         if (latest.timeNs() != ListedInstrument.NEVER_TICKED) {
             var _ = ticks.tick(new Tick(names.name(into), latest.price(), latest.timeNs()));
         }
+    }
+
+    private void moveHoldings(int from, int into) {
+        BitSet only = new BitSet();
+        only.set(from);
+        effects.toHolders(book -> {
+            for (Book.Holder holder : book.holders(only)) {
+                moveLot(book, holder.account(), holder.lot().book(), from, into);
+            }
+        });
+        state.recentFills.replaceInstrument(from, into);
+        state.undated.merged(from, into);
+        instruments.optionsOn(from).forEach(option -> instruments.define(option, instruments.given(option)));
         for (Reason.Cause cause : Reason.Cause.values()) {
             state.doubts.endOnInstrument(from, cause);
         }
     }
 
-    private static void moveLots(Book book, int from, int into) {
-        BitSet only = new BitSet();
-        only.set(from);
-        for (Book.Holder holder : book.holders(only)) {
-            Lot lot = holder.lot();
-            BigDecimal held = book.quantity(holder.account(), lot.book(), into);
-            book.setQuantity(holder.account(), lot.book(), from, BigDecimal.ZERO);
-            book.setQuantity(holder.account(), lot.book(), into, held.add(lot.quantity()));
-        }
+    static void moveLot(Book book, int account, int accountsBook, int from, int into) {
+        BigDecimal both = book.quantity(account, accountsBook, from).add(book.quantity(account, accountsBook, into));
+        book.setQuantity(account, accountsBook, from, BigDecimal.ZERO);
+        book.setQuantity(account, accountsBook, into, both);
     }
 }

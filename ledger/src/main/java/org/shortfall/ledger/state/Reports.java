@@ -65,7 +65,7 @@ final class Reports {
             return same ? Verdict.DUPLICATE : repeats.conflict(id, execution);
         }
         kept.requireRoom(id);
-        int instrument = names.instruments().id(execution.instrument());
+        int instrument = bookings.instrumentOf(execution);
         if (instruments.refusesTrade(instrument, execution.price())) {
             return instruments.tradeRefusal(instrument);
         }
@@ -182,7 +182,7 @@ final class Reports {
         return first.book().equals(second.book())
                 && names.instruments()
                         .everyMeaning(second.instrument())
-                        .anyMatch(id -> id == names.instruments().id(first.instrument()))
+                        .anyMatch(id -> id == names.instruments().id(first))
                 && first.exactQuantity().equals(second.exactQuantity())
                 && first.price() == second.price();
     }

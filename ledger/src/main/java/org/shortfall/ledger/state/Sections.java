@@ -32,6 +32,7 @@ public final class Sections {
     final RecentFills recentFills;
     public final Ownership ownership;
     final Splits splits;
+    final UnadjustedOptions unadjusted = new UnadjustedOptions(this);
     public final Dividends dividends;
     public final DividendPayer payer;
     private final Section aliases;
@@ -98,6 +99,8 @@ public final class Sections {
         sections.put(Part.EXPIRED_INSTRUMENTS, expired);
         sections.put(Part.NAME_GENERATIONS, names.instruments().generationSection());
         sections.put(Part.SPLITS, calendar);
+        sections.put(Part.FORMER_NAMES, names.instruments().formerOwners);
+        sections.put(Part.UNADJUSTED_OPTIONS, unadjusted);
         sections.put(Part.DIVIDENDS, dividends);
         sections.put(Part.ALIASES, aliases);
         sections.put(Part.RECENT_FILLS, recentFills);

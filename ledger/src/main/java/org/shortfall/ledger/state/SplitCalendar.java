@@ -36,6 +36,7 @@ final class SplitCalendar implements Section {
     private final BitSet stocksToSplit = new BitSet();
     private long nowNs;
     private long nextDividendNs = Long.MAX_VALUE;
+    private long nextAdjustmentNs = Long.MAX_VALUE;
     private long takenNs;
     private long vectorsLapseNs = Long.MAX_VALUE;
     private long otherEpochNeededAtNs = Long.MAX_VALUE;
@@ -167,6 +168,20 @@ final class SplitCalendar implements Section {
         announceNext();
     }
 
+    void adjustmentAt(long timeNs) {
+        nextAdjustmentNs = timeNs;
+        announceNext();
+    }
+
+    /** A stock with no split to come has been merged into another, whose symbol its splits now have. */
+    void merged(int from, int into) {
+        if (byStock.remove(from) != null) {
+            List<Split> both = new ArrayList<>(inEffect);
+            both.removeIf(split -> names.id(split.instrument()) != into);
+            byStock.put(into, new OfStock(both, new ArrayList<>(of(into).toCome)));
+        }
+    }
+
     /** Splits are kept under their stock's present symbol. */
     void replaceAll(UnaryOperator<Split> renamed) {
         toCome.replaceAll(renamed);
@@ -180,8 +195,8 @@ final class SplitCalendar implements Section {
 
     private void announceNext() {
         long nextSplitNs = toCome.isEmpty() ? Long.MAX_VALUE : toCome.getFirst().effectiveNs();
-        effects.epochNeededAt(
-                Math.min(Math.min(nextSplitNs, Math.min(nextDividendNs, vectorsLapseNs)), otherEpochNeededAtNs));
+        long nextActionNs = Math.min(nextSplitNs, Math.min(nextDividendNs, nextAdjustmentNs));
+        effects.epochNeededAt(Math.min(nextActionNs, Math.min(vectorsLapseNs, otherEpochNeededAtNs)));
     }
 
     @Override

@@ -1,30 +1,23 @@
 package org.shortfall.ledger.state;
 
 import java.util.BitSet;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.IntConsumer;
-import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.shortfall.ledger.actions.Adjustment;
 import org.shortfall.ledger.actions.Conversion;
-import org.shortfall.ledger.actions.Payouts;
 import org.shortfall.ledger.actions.Ratio;
 import org.shortfall.ledger.actions.RecentFills;
-import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.doubts.Phrase;
-import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.identity.Sight;
-import org.shortfall.ledger.state.CutOffs.Closed;
 import org.shortfall.margin.Terms;
-import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
-import org.shortfall.model.PriceOverride;
-import org.shortfall.model.Reason;
+import org.shortfall.model.OptionAdjustment;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.Split;
 import org.shortfall.model.Times;
 import org.shortfall.model.Validator;
@@ -45,14 +38,16 @@ public final class Splits {
     private final InstrumentTable instruments;
     private final Adjustments adjustments;
     private final SplitCalendar calendar;
-    private final Effects effects;
+    private final Converter converter;
+    private final OptionSymbols symbols;
 
     Splits(Sections state, Effects effects) {
         this.state = state;
         instruments = state.instruments;
         adjustments = state.adjustments;
         calendar = state.calendar;
-        this.effects = effects;
+        converter = new Converter(state, effects);
+        symbols = new OptionSymbols(state, effects);
     }
 
     Verdict take(Split split) {
@@ -105,7 +100,7 @@ public final class Splits {
                 .max()
                 .orElse(0);
         if (latestNs > split.effectiveNs()) {
-            doubt(stock, Phrase.of(Wording.LATER_SPLIT_FIRST));
+            converter.doubt(stock, Phrase.of(Wording.LATER_SPLIT_FIRST));
             schedule(split.timed(latestNs, latestNs), stock);
         } else {
             schedule(split, stock);
@@ -114,30 +109,12 @@ public final class Splits {
     }
 
     private void schedule(Split split, int stock) {
-        family(stock).stream().forEach(id -> {
-            long forgottenNs = state.recentFills.forgottenUntilNs(id);
-            if (forgottenNs >= split.effectiveNs()) {
-                doubt(
-                        id,
-                        Phrase.of(
-                                Wording.FILLS_IN_OLD_SHARES,
-                                Times.toInstant(split.effectiveNs()),
-                                Times.toInstant(forgottenNs)));
-            }
-        });
+        family(stock).stream().forEach(id -> converter.doubtIfTooLate(id, split.effectiveNs()));
         calendar.add(split);
         reach(stock, Math.max(calendar.nowNs(), split.sentNs()));
         if (family(stock).stream().anyMatch(id -> instruments.latestTick(id).timeNs() >= split.effectiveNs())) {
             reach(stock, split.effectiveNs());
         }
-    }
-
-    private void doubt(int instrument, Phrase why) {
-        state.doubts.raiseOnInstrument(
-                instrument,
-                StoredReason.of(Reason.Cause.LATE_SPLIT)
-                        .withInstrument(state.names.instruments().name(instrument))
-                        .withDetail(why));
     }
 
     private @Nullable String refusalOfStock(String name, int stock) {
@@ -214,58 +191,78 @@ public final class Splits {
         }
     }
 
-    /** Fills in the new shares that came before the split are taken out, and booked again after it. */
     private void takeEffect(Split split, int stock) {
         state.payer.around(stock, split.effectiveNs(), () -> convertFamily(split, stock));
     }
 
     private void convertFamily(Split split, int stock) {
+        Ratio ratio = new Ratio(split.newShares(), split.oldShares());
         BitSet family = family(stock);
-        List<RecentFills.Trade> early = state.recentFills.since(split.effectiveNs(), family);
-        early.forEach(trade -> book(trade, -trade.millionths()));
-        Map<Integer, Payouts> payouts = new HashMap<>();
-        family.stream().forEach(id -> {
-            convert(id, split);
-            payouts.put(id, adjustments.payouts(id));
-            state.met.add(Need.instrument(id));
-            state.undated.split(id, split.effectiveNs());
-        });
-        IntFunction<Closed> cutOffs = state.statements.cutOffsOver(split.effectiveNs());
-        effects.toHoldersById((book, ids) -> Payouts.split(
-                book, payouts, holder -> cutOffs.apply(ids.applyAsInt(holder)).coversTrade(split.effectiveNs())));
-        early.forEach(trade -> book(trade, trade.millionths()));
+        BitSet adjustedFirst = new BitSet();
+        for (int option : instruments.optionsOn(stock)) {
+            Conversion latest = adjustments.of(option).latestConversion();
+            OptionAdjustment stated = latest == null ? null : latest.stated();
+            if (family.get(option) && stated != null && stated.effectiveNs() >= split.effectiveNs()) {
+                // Its adjustment allows for this split if it says how much the option delivers.
+                boolean isDone = !ratio.isWhole() && (stated.multiplier() != null || stated.deliverable() != null);
+                family.set(option, !isDone);
+                adjustedFirst.set(option, !isDone);
+            }
+        }
+        List<RecentFills.Trade> early =
+                converter.convert(family, split.effectiveNs(), id -> conversion(id, ratio, split.effectiveNs()));
+        family.stream().forEach(id -> state.undated.split(id, split.effectiveNs()));
+        if (!ratio.isWhole()) {
+            state.unadjusted.doubtAllOn(
+                    stock, split.effectiveNs(), Phrase.of(Wording.AFTER_SPLIT, split.newShares(), split.oldShares()));
+        } else if (state.versions.has(RuleChange.RENAMED_BY_SPLITS)) {
+            renameOptions(family, split.effectiveNs(), early);
+        }
+        adjustedFirst.stream().forEach(id -> state.unadjusted.doubt(id, Phrase.of(Wording.ADJUSTMENT_OVERTAKEN)));
         calendar.tookEffect(split);
     }
 
-    /** It is no new trade, so the account's activity does not list it. */
-    private void book(RecentFills.Trade trade, long millionths) {
-        effects.toAccount(
-                trade.account(),
-                (book, id) -> book.fill(id, trade.book(), trade.instrument(), millionths, trade.price()));
+    private Conversion conversion(int id, Ratio ratio, long effectiveNs) {
+        if (!state.versions.has(Version.V2)) {
+            return converter.unchanged(id, effectiveNs).bySplitAlone(ratio);
+        }
+        Conversion latest = adjustments.of(id).latestConversion();
+        boolean isRenamed =
+                state.versions.has(RuleChange.RENAMED_BY_SPLITS) && instruments.isOption(id) && symbols.hasOsiName(id);
+        return converter
+                .unchanged(
+                        id,
+                        latest != null && latest.stated() != null
+                                ? Math.max(latest.effectiveNs(), effectiveNs)
+                                : effectiveNs)
+                .bySplit(ratio, isRenamed);
     }
 
-    private void convert(int id, Split split) {
-        Definition old = instruments.get(id);
-        Instrument given = instruments.given(id);
-        Adjustment adjustment = adjustments.of(id);
-        PriceOverride override = adjustment.override();
-        Conversion plain = new Conversion(
-                new Ratio(split.newShares(), split.oldShares()),
-                split.effectiveNs(),
-                state.progress.position(),
-                given,
-                old.scenarios(),
-                override != null && override.timeNs() < split.effectiveNs() ? adjustment.mark(0) : null,
-                null);
-        Conversion conversion = state.versions.has(Version.V2) ? plain.asCleared() : plain;
-        SplitHistory history =
-                Objects.requireNonNullElse(adjustment.splits(), SplitHistory.starting(instruments.latestTick(id)));
-        instruments.define(id, conversion.terms(given));
-        if (!old.scenarios().isEmpty()) {
-            instruments.setScenarios(id, instruments.get(id), conversion.ratio().scenarios(old.scenarios()));
-            state.repricing.supplied.convert(id, plain.ratio());
-        }
-        adjustments.set(id, adjustment.withSplits(history.with(conversion)));
+    /** Strikes fall, so from the lowest up each option finds its new symbol free. */
+    private void renameOptions(BitSet family, long effectiveNs, List<RecentFills.Trade> early) {
+        Map<Integer, List<RecentFills.Trade>> earlyByOption =
+                early.stream().collect(Collectors.groupingBy(RecentFills.Trade::instrument));
+        family.stream()
+                .filter(instruments::isOption)
+                .boxed()
+                .sorted(Comparator.comparingLong(this::strikeOf))
+                .forEach(option -> {
+                    Map<String, String> changes = symbols.changes(option, strikeOf(option), null);
+                    int rival = symbols.rival(option, changes);
+                    if (rival == Names.UNKNOWN) {
+                        symbols.rename(option, changes, effectiveNs, earlyByOption.getOrDefault(option, List.of()));
+                    } else {
+                        state.unadjusted.doubt(
+                                option,
+                                Phrase.of(
+                                        Wording.SYMBOL_TAKEN,
+                                        state.names.instruments().name(rival)));
+                    }
+                });
+    }
+
+    private long strikeOf(int option) {
+        return instruments.get(option).terms().strike();
     }
 
     /** The stock, and the options on it that have not expired. */

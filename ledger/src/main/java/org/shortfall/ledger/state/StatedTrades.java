@@ -40,6 +40,6 @@ record StatedTrades(Sections state) {
     }
 
     private int instrumentOf(Trade trade) {
-        return state.names.instruments().id(trade.instrument());
+        return state.names.instruments().id(trade);
     }
 }

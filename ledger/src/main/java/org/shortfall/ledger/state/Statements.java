@@ -88,7 +88,7 @@ final class Statements {
         if (sameRun && adjustment.part() < closed.parts()) {
             return Verdict.DUPLICATE;
         }
-        adjustment.positions().forEach(this::check);
+        adjustment.positions().forEach(line -> check(line, adjustment.cutOffNs()));
         adjustment.cash().forEach(this::currencyOf);
         boolean isNext = sameRun
                 ? adjustment.part() == closed.parts()
@@ -127,7 +127,7 @@ final class Statements {
 
     /** A future is traded at the price at which it is carried, so no notional is booked. Nothing else moves cash. */
     private void book(int account, OfPosition line, long cutOffNs) {
-        int instrument = state.names.instruments().id(line.instrument());
+        int instrument = state.names.instruments().idAt(line.instrument(), cutOffNs);
         int book = state.names.books().intern(line.book());
         boolean isFuture = state.instruments.get(instrument).terms().kind() == Kind.FUTURE;
         if (line.change().signum() != 0) {
@@ -138,19 +138,20 @@ final class Statements {
         }
     }
 
-    private void check(OfPosition line) {
-        if (!state.instruments.isListed(state.names.instruments().id(line.instrument()))) {
+    private void check(OfPosition line, long cutOffNs) {
+        int instrument = state.names.instruments().idAt(line.instrument(), cutOffNs);
+        if (!state.instruments.isListed(instrument)) {
             throw new InvalidInputException("instrument " + line.instrument() + " is not defined");
         }
-        if (state.instruments.isIndex(state.names.instruments().id(line.instrument()))) {
+        if (state.instruments.isIndex(instrument)) {
             throw new InvalidInputException(Validator.anIndex(line.instrument()));
         }
     }
 
     /** Whether a split from before the cut-off had not taken effect when the account was compared. */
     private boolean isInOtherShares(OfPosition line, StatementAdjustment adjustment) {
-        int instrument = state.names.instruments().id(line.instrument());
         long cutOffNs = adjustment.cutOffNs();
+        int instrument = state.names.instruments().idAt(line.instrument(), cutOffNs);
         SplitHistory splits = state.adjustments.of(instrument).splits();
         return (state.splits.isDue(instrument, cutOffNs)
                         && state.adjustments.of(instrument).settlement() == null)

@@ -98,6 +98,7 @@ final class SuspectMarks {
         } else {
             state.doubts.endOnInstrument(id, Reason.Cause.LATE_SPLIT);
             state.doubts.endOnInstrument(id, Reason.Cause.LATE_DIVIDEND);
+            state.doubts.endOnInstrument(id, Reason.Cause.UNADJUSTED_OPTION);
         }
         boolean endedNone = state.doubts.onInstruments.of(id).size() == doubts;
         String obstacle = endedNone && !state.carriage.isTaking() ? obstacleToConfirming(id) : null;

@@ -5,6 +5,7 @@ import org.shortfall.ledger.actions.Adjustment;
 import org.shortfall.ledger.actions.Quote;
 import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.model.Limits;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Validator;
 import org.shortfall.protocol.Epoch;
@@ -20,7 +21,8 @@ public final class Ticks {
 
     private final Sections state;
     private final SuspectMarks suspectMarks;
-    private final Names names;
+    private final InstrumentNames names;
+    private final OptionAdjuster adjuster;
     private final InstrumentTable instruments;
     private final Adjustments adjustments;
     private final Splits splits;
@@ -33,11 +35,17 @@ public final class Ticks {
         instruments = state.instruments;
         adjustments = state.adjustments;
         splits = state.splits;
+        adjuster = new OptionAdjuster(state, new Renamings(state, this, effects), effects);
         this.effects = effects;
     }
 
     Verdict tick(Tick tick) {
-        int id = names.id(tick.instrument());
+        int id = names.idAt(tick.instrument(), tick.timeNs());
+        if (instruments.isListed(id) && instruments.isOption(id) && state.versions.has(RuleChange.RENAMED_BY_SPLITS)) {
+            // The tick may be the first sign of a split that gives its name to another option.
+            splits.reach(id, tick.timeNs());
+            id = names.idAt(tick.instrument(), tick.timeNs());
+        }
         if (!instruments.isListed(id)) {
             return Verdict.refused(Validator.undefined(tick.instrument()));
         }
@@ -75,6 +83,7 @@ public final class Ticks {
         long beforeNs = state.calendar.nowNs();
         int dayBefore = instruments.today();
         state.payer.payDue(epoch.timeNs(), this::tick);
+        adjuster.reach(epoch.timeNs());
         splits.epochAt(epoch.timeNs());
         for (int row = 0; row < changed.size() && splits.anyToCome(); row++) {
             if (isUsable(changed, row)) {
@@ -101,6 +110,7 @@ public final class Ticks {
         int id = marks.instrument(row);
         long price = marks.price(row);
         return instruments.isListed(id)
+                && !names.hadAnotherOwner(id, marks.timeNs(row))
                 && !instruments.refusesPrice(id, price)
                 && !state.prices.refusesMark(id, price)
                 && price >= -Limits.MAX_PRICE

@@ -9,13 +9,19 @@ import org.shortfall.ledger.actions.Payouts;
 import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.actions.Settlement;
 import org.shortfall.ledger.actions.SplitHistory;
+import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.state.DatedPostings.Amended;
 import org.shortfall.ledger.state.DatedPostings.Traded;
 import org.shortfall.margin.Book;
 import org.shortfall.model.Quantity;
+import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
 
 /** Books trades and opening positions whose names are defined: through any split since, and into cash if expired. */
 final class Trades {
+    private final Sections state;
+    private final InstrumentNames names;
     private final Adjustments adjustments;
     private final SplitCalendar calendar;
     private final Splits splits;
@@ -28,6 +34,8 @@ final class Trades {
     private final Effects effects;
 
     Trades(Sections state, Effects effects) {
+        this.state = state;
+        names = state.names.instruments();
         adjustments = state.adjustments;
         calendar = state.calendar;
         splits = state.splits;
@@ -40,14 +48,26 @@ final class Trades {
         this.effects = effects;
     }
 
+    /** What a name meant at a trade's time. If that time shows a split to be due, the split renames its options first. */
+    int instrumentAt(int spelling, long timeNs) {
+        if (splits.anyToCome() && state.versions.has(RuleChange.RENAMED_BY_SPLITS)) {
+            int named = names.meaningAt(spelling, timeNs);
+            if (instruments.isListed(named) && instruments.isOption(named)) {
+                var _ = admits(named, timeNs);
+            }
+        }
+        return names.meaningAt(spelling, timeNs);
+    }
+
     /**
      * Whether a trade of this time can be booked yet. One in the shares of a split whose time has plainly not come must
      * wait for it, or a single misdated fill would bring the split forward for every account.
      */
     boolean admits(int instrument, long timeNs) {
-        return !splits.isDue(instrument, timeNs)
-                || adjustments.of(instrument).settlement() != null
-                || splits.reachIfCredible(instrument, timeNs);
+        return (!splits.isDue(instrument, timeNs)
+                        || adjustments.of(instrument).settlement() != null
+                        || splits.reachIfCredible(instrument, timeNs))
+                && !state.unadjusted.holdsBack(instrument, timeNs);
     }
 
     /** The quantity and price are in the shares of the trade's own time. */
@@ -58,8 +78,31 @@ final class Trades {
         undated.traded(account, timeNs);
         if (!adjustments.has(instrument) && !dividends.anyPaidAfter(timeNs)) {
             effects.trade(account, book, instrument, millionths, price);
+        } else {
+            tradeThroughActions(account, book, instrument, millionths, price, timeNs);
+        }
+        if (names.formerOwners.ofInstrument(instrument, timeNs) != null) {
+            followMerger(account, book, instrument, timeNs);
+        }
+    }
+
+    /** Moves what was booked in a stock to the one that it has since been merged into, if there is one. */
+    void followMerger(int account, int book, int instrument, long timeNs) {
+        int buyer = names.survivor(instrument);
+        if (buyer == instrument) {
             return;
         }
+        effects.toAccount(account, (target, id) -> Renamings.moveLot(target, id, book, instrument, buyer));
+        if (latestActionNs(buyer) > timeNs) {
+            state.doubts.raise(
+                    account,
+                    StoredReason.of(Reason.Cause.LATE_SPLIT)
+                            .withInstrument(names.name(buyer))
+                            .withDetail(Wording.TRADED_BEFORE_MERGER, names.name(buyer)));
+        }
+    }
+
+    private void tradeThroughActions(int account, int book, int instrument, long millionths, long price, long timeNs) {
         Adjustment adjustment = adjustments.of(instrument);
         SplitHistory history = adjustment.splits();
         if (history == null || history.eraAt(timeNs) == history.presentEra()) {

@@ -5,6 +5,7 @@ import org.shortfall.model.Delivery;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Expiry;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.OptionAdjustment;
 import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.PriceOverride;
 import org.shortfall.model.PriceRelease;
@@ -23,6 +24,17 @@ final class ActionRows {
                 row.whole("new_shares"),
                 row.whole("old_shares"),
                 row.timeNsOrNow("effective"),
+                row.nowNs());
+    }
+
+    static OptionAdjustment adjustment(Fields row) {
+        return new OptionAdjustment(
+                row.name("instrument"),
+                row.has("new_symbol") ? row.name("new_symbol") : null,
+                row.has("strike") ? row.price("strike") : null,
+                row.has("multiplier") ? row.multiplier("multiplier") : null,
+                row.has("deliverable") ? row.multiplier("deliverable") : null,
+                row.has("effective") ? row.timeNsOrNow("effective") : OptionAdjustment.UNSTATED,
                 row.nowNs());
     }
 

@@ -24,6 +24,7 @@ public enum RowKind implements Layout {
     EXECUTION_CORRECTIONS("source trade_date exec_id account side ref_exec_id quantity price", "instrument time"),
     CASH("source sequence account amount", "currency side time"),
     SPLITS("source sequence instrument new_shares old_shares", "effective"),
+    ADJUSTMENTS("instrument", "new_symbol strike multiplier deliverable effective"),
     SYMBOL_CHANGES("instrument new_symbol", ""),
     ALIASES("instrument alias", ""),
     DIVIDENDS("source sequence instrument amount ex_time", ""),
@@ -69,6 +70,7 @@ public enum RowKind implements Layout {
             case EXECUTION_CORRECTIONS -> ReportRows.executionCorrection(row);
             case CASH -> Inputs.cash(row);
             case SPLITS -> ActionRows.split(row);
+            case ADJUSTMENTS -> ActionRows.adjustment(row);
             case SYMBOL_CHANGES -> ActionRows.symbolChange(row);
             case ALIASES -> ActionRows.alias(row);
             case DIVIDENDS -> ActionRows.dividend(row);

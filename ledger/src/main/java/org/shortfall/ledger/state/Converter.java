@@ -1,0 +1,93 @@
+package org.shortfall.ledger.state;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import org.shortfall.ledger.actions.Adjustment;
+import org.shortfall.ledger.actions.Conversion;
+import org.shortfall.ledger.actions.Payouts;
+import org.shortfall.ledger.actions.RecentFills;
+import org.shortfall.ledger.actions.SplitHistory;
+import org.shortfall.ledger.doubts.Phrase;
+import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Wording;
+import org.shortfall.ledger.state.CutOffs.Closed;
+import org.shortfall.model.PriceOverride;
+import org.shortfall.model.Reason;
+import org.shortfall.model.Times;
+
+/** Applies a split or an option's adjustment to instruments' terms, marks, vectors and holdings. */
+record Converter(Sections state, Effects effects) {
+    /** A conversion of the instrument as it stands, which changes nothing yet. */
+    Conversion unchanged(int id, long effectiveNs) {
+        Adjustment adjustment = state.adjustments.of(id);
+        PriceOverride override = adjustment.override();
+        return Conversion.unchanged(
+                effectiveNs,
+                state.progress.position(),
+                state.instruments.given(id),
+                state.instruments.get(id).scenarios(),
+                override != null && override.timeNs() < effectiveNs ? adjustment.mark(0) : null);
+    }
+
+    /** Fills in the new terms that came first are taken out, and booked again afterwards. It returns those. */
+    List<RecentFills.Trade> convert(BitSet instruments, long effectiveNs, IntFunction<Conversion> conversions) {
+        List<RecentFills.Trade> early = state.recentFills.since(effectiveNs, instruments);
+        early.forEach(trade -> book(trade, -trade.millionths()));
+        Map<Integer, Payouts> payouts = new HashMap<>();
+        instruments.stream().forEach(id -> {
+            convert(id, conversions.apply(id));
+            payouts.put(id, state.adjustments.payouts(id));
+            state.met.add(Need.instrument(id));
+        });
+        IntFunction<Closed> cutOffs = state.statements.cutOffsOver(effectiveNs);
+        effects.toHoldersById((book, ids) -> Payouts.split(
+                book, payouts, holder -> cutOffs.apply(ids.applyAsInt(holder)).coversTrade(effectiveNs)));
+        early.forEach(trade -> book(trade, trade.millionths()));
+        return early;
+    }
+
+    /** Doubts the instrument if some of its fills since this time are no longer kept. */
+    void doubtIfTooLate(int id, long effectiveNs) {
+        long forgottenNs = state.recentFills.forgottenUntilNs(id);
+        if (forgottenNs >= effectiveNs) {
+            doubt(
+                    id,
+                    Phrase.of(Wording.FILLS_IN_OLD_SHARES, Times.toInstant(effectiveNs), Times.toInstant(forgottenNs)));
+        }
+    }
+
+    void doubt(int id, Phrase why) {
+        state.doubts.raiseOnInstrument(
+                id,
+                StoredReason.of(Reason.Cause.LATE_SPLIT)
+                        .withInstrument(state.names.instruments().name(id))
+                        .withDetail(why));
+    }
+
+    /** It is no new trade, so the account's activity does not list it. */
+    private void book(RecentFills.Trade trade, long millionths) {
+        effects.toAccount(
+                trade.account(),
+                (book, id) -> book.fill(id, trade.book(), trade.instrument(), millionths, trade.price()));
+    }
+
+    private void convert(int id, Conversion conversion) {
+        InstrumentTable instruments = state.instruments;
+        Adjustment adjustment = state.adjustments.of(id);
+        SplitHistory history =
+                Objects.requireNonNullElse(adjustment.splits(), SplitHistory.starting(instruments.latestTick(id)));
+        instruments.define(id, conversion.terms(conversion.before()));
+        if (conversion.stated() != null) {
+            state.prices.redefinedHoldings.converted(id);
+        }
+        if (!conversion.scenarios().isEmpty()) {
+            instruments.setScenarios(id, instruments.get(id), conversion.ratio().scenarios(conversion.scenarios()));
+            state.repricing.supplied.convert(id, conversion.ofUnderlying());
+        }
+        state.adjustments.set(id, adjustment.withSplits(history.with(conversion)));
+    }
+}

@@ -1,0 +1,73 @@
+package org.shortfall.ledger.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.snapshot.Items;
+import org.shortfall.ledger.snapshot.Section;
+import org.shortfall.protocol.ByteReader;
+
+/**
+ * Names that passed from one instrument to another at a known time. After a split of 2 for 1 the old 300 call has the
+ * symbol of the old 150 call, so only a trade's time says which it means. Any thread may read it.
+ */
+final class FormerNames implements Section {
+    /** Before {@code untilNs}, the spelling meant this instrument. */
+    record Former(int spelling, int instrument, long untilNs) {}
+
+    private final List<Former> all = new ArrayList<>();
+    private final Map<Integer, List<Former>> bySpelling = new ConcurrentHashMap<>();
+    private final Map<Integer, List<Former>> byInstrument = new ConcurrentHashMap<>();
+    private volatile long latestNs = Long.MIN_VALUE;
+
+    boolean isEmpty() {
+        return latestNs == Long.MIN_VALUE;
+    }
+
+    void add(Former name) {
+        all.add(name);
+        bySpelling.merge(name.spelling, List.of(name), FormerNames::join);
+        byInstrument.merge(name.instrument, List.of(name), FormerNames::join);
+        latestNs = Math.max(latestNs, name.untilNs);
+    }
+
+    /** Oldest first. */
+    List<Former> of(int spelling) {
+        return bySpelling.getOrDefault(spelling, List.of());
+    }
+
+    /** Null if the spelling had its present meaning by then. A live fill stops at the first comparison. */
+    @Nullable
+    Former ofSpelling(int spelling, long timeNs) {
+        return timeNs < latestNs ? at(of(spelling), timeNs) : null;
+    }
+
+    /** Null if the instrument has lost no name since. */
+    @Nullable
+    Former ofInstrument(int instrument, long timeNs) {
+        return timeNs < latestNs ? at(byInstrument.getOrDefault(instrument, List.of()), timeNs) : null;
+    }
+
+    private static @Nullable Former at(List<Former> names, long timeNs) {
+        return names.stream().filter(name -> timeNs < name.untilNs).findFirst().orElse(null);
+    }
+
+    private static List<Former> join(List<Former> first, List<Former> second) {
+        return Stream.concat(first.stream(), second.stream()).toList();
+    }
+
+    @Override
+    public Items freeze() {
+        return Items.of(
+                List.copyOf(all),
+                (name, out) -> out.varint(name.spelling).varint(name.instrument).i64(name.untilNs));
+    }
+
+    @Override
+    public void restore(ByteReader item) {
+        add(new Former((int) item.varint(), (int) item.varint(), item.i64()));
+    }
+}

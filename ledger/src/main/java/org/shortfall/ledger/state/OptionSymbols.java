@@ -1,0 +1,90 @@
+package org.shortfall.ledger.state;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.actions.RecentFills;
+import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Wording;
+import org.shortfall.model.Reason;
+import org.shortfall.model.naming.OsiSymbol;
+
+/**
+ * Renames an option whose terms have changed. An OSI symbol states the old terms, which the market gives to another
+ * contract, so the option loses it. Any other old name stays as an alias.
+ */
+record OptionSymbols(Sections state, Effects effects) {
+    boolean hasOsiName(int option) {
+        return names().namesOf(option).stream().anyMatch(name -> OsiSymbol.parse(name) != null);
+    }
+
+    /** Each of the option's names that must change, with its successor. */
+    Map<String, String> changes(int option, long strike, @Nullable String newSymbol) {
+        OsiSymbol stated = newSymbol == null ? null : OsiSymbol.parse(newSymbol);
+        Map<String, String> changes = new LinkedHashMap<>();
+        for (String name : names().namesOf(option)) {
+            OsiSymbol old = OsiSymbol.parse(name);
+            if (newSymbol != null && name.equals(names().name(option))) {
+                changes.put(name, newSymbol);
+            } else if (old != null) {
+                changes.put(
+                        name,
+                        (stated == null ? old : old.withRootOf(stated))
+                                .withStrike(strike)
+                                .toString());
+            }
+        }
+        changes.entrySet().removeIf(change -> change.getKey().equals(change.getValue()));
+        return changes;
+    }
+
+    /** Another instrument that has one of the new names, or {@link Names#UNKNOWN}. */
+    int rival(int option, Map<String, String> changes) {
+        return changes.values().stream()
+                .mapToInt(names()::id)
+                .filter(id -> id != option && state.instruments.isListed(id))
+                .findFirst()
+                .orElse(Names.UNKNOWN);
+    }
+
+    /** @param since the option's trades that are dated at the effective time or later, and were booked before it */
+    void rename(int option, Map<String, String> changes, long effectiveNs, List<RecentFills.Trade> since) {
+        changes.forEach((old, successor) -> {
+            int spelling = names().spellings().intern(successor);
+            state.met.add(Need.instrument(names().meaning(spelling)));
+            if (names().meaning(spelling) != option) {
+                names().setMeaning(spelling, option);
+                effects.named(spelling, successor, option);
+            }
+            if (old.equals(names().name(option))) {
+                names().setSymbol(option, spelling);
+            }
+        });
+        List<String> lost = changes.keySet().stream()
+                .filter(old -> OsiSymbol.parse(old) != null && !changes.containsValue(old))
+                .toList();
+        for (String old : lost) {
+            int spelling = names().spellings().id(old);
+            names().formerOwners.add(new FormerNames.Former(spelling, option, effectiveNs));
+            names().free(spelling);
+            effects.named(spelling, old, names().meaning(spelling));
+        }
+        if (!lost.isEmpty()) {
+            doubtWhatCameFirst(option, lost.getFirst(), effectiveNs, since);
+        }
+    }
+
+    /** What came under the old name since the effective time was about another contract. */
+    private void doubtWhatCameFirst(int option, String old, long effectiveNs, List<RecentFills.Trade> since) {
+        StoredReason reason = StoredReason.of(Reason.Cause.LATE_SPLIT).withInstrument(names().name(option));
+        since.forEach(trade -> state.doubts.raise(trade.account(), reason.withDetail(Wording.TRADED_AS, old)));
+        if (state.instruments.latestTick(option).timeNs() >= effectiveNs) {
+            state.doubts.raiseOnInstrument(option, reason.withDetail(Wording.QUOTED_AS, old));
+        }
+    }
+
+    private InstrumentNames names() {
+        return state.names.instruments();
+    }
+}
