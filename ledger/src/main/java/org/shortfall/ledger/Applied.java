@@ -3,10 +3,12 @@ package org.shortfall.ledger;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.function.Consumer;
 import org.shortfall.ledger.state.Question;
 import org.shortfall.ledger.state.Verdicts;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Tag;
+import org.shortfall.protocol.service.AccountRefs;
 
 /**
  * What one body did.
@@ -18,6 +20,7 @@ import org.shortfall.model.Tag;
  *     also cover fills that were committed along with the body
  * @param number a stamp or a carried batch's number, as the kind of body says
  * @param questions by index, the inputs whose outcomes are not final until an {@link Inquiry} has ended
+ * @param heldDeliveries what the node must journal as {@link org.shortfall.protocol.HeldDeliveries} before it replies
  */
 public record Applied(
         Tag tag,
@@ -25,10 +28,25 @@ public record Applied(
         Map<Integer, String> reasons,
         Valuations answers,
         long number,
-        SortedMap<Integer, Question> questions) {
+        SortedMap<Integer, Question> questions,
+        List<Long> heldDeliveries) {
     static Applied of(Verdicts verdicts, Tag tag, Valuations answers) {
         verdicts.conclude();
         return new Applied(
-                tag, verdicts.outcomes(), verdicts.reasons(), answers, verdicts.number(), verdicts.questions());
+                tag,
+                verdicts.outcomes(),
+                verdicts.reasons(),
+                answers,
+                verdicts.number(),
+                verdicts.questions(),
+                verdicts.heldDeliveries());
+    }
+
+    /** This receipt at the tag of a body that followed it up. Any answers are taken again, so that they show that too. */
+    public void moveTo(Tag later, List<Long> nowHeld, Ledger ledger, Consumer<Applied> done) {
+        ledger.read(
+                new AccountRefs(answers.accounts(), List.of()),
+                later.position(),
+                again -> done.accept(new Applied(later, outcomes, reasons, again, number, questions, nowHeld)));
     }
 }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.shortfall.ledger.identity.Lookup;
 import org.shortfall.ledger.state.Question;
 import org.shortfall.model.Amendment;
@@ -14,7 +15,6 @@ import org.shortfall.model.Input;
 import org.shortfall.model.Outcome;
 import org.shortfall.protocol.Comparisons;
 import org.shortfall.protocol.Original;
-import org.shortfall.protocol.service.AccountRefs;
 
 /**
  * Completes a receipt that has {@link Question}s, before its sender hears of it. A true repeat changes nothing, so the
@@ -59,20 +59,25 @@ public final class Inquiry {
 
     /** The whole receipt, if nothing had to be journaled. */
     public Applied receipt() {
-        return new Applied(first.tag(), outcomes, reasons, first.answers(), first.number(), new TreeMap<>());
+        return new Applied(
+                first.tag(),
+                outcomes,
+                reasons,
+                first.answers(),
+                first.number(),
+                new TreeMap<>(),
+                first.heldDeliveries());
     }
 
-    /** The whole receipt, given that of the comparisons. Any answers are taken again, so that they show those too. */
+    /** The whole receipt, given that of the comparisons. */
     public void receipt(Applied second, Ledger ledger, Consumer<Applied> done) {
         for (int i = 0; i < journaledRows.size(); i++) {
             outcomes.set(journaledRows.get(i), second.outcomes().get(i));
             int index = i;
             reasons.compute(journaledRows.get(i), (_, _) -> second.reasons().get(index));
         }
-        ledger.read(
-                new AccountRefs(first.answers().accounts(), List.of()),
-                second.tag().position(),
-                answers -> done.accept(
-                        new Applied(second.tag(), outcomes, reasons, answers, first.number(), new TreeMap<>())));
+        List<Long> held = Stream.concat(first.heldDeliveries().stream(), second.heldDeliveries().stream())
+                .toList();
+        receipt().moveTo(second.tag(), held, ledger, done);
     }
 }

@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.model.Delivery;
 import org.shortfall.model.Dividend;
@@ -20,6 +21,7 @@ import org.shortfall.model.Outcome;
 import org.shortfall.model.PriceOverride;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Split;
+import org.shortfall.model.Version;
 
 /** Cash mergers, redemptions, exercises and assignments, and changes of what a holding is. */
 class CorporateActionsTest {
@@ -89,7 +91,7 @@ class CorporateActionsTest {
     }
 
     @Test
-    void anExerciseCountsOnceAndAnAssignmentUndoesIt() {
+    void anExerciseCountsOnce() {
         desk.send(new OpeningPosition("A", "", "C40", 3));
         Delivery exercise = Delivery.exercise("occ", 1, "A", "", "C40", Quantity.of(2), 0);
 
@@ -100,9 +102,23 @@ class CorporateActionsTest {
         assertThat(desk.cash("A")).isEqualByComparingTo("2000");
 
         assertThat(desk.send(assignment(1, "C40", 2))).isEqualTo(Outcome.CONFLICT);
-        assertThat(desk.send(assignment(2, "C40", 2))).isEqualTo(Outcome.SAVED);
-        assertThat(desk.quantity("A", "C40")).isEqualTo(3);
-        assertThat(desk.cash("A")).isEqualByComparingTo("10000");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"V2, 3, 10000", "V3, 1, 2000"})
+    void onlyVersionTwoLetsAnAssignmentUndoAnExercise(Version version, long contracts, String cash) {
+        Desk other = new Desk(
+                version,
+                terms("X kind=stock price=45"),
+                terms("C40 kind=call price=5 underlying=X strike=40"),
+                account("A", 10_000),
+                new OpeningPosition("A", "", "C40", 3));
+        other.send(Delivery.exercise("occ", 1, "A", "", "C40", Quantity.of(2), 0));
+
+        assertThat(other.send(assignment(2, "C40", 2))).isEqualTo(Outcome.SAVED);
+
+        assertThat(other.quantity("A", "C40")).isEqualTo(contracts);
+        assertThat(other.cash("A")).isEqualByComparingTo(cash);
     }
 
     @Test

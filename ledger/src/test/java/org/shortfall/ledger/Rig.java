@@ -18,6 +18,7 @@ import org.shortfall.model.Tag;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.Activation;
 import org.shortfall.protocol.Body;
+import org.shortfall.protocol.HeldDeliveries;
 import org.shortfall.protocol.Records;
 
 /** A ledger whose executors take turns on the test's thread, in an order drawn from a seed. */
@@ -158,8 +159,13 @@ public final class Rig implements LedgerListener {
         return ByteBuffer.wrap(body.encode());
     }
 
+    /** Follows the body up as a node does, if it lets deliveries be booked. */
     public Applied apply(Body body) {
-        return await(done -> ledger.apply(bytes(body), true, done));
+        Applied receipt = await(done -> ledger.apply(bytes(body), true, done));
+        if (!receipt.heldDeliveries().isEmpty()) {
+            var _ = apply(new HeldDeliveries(receipt.heldDeliveries()));
+        }
+        return receipt;
     }
 
     Applied apply(Input... inputs) {

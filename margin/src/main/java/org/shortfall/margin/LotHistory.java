@@ -2,6 +2,7 @@ package org.shortfall.margin;
 
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -49,6 +50,27 @@ public final class LotHistory {
                 .settled
                 .forEach((lot, held) -> lots.add(new Lot(lot.instrument(), lot.book(), held)));
         return lots;
+    }
+
+    /** What the account holds of an instrument in all its books, with what it held of it when that was settled. */
+    public BigDecimal heldOrSettled(int account, int instrument) {
+        AccountState state = accounts.get(account);
+        return Arrays.stream(accounts.holders.of(instrument))
+                .filter(lot -> Holders.accountIn(lot) == account)
+                .mapToInt(Holders::bookIn)
+                .mapToObj(book -> state.lots
+                        .quantity(instrument, book)
+                        .add(state.provenance.settled.getOrDefault(
+                                new Provenance.Key(instrument, book), BigDecimal.ZERO)))
+                .reduce(BigDecimal.ZERO, BigDecimal::add);
+    }
+
+    /** What the account held of an instrument in all its books, just before one of its splits. */
+    public BigDecimal heldBeforeSplit(int account, int instrument, int split) {
+        return accounts.get(account).pastLots.of(instrument).stream()
+                .filter(lot -> lot.split() == split)
+                .map(PastLot::quantity)
+                .reduce(BigDecimal.ZERO, BigDecimal::add);
     }
 
     public List<PastLot> pastLots(int account) {

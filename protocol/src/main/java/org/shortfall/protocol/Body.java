@@ -10,6 +10,7 @@ public sealed interface Body
                 Delivered,
                 EntryTime,
                 Fork,
+                HeldDeliveries,
                 StampRequest,
                 Postings,
                 Records,
@@ -23,6 +24,7 @@ public sealed interface Body
     int EPOCH_WITH_MENTIONS = 20;
     int ACTIVATION = 5;
     int COMPARISONS = 40;
+    int HELD_DELIVERIES = 45;
     int PRICED_POSITIONS = 30;
     int TIMED = 32;
     int TRANSLATED = 33;
@@ -101,6 +103,7 @@ public sealed interface Body
             case RECORDS -> Records.read(in);
             case EPOCH, EPOCH_WITH_MENTIONS -> Epoch.read(in, code == EPOCH_WITH_MENTIONS);
             case COMPARISONS -> Comparisons.read(in);
+            case HELD_DELIVERIES -> HeldDeliveries.read(in);
             case ACTIVATION -> Activation.read(in);
             case STAMPED_RECORDS -> Records.readStamped(in);
             case STAMP_REQUEST -> new StampRequest(in.i64());

@@ -16,11 +16,13 @@ import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Quantity;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.Validator;
+import org.shortfall.protocol.HeldDeliveries;
 
 /**
  * Books exercises and assignments as two trades. If the option was settled in cash first, its trade takes that cash
- * back, so the order of a delivery and the expiry does not matter.
+ * back, so the order of a delivery and the expiry does not matter. Each first waits in suspense for its {@link HoldingChecks check}.
  */
 final class Deliveries {
     private final Sections state;
@@ -55,7 +57,7 @@ final class Deliveries {
         if (state.instruments.isListed(option)) {
             var _ = underlyingTrade(delivery, option);
         }
-        if (state.suspense.isFull() && need(delivery) != null) {
+        if (state.suspense.isFull() && (isChecked() || need(delivery) != null)) {
             return Suspense.FULL;
         }
         state.identities.save(source, delivery.sequence(), fingerprint, delivery.timeNs());
@@ -65,6 +67,32 @@ final class Deliveries {
 
     void place(long position, Delivery delivery) {
         Need need = need(delivery);
+        if (need == null && isChecked()) {
+            need = Need.holding(names.accounts().id(delivery.account()));
+        }
+        bookUnless(need, position, delivery);
+    }
+
+    /** One that has been booked or dismissed since it was found to be held is passed over. */
+    void book(HeldDeliveries held, Verdicts verdicts) {
+        for (int i = 0; i < held.inputCount(); i++) {
+            state.progress.nextInput();
+            long position = held.positions().get(i);
+            Delivery delivery = state.suspense.releaseDelivery(position);
+            if (delivery == null) {
+                verdicts.set(i, Verdict.DUPLICATE, Names.UNKNOWN);
+            } else {
+                bookUnless(need(delivery), position, delivery);
+                verdicts.set(i, Verdict.SAVED, names.accounts().id(delivery.account()));
+            }
+        }
+    }
+
+    private boolean isChecked() {
+        return state.versions.active().has(RuleChange.CHECKED_DELIVERIES);
+    }
+
+    private void bookUnless(@Nullable Need need, long position, Delivery delivery) {
         if (need != null) {
             state.suspense.add(position, delivery, need);
             return;

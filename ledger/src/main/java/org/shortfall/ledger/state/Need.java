@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.model.ReportId;
 import org.shortfall.protocol.NameSpace;
 
-/** What an input in suspense waits for: a definition, or the report that it busts or corrects. */
+/** What an input in suspense waits for: a definition, a holding, or the report that it busts or corrects. */
 record Need(NameSpace space, int id, @Nullable ReportId report) {
     Need(NameSpace space, int id) {
         this(space, id, null);
@@ -16,6 +16,15 @@ record Need(NameSpace space, int id, @Nullable ReportId report) {
 
     static Need account(int id) {
         return new Need(NameSpace.ACCOUNT, id);
+    }
+
+    /** That the account is found to hold what a delivery is for. */
+    static Need holding(int account) {
+        return new Need(NameSpace.BOOK, account);
+    }
+
+    boolean isHolding() {
+        return space == NameSpace.BOOK;
     }
 
     static Need instrument(int id) {

@@ -23,6 +23,7 @@ import org.shortfall.protocol.Delivered;
 import org.shortfall.protocol.EntryTime;
 import org.shortfall.protocol.Epoch;
 import org.shortfall.protocol.Fork;
+import org.shortfall.protocol.HeldDeliveries;
 import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Records;
 import org.shortfall.protocol.StampRequest;
@@ -43,6 +44,8 @@ public final class ShardState {
     private final Skips skips;
     private final PostingsApplier postingsApplier;
     private final RecordsApplier recordsApplier;
+    private final Deliveries deliveries;
+    private final HoldingChecks holdingChecks;
     private final SectionRestorer snapshotReader;
 
     public ShardState(int shard, Effects effects, Spill spill) {
@@ -55,6 +58,8 @@ public final class ShardState {
         Reports reports = new Reports(sections, bookings);
         postingsApplier = new PostingsApplier(sections, bookings, reports);
         recordsApplier = new RecordsApplier(sections, ticks, actions, bookings, reports, effects);
+        deliveries = new Deliveries(sections, effects);
+        holdingChecks = new HoldingChecks(sections, effects);
         snapshotReader = new SectionRestorer(sections.byPart(), (bytes, account) -> effects.restored(account, bytes));
     }
 
@@ -146,7 +151,7 @@ public final class ShardState {
         try {
             if (!skips.skip(body, bytes, verdicts)) {
                 apply(body, verdicts);
-                finish(body);
+                finish(body, verdicts);
             }
         } catch (RuntimeException | StackOverflowError e) {
             throw skips.explain(body, bytes, before, e);
@@ -154,12 +159,13 @@ public final class ShardState {
         return verdicts;
     }
 
-    private void finish(Body body) {
+    private void finish(Body body, Verdicts verdicts) {
         if (body instanceof EntryTime) {
             return;
         }
         // An epoch or a fill may have made a split take effect.
         recordsApplier.retryReleased();
+        holdingChecks.ask(verdicts);
         sections.repricing.refresh();
         sections.repricing.tellBooks();
         sections.prices.unmentioned.tellDesk();
@@ -178,6 +184,7 @@ public final class ShardState {
             case Fork fork -> sections.ownership.begin(fork);
             case Delivered(long number) -> sections.carriage.delivered(number);
             case Comparisons comparisons -> recordsApplier.apply(comparisons, verdicts);
+            case HeldDeliveries held -> deliveries.book(held, verdicts);
             case Activation activation -> sections.versions.activate(activation.version());
             case Timed timed -> {
                 sections.calendar.setTakenNs(timed.timeNs());

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.model.NumberedId;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.Comparisons;
+import org.shortfall.protocol.HeldDeliveries;
 import org.shortfall.protocol.NameSpace;
 import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Records;
@@ -64,6 +65,8 @@ final class Skips {
             case Translated translated -> describe(translated.postings(), row);
             case Records records -> records.inputs().get(row).toString();
             case Comparisons comparisons -> comparisons.inputs().get(row).toString();
+            case HeldDeliveries held ->
+                "the delivery at position " + held.positions().get(row);
             case Postings postings ->
                 postings.type() == Postings.Type.FILLS
                         ? new NumberedId(name(postings, NameSpace.SOURCE, row), postings.sequence(row)).toString()

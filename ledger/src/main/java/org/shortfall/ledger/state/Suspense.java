@@ -1,5 +1,6 @@
 package org.shortfall.ledger.state;
 
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.model.Amendment;
+import org.shortfall.model.Delivery;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InstrumentChange;
@@ -34,6 +36,9 @@ public final class Suspense implements Section {
     static final Verdict FULL = Verdict.refused(
             "it names something undefined, and suspense already holds its limit of " + LIMIT + " inputs");
 
+    /** The stored code of a need is the place of its space here. A need for a report follows from its input. */
+    private static final NameSpace[] SPACES = {NameSpace.INSTRUMENT, NameSpace.ACCOUNT, NameSpace.BOOK};
+
     record Waiting(long position, Input input, Need need) {}
 
     /** What an input without an identity sets, or the trade that one stands for. Only one input waits for each. */
@@ -49,6 +54,8 @@ public final class Suspense implements Section {
     private final Map<List<String>, Integer> tradesByHolding = new HashMap<>();
 
     private final Long2LongCounterMap awaitedSequences = new Long2LongCounterMap(0);
+    private final BitSet awaitingHoldings = new BitSet();
+    private BitSet newlyAwaitingHoldings = new BitSet();
     private int waitingTerms;
 
     Suspense(NameTables names, Accounts accounts, Doubts doubts) {
@@ -82,6 +89,10 @@ public final class Suspense implements Section {
         countTrade(waiting, 1);
         waitingTerms += isTerms(waiting.input) ? 1 : 0;
         byNeed.computeIfAbsent(waiting.need, _ -> new TreeMap<>()).put(waiting.position, waiting);
+        if (waiting.need.isHolding()) {
+            awaitingHoldings.set(waiting.need.id());
+            newlyAwaitingHoldings.set(waiting.need.id());
+        }
         subjectOf(waiting.input).ifPresent(subject -> bySubject.put(subject, waiting));
         if (waiting.input instanceof Input.ForAccount posting) {
             byAccount.computeIfAbsent(accountOf(posting), _ -> new TreeMap<>()).put(waiting.position, waiting);
@@ -132,10 +143,38 @@ public final class Suspense implements Section {
         subjectOf(input).map(bySubject::get).ifPresent(this::remove);
     }
 
+    /** The accounts with a delivery that waits for {@link Need#holding}. The caller must not change the set. */
+    BitSet awaitingHoldings() {
+        return awaitingHoldings;
+    }
+
+    /** The accounts that have had such a delivery added since the last call. */
+    BitSet takeNewlyAwaitingHoldings() {
+        BitSet taken = newlyAwaitingHoldings;
+        newlyAwaitingHoldings = new BitSet();
+        return taken;
+    }
+
+    /** Takes out the delivery at this position, if it still waits for its holding. */
+    @Nullable
+    Delivery releaseDelivery(long position) {
+        Waiting waiting = byPosition.get(position);
+        if (waiting == null || !waiting.need.isHolding()) {
+            return null;
+        }
+        remove(waiting);
+        return (Delivery) waiting.input;
+    }
+
+    /** Oldest first. */
+    List<Waiting> waitingFor(Need need) {
+        NavigableMap<Long, Waiting> waiting = byNeed.get(need);
+        return waiting == null ? List.of() : List.copyOf(waiting.values());
+    }
+
     /** Takes out what waits for this, oldest first. */
     List<Waiting> release(Need need) {
-        NavigableMap<Long, Waiting> waiting = byNeed.get(need);
-        List<Waiting> released = waiting == null ? List.of() : List.copyOf(waiting.values());
+        List<Waiting> released = waitingFor(need);
         released.forEach(this::remove);
         return released;
     }
@@ -145,6 +184,9 @@ public final class Suspense implements Section {
         countTrade(waiting, -1);
         waitingTerms -= isTerms(waiting.input) ? 1 : 0;
         unfile(byNeed, waiting.need, waiting);
+        if (waiting.need.isHolding()) {
+            awaitingHoldings.set(waiting.need.id(), byNeed.containsKey(waiting.need));
+        }
         subjectOf(waiting.input).ifPresent(bySubject::remove);
         if (waiting.need.report() instanceof NumberedId number) {
             awaitedSequences.decrementAndGet(number.sequence());
@@ -247,6 +289,8 @@ public final class Suspense implements Section {
         Need need = waiting.need;
         if (need.report() != null) {
             return need.report().toString();
+        } else if (need.isHolding() && waiting.input instanceof Delivery delivery) {
+            return "a net position of %s in %s".formatted(delivery.contracts(), delivery.option());
         }
         String name = need.space().label() + " " + names.of(need.space()).name(need.id());
         if (need.space() == NameSpace.ACCOUNT && accounts.isDefined(need.id())) {
@@ -265,7 +309,7 @@ public final class Suspense implements Section {
         return Items.of(
                 List.copyOf(byPosition.values()),
                 (waiting, out) -> out.varint(waiting.position)
-                        .bool(waiting.need.space() == NameSpace.ACCOUNT)
+                        .u8(Math.max(0, List.of(SPACES).indexOf(waiting.need.space())))
                         .varint(waiting.need.id())
                         .bytes(Smile.encode(waiting.input)));
     }
@@ -273,7 +317,7 @@ public final class Suspense implements Section {
     @Override
     public void restore(ByteReader item) {
         long position = item.varint();
-        Need need = new Need(item.bool() ? NameSpace.ACCOUNT : NameSpace.INSTRUMENT, (int) item.varint());
+        Need need = new Need(item.choice("what an input waits for", SPACES), (int) item.varint());
         Input input = Smile.decode(item.bytes(), Input.class);
         file(new Waiting(position, input, input instanceof Amendment named ? Need.report(named.target()) : need));
         if (input instanceof Input.ForAccount posting) {

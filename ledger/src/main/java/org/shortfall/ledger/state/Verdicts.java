@@ -1,5 +1,6 @@
 package org.shortfall.ledger.state;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ public final class Verdicts {
     private final int[] accounts;
     private final Map<Integer, String> reasons = new ConcurrentSkipListMap<>();
     private final SortedMap<Integer, Question> questions = new TreeMap<>();
+    private final List<Long> heldDeliveries = new ArrayList<>(0);
     private @Nullable IntPredicate savedBefore;
     private long number;
 
@@ -93,5 +95,16 @@ public final class Verdicts {
 
     public SortedMap<Integer, Question> questions() {
         return questions;
+    }
+
+    /** Called by the account's partition, as {@link #overrule} is. */
+    synchronized void addHeldDelivery(long position) {
+        heldDeliveries.add(position);
+    }
+
+    /** See {@link HoldingChecks}. They are in the order of the journal. */
+    public synchronized List<Long> heldDeliveries() {
+        heldDeliveries.sort(null);
+        return List.copyOf(heldDeliveries);
     }
 }

@@ -1,0 +1,121 @@
+package org.shortfall.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.ledger.Desk.SECOND;
+import static org.shortfall.ledger.Desk.price;
+import static org.shortfall.ledger.Inputs.account;
+import static org.shortfall.ledger.Rows.terms;
+import static org.shortfall.model.Reason.Cause.SUSPENSE;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.shortfall.model.Delivery;
+import org.shortfall.model.Dismissal;
+import org.shortfall.model.Expiry;
+import org.shortfall.model.Input;
+import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.Outcome;
+import org.shortfall.model.Quantity;
+import org.shortfall.model.Reason;
+import org.shortfall.model.Split;
+import org.shortfall.model.Version;
+import org.shortfall.protocol.HeldDeliveries;
+import org.shortfall.protocol.Records;
+
+/** A and B are each short 100 puts at 100, on a stock at 70. */
+class DeliveriesTest {
+    private Desk desk = desk(Version.CURRENT);
+
+    private static Desk desk(Version version) {
+        return new Desk(
+                version,
+                terms("X kind=stock price=70"),
+                terms("PUT kind=put price=30 underlying=X strike=100"),
+                account("A", 350_000),
+                account("B", 350_000),
+                new OpeningPosition("A", "", "PUT", -100),
+                new OpeningPosition("B", "", "PUT", -100));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "0", "30"})
+    void aSecondAssignmentOfTheSameContractsWaitsWhetherOrNotTheyWereSettled(String settledAt) {
+        if (!settledAt.isEmpty()) {
+            desk.send(new Expiry("PUT", price(settledAt)));
+        }
+        desk.restart();
+        desk.rig.apply(assignment(1, 100), assignment(2, 100));
+        desk.restart();
+
+        assertThat(desk.quantity("A", "X")).isEqualTo(10_000);
+        assertThat(desk.cash("A")).isEqualByComparingTo("-650000");
+        assertThat(causes("A")).containsExactly(SUSPENSE);
+        assertThat(desk.rig.suspense())
+                .singleElement()
+                .matches(it -> it.waitsFor().equals("a net position of -100 in PUT"));
+    }
+
+    @Test
+    void aWaitingAssignmentIsBookedWithTheFillThatItLacked() {
+        desk.send(assignment(1, 150));
+        desk.fill("A", "PUT", -49, "30", 1);
+        assertThat(desk.quantity("A", "X")).isZero();
+        desk.fill("A", "PUT", -1, "30", 1);
+        assertThat(desk.quantity("A", "X")).isEqualTo(15_000);
+        assertThat(causes("A")).isEmpty();
+    }
+
+    @Test
+    void aDismissalLetsTheNextOneThrough() {
+        long wrong = desk.rig.apply(assignment(1, 1_000)).tag().position();
+        desk.send(assignment(2, 100));
+        assertThat(desk.quantity("A", "X")).isZero();
+        desk.send(new Dismissal("A", wrong, "kim", "a typo"));
+        assertThat(desk.quantity("A", "X")).isEqualTo(10_000);
+    }
+
+    @Test
+    void checksThatOverlapGiveNoContractTwice() {
+        List<Long> first = takeWithoutFollowingUp(assignment(1, 60));
+        List<Long> second = takeWithoutFollowingUp(assignment(2, 60));
+        desk.rig.apply(new HeldDeliveries(second));
+        desk.rig.apply(new HeldDeliveries(first));
+        assertThat(desk.quantity("A", "X")).isEqualTo(6_000);
+        assertThat(desk.rig.suspense()).hasSize(1);
+    }
+
+    @Test
+    void aResendBooksWhatANodeLeftWaitingAsItDied() {
+        var _ = takeWithoutFollowingUp(assignment(1, 100));
+        desk.restart();
+        assertThat(causes("A")).containsExactly(SUSPENSE);
+        assertThat(desk.send(assignment(1, 100))).isEqualTo(Outcome.DUPLICATE);
+        assertThat(desk.quantity("A", "X")).isEqualTo(10_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"9, 100, 20000", "9, 101, 0", "11, 200, 20000", "11, 201, 0"})
+    void contractsCountInTheSharesOfTheirOwnTime(long timeS, long contracts, long shares) {
+        desk.send(Split.now("actions", 1, "X", 2, 1, 10 * SECOND));
+        desk.send(Delivery.assignment("occ", 1, "A", "", "PUT", Quantity.of(contracts), timeS * SECOND));
+        assertThat(desk.quantity("A", "X")).isEqualTo(shares);
+    }
+
+    private List<Long> takeWithoutFollowingUp(Input input) {
+        Records body = new Records(input.hashCode(), List.of(input));
+        return desk.rig
+                .<Applied>await(done -> desk.rig.ledger.apply(Rig.bytes(body), false, done))
+                .heldDeliveries();
+    }
+
+    private static Delivery assignment(long sequence, long contracts) {
+        return Delivery.assignment("occ", sequence, "A", "", "PUT", Quantity.of(contracts), 0);
+    }
+
+    private List<Reason.Cause> causes(String account) {
+        return desk.rig.margin(account).reasons().stream().map(Reason::cause).toList();
+    }
+}
