@@ -26,12 +26,17 @@ final class Arrival {
         return ticks.size() == 0;
     }
 
+    /** A mask that includes every feed that these instruments are on now. */
+    long feeds(FeedAssignments assignments) {
+        return moves == assignments.moves() ? feeds : FeedTurns.ALL_FEEDS;
+    }
+
     /**
      * Whether any tick here may be dated at or before its feed's limit. A false answer is certain, and lets the caller
      * skip the whole arrival.
      */
     boolean isDueBy(long[] limitByFeedNs, FeedAssignments assignments) {
-        for (long rest = moves == assignments.moves() ? feeds : FeedTurns.ALL_FEEDS; rest != 0; rest &= rest - 1) {
+        for (long rest = feeds(assignments); rest != 0; rest &= rest - 1) {
             if (ticks.earliestNs() <= limitByFeedNs[Long.numberOfTrailingZeros(rest)]) {
                 return true;
             }

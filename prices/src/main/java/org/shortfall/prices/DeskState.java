@@ -1,6 +1,5 @@
 package org.shortfall.prices;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -11,10 +10,12 @@ import org.shortfall.model.FeedStatus;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.PriceStatus;
 import org.shortfall.prices.PeerMessage.LateRelay;
+import org.shortfall.prices.PeerMessage.Offer;
 import org.shortfall.prices.PeerMessage.Ping;
 import org.shortfall.prices.PeerMessage.Pong;
 import org.shortfall.prices.PeerMessage.Relay;
 import org.shortfall.prices.PeerMessage.Resend;
+import org.shortfall.prices.PeerMessage.Wanted;
 import org.shortfall.protocol.Epoch;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedOutcome;
@@ -47,14 +48,14 @@ final class DeskState {
     private final UnjournaledMarks backlog;
     private final LateTicks lateTicks;
     private final LeaderPace leadersPace;
-    private final RelayInbox[] inboxes;
-    private final Watermarks fromPeers;
+    private final Relays relays;
     private volatile @Nullable EpochCutter cutter;
     private volatile long tickedAtNs;
     private long term = -1;
     private int leader = PriceDesk.NO_LEADER;
     private long sealedAtNs;
     private long epochNeededAtNs = Long.MAX_VALUE;
+    private List<Watermark> offered = List.of();
     private long relayedMarks;
     private boolean rejoining = true;
     private boolean withholding;
@@ -73,14 +74,12 @@ final class DeskState {
         this.output = output;
         time = new Timekeeper(options, clock, output);
         journaled = new Watermarks(catalogue.assignments, time);
-        fromPeers = new Watermarks(catalogue.assignments, time);
+        relays = new Relays(options.members(), catalogue.assignments, time);
         FlaggedTicks flags = new FlaggedTicks(output);
         freshness = new Freshness(clock, time, flags);
         intake = new FeedIntake(catalogue, this::arrived, mentions, time);
         backlog = new UnjournaledMarks(options.bootId(), table, catalogue.assignments, mentions);
         lateTicks = new LateTicks(this, backlog, flags, marks -> sendToLeader(new LateRelay(marks), marks));
-        inboxes = new RelayInbox[options.members()];
-        Arrays.setAll(inboxes, peer -> new RelayInbox());
         sealedAtNs = clock.monotonicNs();
         tickedAtNs = sealedAtNs - EpochPacer.SHORTEST_NS;
         leadersPace = new LeaderPace(sealedAtNs);
@@ -109,12 +108,8 @@ final class DeskState {
         lateTicks.tick(nowNs);
         cutIfDue();
         if (nowNs - sealedAtNs >= betweenSealsNs()) {
-            sealedAtNs = nowNs;
-            backlog.seal(
-                    hasFutureMark(nowNs) ? List.of() : intake.watermarks(),
-                    cutter == null ? mentions.take(FeedTurns.ALL_FEEDS, nowNs) : List.of(),
-                    nowNs);
-            relayToLeader(nowNs);
+            sealAndRelay(nowNs);
+            offerWatermarks(nowNs);
         }
     }
 
@@ -131,6 +126,13 @@ final class DeskState {
                 }
                 cutIfDue();
             }
+            case Offer offer -> {
+                long feeds = relays.wantedAmong(offer.watermarks(), peer, intake.watermarks());
+                if (feeds != 0) {
+                    output.send(peer, new Wanted(feeds).encode());
+                }
+            }
+            case Wanted wanted -> leadersPace.leaderWants(wanted.feeds(), nowNs);
             case Resend resend -> backlog.leaderMissedBefore(resend.number());
         }
     }
@@ -143,6 +145,7 @@ final class DeskState {
         term = newTerm;
         leader = newLeader;
         backlog.sendAllAgain();
+        offered = List.of();
         mentions.reportAllAgain();
         leadersPace.leaderChanged(clock.monotonicNs());
         if (mayCutNext() && !wasLeaderless) {
@@ -286,7 +289,7 @@ final class DeskState {
         long nowNs = clock.monotonicNs();
         if (cutter != null && pacer.mayCut(nowNs)) {
             List<Watermark> vouched = intake.watermarks();
-            vouched.addAll(fromPeers.all());
+            vouched.addAll(relays.watermarks());
             boolean wanted = inputsAwaitEpoch.getAndSet(false) || time.bounds().earlyNs(nowNs) >= epochNeededAtNs;
             cutter.cut(vouched, hasFutureMark(nowNs), wanted, nowNs);
         }
@@ -298,8 +301,7 @@ final class DeskState {
      */
     private void takeRelay(int peer, Relay relay, long nowNs) {
         table.offer(relay.marks());
-        if (inboxes[peer].completes(relay)) {
-            time.localise(relay.boot(), relay.watermarks(), nowNs).forEach(each -> fromPeers.offer(each, nowNs));
+        if (relays.take(peer, relay, nowNs)) {
             relay.mentions().forEach(mentions::heard);
         } else {
             output.send(peer, new Resend(relay.number()).encode());
@@ -322,31 +324,49 @@ final class DeskState {
         return Math.max(EpochPacer.SHORTEST_NS, leadersIntervalNs() / 4);
     }
 
-    private void relayToLeader(long nowNs) {
+    private void sealAndRelay(long nowNs) {
+        sealedAtNs = nowNs;
+        backlog.seal(
+                hasFutureMark(nowNs) ? List.of() : intake.watermarks(),
+                cutter == null ? mentions.take(FeedTurns.ALL_FEEDS, nowNs) : List.of(),
+                nowNs);
         boolean wasWithholding = withholding;
         rejoining = output.isOutOfTouch() && (rejoining || leader == PriceDesk.NO_LEADER);
         withholding = rejoining && (withholding || backlog.unjournaledSent() > MOST_SENT_BLINDLY);
         if (wasWithholding && !withholding) {
             backlog.sendAllAgain();
         }
+        PeerClock peer = leadersClock();
+        leadersPace.follow(leadersIntervalNs(), peer == null ? 0 : peer.roundTripNs());
         if (!leadersPace.awaitsFirstEpoch(nowNs)) {
-            PeerClock peer = leadersClock();
-            long dueNs = leadersPace.dueNs(leadersIntervalNs(), peer == null ? 0 : peer.roundTripNs(), nowNs);
             backlog.relay(
-                    dueNs,
+                    leadersPace.dueNs(rejoining, nowNs),
+                    leadersPace.wantedFeeds(nowNs),
                     watermark -> journaled.isImprovedBy(watermark, nowNs),
                     relay -> sendToLeader(relay, relay.marks()),
                     nowNs);
         }
     }
 
+    /** Lets the leader check its feeds against this site's, unless the journal shows that they have kept up unaided. */
+    private void offerWatermarks(long nowNs) {
+        List<Watermark> watermarks = backlog.watermarksAt(leadersPace.offeredNs(nowNs)).stream()
+                .filter(each -> each.isAmong(leadersPace.wantedFeeds(nowNs)) || journaled.isImprovedBy(each, nowNs))
+                .toList();
+        if (!offered.containsAll(watermarks)) {
+            offered = watermarks;
+            sendToLeader(new Offer(watermarks), Marks.NONE);
+        }
+    }
+
     private void followPace(Epoch epoch, long nowNs) {
         PeerClock peer = leadersClock();
+        boolean isWhole = epoch.marks().size() < Marks.MAX_SIZE;
         if (epoch.leaderBoot() == options.bootId()) {
             pacer.committed(epoch.cutAtNs());
-            leadersPace.committed(epoch, epoch.cutAtNs(), leadersIntervalNs(), nowNs);
+            leadersPace.committed(epoch.cutAtNs(), isWhole, nowNs);
         } else if (peer != null && peer.latest().boot() == epoch.leaderBoot()) {
-            leadersPace.committed(epoch, epoch.cutAtNs() + peer.earliestOffsetNs(nowNs), leadersIntervalNs(), nowNs);
+            leadersPace.committed(epoch.cutAtNs() + peer.earliestOffsetNs(nowNs), isWhole, nowNs);
         }
     }
 
@@ -365,7 +385,7 @@ final class DeskState {
         intake.undatedAfter(limitNs);
         backlog.clear();
         journaled.clear();
-        fromPeers.clear();
+        relays.dropWatermarks();
         if (cutter != null) {
             cutter.undated();
         }

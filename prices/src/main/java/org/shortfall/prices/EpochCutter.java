@@ -67,7 +67,7 @@ final class EpochCutter {
         long feeds = chooseFeeds(vouched, nowNs);
         List<Watermark> advanced = new ArrayList<>();
         for (Watermark watermark : vouched) {
-            if ((feeds >>> watermark.feed() & 1) != 0 && proposed.offer(watermark, nowNs)) {
+            if (watermark.isAmong(feeds) && proposed.offer(watermark, nowNs)) {
                 advanced.removeIf(earlier -> earlier.feed() == watermark.feed());
                 advanced.add(watermark);
             }

@@ -15,6 +15,8 @@ sealed interface PeerMessage {
     int RESEND = 4;
     int RELAY = 5;
     int LATE_RELAY = 6;
+    int OFFER = 7;
+    int WANTED = 8;
 
     record Ping(long boot, long sentAtNs) implements PeerMessage {}
 
@@ -38,6 +40,12 @@ sealed interface PeerMessage {
     /** A relay that this one needs did not arrive before it. */
     record Resend(long number) implements PeerMessage {}
 
+    /** Watermarks that a follower had a while ago, and that the leader's own feeds should therefore have reached. */
+    record Offer(List<Watermark> watermarks) implements PeerMessage {}
+
+    /** The leader's reply to an {@link Offer}, if it is behind: a mask of the feeds to relay without waiting. */
+    record Wanted(long feeds) implements PeerMessage {}
+
     default byte[] encode() {
         ByteWriter out = new ByteWriter();
         switch (this) {
@@ -58,6 +66,8 @@ sealed interface PeerMessage {
                 Mentions.writeAll(relay.mentions, out);
             }
             case LateRelay late -> late.marks.writeTo(out.u8(LATE_RELAY));
+            case Offer offer -> Watermark.writeAll(offer.watermarks, 0, 0, out.u8(OFFER));
+            case Wanted wanted -> out.u8(WANTED).i64(wanted.feeds);
             case Resend resend -> out.u8(RESEND).varint(resend.number);
         }
         return out.toArray();
@@ -78,6 +88,8 @@ sealed interface PeerMessage {
                         Watermark.readAll(0, 0, in),
                         Mentions.readAll(in));
             case LATE_RELAY -> new LateRelay(Marks.read(in));
+            case OFFER -> new Offer(Watermark.readAll(0, 0, in));
+            case WANTED -> new Wanted(in.i64());
             case RESEND -> new Resend(in.varint());
             default -> throw new InvalidInputException("a peer's price message has the unknown code " + code);
         };

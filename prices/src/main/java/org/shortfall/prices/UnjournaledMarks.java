@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.shortfall.prices.PeerMessage.Relay;
 import org.shortfall.protocol.FeedMessage.Ticks;
 import org.shortfall.protocol.Mentions;
@@ -98,11 +99,20 @@ final class UnjournaledMarks {
         dueWatermarks = List.of();
     }
 
+    /** This site's watermarks as they were sealed by that time. */
+    List<Watermark> watermarksAt(long timeNs) {
+        List<Watermark> watermarks = dueWatermarks;
+        for (Waiting each : waiting) {
+            watermarks = timeNs - each.sealedAtNs >= 0 ? each.watermarks : watermarks;
+        }
+        return watermarks;
+    }
+
     /**
-     * Sends what was sealed by {@code dueNs} and is not journaled, with those of its watermarks that are {@code
-     * wanted}.
+     * Sends what is not journaled and was sealed by {@code dueNs}, or at any time if it is on one of the urgent feeds,
+     * with those of its watermarks that are {@code wanted}.
      */
-    void relay(long dueNs, Predicate<Watermark> wanted, Consumer<Relay> leader, long nowNs) {
+    void relay(long dueNs, long urgentFeeds, Predicate<Watermark> wanted, Consumer<Relay> leader, long nowNs) {
         List<Arrival> overdue = takeBackSent(nowNs - dueNs, nowNs);
         List<Mentions> mentions = new ArrayList<>();
         while (!waiting.isEmpty() && dueNs - waiting.getFirst().sealedAtNs >= 0) {
@@ -111,9 +121,20 @@ final class UnjournaledMarks {
             dueWatermarks = oldest.watermarks;
             mentions.addAll(tracker.stillAwaited(oldest.mentions));
         }
+        if (urgentFeeds != 0) {
+            Predicate<Arrival> isUrgent = arrival -> (arrival.feeds(assignments) & urgentFeeds) != 0;
+            for (Waiting each : waiting) {
+                each.arrivals.stream().filter(isUrgent).forEach(overdue::add);
+                each.arrivals.removeIf(isUrgent);
+            }
+        }
         overdue.forEach(arrival -> arrival.dropJournaled(table));
         Conflation due = new Conflation(overdue);
-        List<Watermark> watermarks = dueWatermarks.stream().filter(wanted).toList();
+        List<Watermark> watermarks = Stream.concat(
+                        dueWatermarks.stream().filter(each -> !each.isAmong(urgentFeeds)),
+                        sealedWatermarks.stream().filter(each -> each.isAmong(urgentFeeds)))
+                .filter(wanted)
+                .toList();
         if (due.size() > 0) {
             sent.add(new Sent(nowNs, nextNumber, due.ends(assignments)));
         } else if (sentWatermarks.containsAll(watermarks) && mentions.isEmpty()) {

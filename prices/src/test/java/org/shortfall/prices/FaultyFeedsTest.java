@@ -77,6 +77,40 @@ class FaultyFeedsTest {
     }
 
     @Test
+    void theFarSiteKeepsAllFreshInTheLongestRoundsWhileBothMetroFeedsLag() {
+        shard.sites.forEach(site -> site.applyLagNs = 20 * MS);
+        shard.site(A).epochWorkNs = EpochPacer.LONGEST_NS;
+        shard.time.runMs(500);
+        feed.at(A).lagNs = 600 * MS;
+        feed.at(B).lagNs = 600 * MS;
+        assertWorstAges("as the lag begins", 400, 250, 250, 250);
+        assertWorstAges("while it lasts", 2_000, 150, 150, 170);
+    }
+
+    @Test
+    void onlyTheNearSiteRelaysAndOnlyTheFeedThatTheLeaderLacksUntilItIsBack() {
+        FakeFeed other = new FakeFeed(shard, 1);
+        feed.at(A).dead = true;
+        feed.quiet = true;
+        shard.time.runMs(500);
+        long before = relayed();
+        assertWorstAges("quiet and dead beside a busy one", 500, 50, 50, 70);
+        assertThat(relayed()).isEqualTo(before);
+
+        other.at(A).dead = true;
+        shard.time.runMs(500);
+        long byFarSite = shard.site(C).status().relayedMarks();
+        shard.time.runMs(500);
+        assertThat(shard.site(C).status().relayedMarks()).isEqualTo(byFarSite);
+
+        other.at(A).dead = false;
+        shard.time.runMs(500);
+        long byBoth = relayed();
+        shard.time.runMs(500);
+        assertThat(relayed()).isEqualTo(byBoth);
+    }
+
+    @Test
     void theFarSiteRelaysWhileAMetroSiteIsDark() {
         shard.site(B).dark = true;
         feed.at(A).dead = true;

@@ -18,6 +18,10 @@ public record Watermark(int feed, long timeNs, long heardAtNs, int instrumentsDi
         Limits.whole("a watermark's time", timeNs, 0, Long.MAX_VALUE);
     }
 
+    public boolean isAmong(long feedMask) {
+        return (feedMask >>> feed & 1) != 0;
+    }
+
     /** The same word, for a monotonic clock that reads {@code offsetNs} more. */
     public Watermark shiftedBy(long offsetNs) {
         return new Watermark(feed, timeNs, heardAtNs + offsetNs, instrumentsDigest);
