@@ -6,7 +6,9 @@ import static org.shortfall.ledger.Inputs.account;
 import static org.shortfall.ledger.Inputs.stock;
 import static org.shortfall.model.Decimals.ONE;
 import static org.shortfall.model.Outcome.SAVED;
+import static org.shortfall.model.Reason.Cause.LATE_SPLIT;
 import static org.shortfall.model.Reason.Cause.UNDATED_OPENING;
+import static org.shortfall.model.Reason.Cause.UNDATED_PRICE;
 
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -28,6 +30,7 @@ import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
 import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Split;
@@ -90,8 +93,8 @@ class CutOffTest {
         desk.restart();
         assertThat(desk.cash("A").intValue() != 1000 || desk.quantity("A", "X") != 100)
                 .isTrue();
-        assertThat(causes("A")).containsExactly(UNDATED_OPENING);
-        assertThat(causes("DATED")).isEmpty();
+        assertThat(causes("A")).containsOnlyOnce(UNDATED_OPENING);
+        assertThat(causes("DATED")).doesNotContain(UNDATED_OPENING);
         assertThat(causes("OTHER")).isEmpty();
     }
 
@@ -201,6 +204,53 @@ class CutOffTest {
 
         desk.send(split(LATER_NS));
         assertThat(desk.quantity("A", "X")).isEqualTo(200);
+    }
+
+    @Test
+    void anUndatedCloseIsConvertedByItsSplitAndDoubtedUntilTheNextPrice() {
+        open("A", CUT_OFF_NS);
+        desk.send(new Tick("X", 62 * ONE, 200 * SECOND, true));
+        desk.restart();
+
+        desk.send(split(LATER_NS));
+        assertThat(desk.equity("A")).isEqualByComparingTo("8400");
+        assertThat(causes("A")).containsExactly(UNDATED_PRICE);
+        desk.send(new Tick("X", 32 * ONE, 201 * SECOND, true));
+        assertThat(desk.equity("A")).isEqualByComparingTo("8600");
+        assertThat(causes("A")).isEmpty();
+    }
+
+    @Test
+    void anUndatedPriceThatHasJumpedIsInTheNewShares() {
+        open("A", CUT_OFF_NS);
+        desk.send(new Tick("X", 29 * ONE, 200 * SECOND, true));
+
+        desk.send(split(LATER_NS));
+        assertThat(desk.equity("A")).isEqualByComparingTo("8000");
+        assertThat(causes("A")).isEmpty();
+    }
+
+    @Test
+    void anUndatedCloseAfterASmallSplitIsDoubted() {
+        desk.rig.apply(account("A", 0), new OpeningPosition("A", "", "Y", 100));
+        desk.send(Split.now("s", 1, "Y", 5, 4, 200 * SECOND));
+
+        desk.send(new Tick("Y", 59 * ONE, 201 * SECOND, true));
+        assertThat(causes("A")).containsExactly(UNDATED_PRICE);
+        desk.send(new PriceConfirmation("Y", "ann", "it has risen", 202 * SECOND));
+        assertThat(causes("A")).isEmpty();
+    }
+
+    @Test
+    void aSplitFromBeforeTheOpeningDoubtsThePricesAndTermsThatCameWithIt() {
+        open("A", CUT_OFF_NS);
+        desk.send(new OpeningPosition("A", "", "Y", 100));
+
+        desk.send(new Split("s", 2, "Y", 5, 4, EARLIER_NS, 200 * SECOND));
+        assertThat(causes("A")).containsExactly(UNDATED_PRICE);
+        desk.tick("Y", "60", 200);
+        desk.send(split(EARLIER_NS));
+        assertThat(causes("A")).containsExactly(LATE_SPLIT);
     }
 
     @Test

@@ -76,7 +76,8 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
                 true,
                 "the opening had no cut-off, so an input from before its load may count twice: reconcile the account"),
         UNADJUSTED_OPTION(
-                Flag.INCOMPLETE, false, "a corporate action may have changed the option's terms: adjust or confirm it");
+                Flag.INCOMPLETE, false, "a corporate action may have changed the option's terms: adjust or confirm it"),
+        UNDATED_PRICE(Flag.INCOMPLETE, false, "its price came with no time, and may be from either side of its split");
 
         private final Flag flag;
         private final boolean dismissible;

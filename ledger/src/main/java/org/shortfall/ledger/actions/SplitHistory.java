@@ -61,6 +61,16 @@ public record SplitHistory(List<Conversion> conversions, List<Quote> quotes) {
         return new SplitHistory(all, after);
     }
 
+    /** Whether the present shares have had no price of their own yet. */
+    public boolean isCarried() {
+        return quotes.getLast().origin() == Quote.Origin.CARRIED;
+    }
+
+    /** Whether this would be their first, and is nearer to the old shares' price than to that price converted. */
+    public boolean suggestsOldShares(long price) {
+        return isCarried() && Math.abs(price - price(presentEra() - 1)) < Math.abs(price - price(presentEra()));
+    }
+
     public boolean isLatestOfItsEra(Quote tick) {
         return tick.supersedes(quotes.get(eraAt(tick.timeNs())));
     }

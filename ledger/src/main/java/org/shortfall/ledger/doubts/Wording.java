@@ -23,6 +23,7 @@ public enum Wording {
     STATED_CURRENCY("unless it is defined as priced in %s"),
 
     // Openings and statements.
+    TERMS_MAY_HAVE_SPLIT("it is from before an opening or a statement, so check the option's terms, then confirm it"),
     LOAD_AGAIN("if it was interrupted, run it again"),
     RECONCILE_AGAIN("if reconcile was interrupted, run it again"),
     MAY_BE_IN_STATEMENT("%s, and the account's statement may allow for that: reconcile it, and dismiss this"),

@@ -53,6 +53,7 @@ public enum Part {
     BOOKED_BREAKS(85),
     OPENING_TIMES(86),
     UNDATED_HOLDERS(87),
+    UNDATED_PRICES(88),
     /** Cash and positions. These come from the partitions, with the accounts in no particular order. */
     HOLDINGS(100),
     /** The state hash. */

@@ -38,8 +38,11 @@ record Converter(Sections state, Effects effects) {
         List<RecentFills.Trade> early = state.recentFills.since(effectiveNs, instruments);
         early.forEach(trade -> book(trade, -trade.millionths()));
         Map<Integer, Payouts> payouts = new HashMap<>();
+        boolean hasJumped = instruments.stream()
+                .anyMatch(id ->
+                        !state.instruments.isOption(id) && state.doubts.isOnInstrument(id, Reason.Cause.SUSPECT_MARK));
         instruments.stream().forEach(id -> {
-            convert(id, conversions.apply(id));
+            convert(id, conversions.apply(id), hasJumped);
             payouts.put(id, state.adjustments.payouts(id));
             state.met.add(Need.instrument(id));
         });
@@ -75,7 +78,7 @@ record Converter(Sections state, Effects effects) {
                 (book, id) -> book.fill(id, trade.book(), trade.instrument(), millionths, trade.price()));
     }
 
-    private void convert(int id, Conversion conversion) {
+    private void convert(int id, Conversion conversion, boolean hasJumped) {
         InstrumentTable instruments = state.instruments;
         Adjustment adjustment = state.adjustments.of(id);
         SplitHistory history =
@@ -83,6 +86,8 @@ record Converter(Sections state, Effects effects) {
         instruments.define(id, conversion.terms(conversion.before()));
         if (conversion.stated() != null) {
             state.prices.redefinedHoldings.converted(id);
+        } else {
+            history = state.undatedPrices.beforeSplit(id, history, conversion.effectiveNs(), hasJumped);
         }
         if (!conversion.scenarios().isEmpty()) {
             instruments.setScenarios(id, instruments.get(id), conversion.ratio().scenarios(conversion.scenarios()));

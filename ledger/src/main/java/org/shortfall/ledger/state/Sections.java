@@ -42,6 +42,7 @@ public final class Sections {
     final BookedBreaks bookedBreaks = new BookedBreaks(this);
     final OpeningCash openingCash = new OpeningCash(this);
     public final UndatedOpenings undated = new UndatedOpenings(this);
+    final UndatedPrices undatedPrices = new UndatedPrices(this);
     public final DatedPostings postings;
     final Openings openings;
     final Statements statements;
@@ -129,6 +130,7 @@ public final class Sections {
         sections.put(Part.BOOKED_BREAKS, bookedBreaks.lines);
         sections.put(Part.OPENING_TIMES, undated.times);
         sections.put(Part.UNDATED_HOLDERS, undated.holders);
+        sections.put(Part.UNDATED_PRICES, undatedPrices);
         return sections;
     }
 }

@@ -218,6 +218,11 @@ public final class Splits {
         } else if (state.versions.has(RuleChange.RENAMED_BY_SPLITS)) {
             renameOptions(family, split.effectiveNs(), early);
         }
+        if (state.versions.has(RuleChange.CUT_OFF_COVERS_ACTIONS) && state.cutOffs.coversAny(split.effectiveNs())) {
+            family.stream()
+                    .filter(instruments::isOption)
+                    .forEach(option -> converter.doubt(option, Phrase.of(Wording.TERMS_MAY_HAVE_SPLIT)));
+        }
         adjustedFirst.stream().forEach(id -> state.unadjusted.doubt(id, Phrase.of(Wording.ADJUSTMENT_OVERTAKEN)));
         calendar.tookEffect(split);
     }

@@ -99,6 +99,7 @@ final class SuspectMarks {
             state.doubts.endOnInstrument(id, Reason.Cause.LATE_SPLIT);
             state.doubts.endOnInstrument(id, Reason.Cause.LATE_DIVIDEND);
             state.doubts.endOnInstrument(id, Reason.Cause.UNADJUSTED_OPTION);
+            state.doubts.endOnInstrument(id, Reason.Cause.UNDATED_PRICE);
         }
         boolean endedNone = state.doubts.onInstruments.of(id).size() == doubts;
         String obstacle = endedNone && !state.carriage.isTaking() ? obstacleToConfirming(id) : null;

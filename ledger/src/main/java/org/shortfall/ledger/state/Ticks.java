@@ -64,8 +64,12 @@ public final class Ticks {
         if (isLatest) {
             instruments.announceTick(id);
         }
+        SplitHistory splitsBefore = adjustments.of(id).splits();
         boolean isLatestOfItsEra =
                 adjustments.has(id) && takeInItsEra(id, tick.price(), tick.timeNs(), adjustments::set);
+        if (isLatest) {
+            state.undatedPrices.took(id, tick, splitsBefore);
+        }
         // A quiet shard's latest epoch may be long ago.
         judge(id, before, periodAt(Math.max(state.calendar.nowNs(), tick.timeNs())), tick.timeNs());
         return isLatest || isLatestOfItsEra ? Verdict.SAVED : Verdict.DUPLICATE;
@@ -156,6 +160,9 @@ public final class Ticks {
             return false;
         }
         change.accept(id, adjustment.withSplits(history.withTick(Quote.seen(price, timeNs))));
+        if (history.eraAt(timeNs) == history.presentEra() || history.isCarried()) {
+            state.undatedPrices.replaced(id);
+        }
         return true;
     }
 }

@@ -110,7 +110,9 @@ final class Inputs {
     }
 
     static Tick tick(Fields row) {
-        Tick tick = new Tick(row.name("instrument"), row.price("price"), row.timeNsOrNow("time"));
+        long timeNs = row.timeNsOrNow("time");
+        Tick tick =
+                new Tick(row.name("instrument"), row.price("price"), timeNs, !row.has("time") && timeNs == row.nowNs());
         if (tick.timeNs() > row.nowNs()) {
             throw new InvalidInputException("time " + Times.toInstant(tick.timeNs()) + " is in the future");
         }

@@ -1,0 +1,89 @@
+package org.shortfall.ledger.state;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.actions.Quote;
+import org.shortfall.ledger.actions.SplitHistory;
+import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.snapshot.Items;
+import org.shortfall.ledger.snapshot.Section;
+import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
+import org.shortfall.model.Tick;
+import org.shortfall.protocol.ByteReader;
+
+/**
+ * Prices that came with no time, such as last night's close loaded this morning. Time decides a price's side of a split,
+ * so one of these near a split is in doubt until the next price, or until it is confirmed.
+ */
+final class UndatedPrices implements Section {
+    private final Sections state;
+
+    /** When each instrument's latest undated price was sent. It is the mark for as long as no tick is later. */
+    private final Map<Integer, Long> sentNs = new HashMap<>();
+
+    UndatedPrices(Sections state) {
+        this.state = state;
+    }
+
+    /**
+     * Follows a tick record that has become the latest.
+     *
+     * @param before the instrument's splits until then
+     */
+    void took(int id, Tick tick, @Nullable SplitHistory before) {
+        if (tick.undated() && isInForce()) {
+            sentNs.put(id, tick.timeNs());
+            if (before != null && before.suggestsOldShares(tick.price())) {
+                doubt(id);
+            }
+        }
+    }
+
+    /** Follows each later price of an instrument that has split. */
+    void replaced(int id) {
+        state.doubts.endOnInstrument(id, Reason.Cause.UNDATED_PRICE);
+    }
+
+    /**
+     * The history that a split is about to convert. An undated price is taken to be in the old shares, as an opening
+     * price is, unless the stock's mark has jumped, which is what the new shares' price does before its split is known.
+     */
+    SplitHistory beforeSplit(int id, SplitHistory history, long effectiveNs, boolean hasJumped) {
+        Quote latest = state.instruments.latestTick(id);
+        if (!isInForce() || hasJumped) {
+            return history;
+        } else if (latest.timeNs() >= effectiveNs && sentNs.getOrDefault(id, 0L) == latest.timeNs()) {
+            doubt(id);
+            return history.undatedAfter(latest.timeNs() - 1);
+        } else if (latest.timeNs() == ListedInstrument.NEVER_TICKED && state.cutOffs.coversAny(effectiveNs)) {
+            // The opening price may have come with positions that are in the new shares.
+            doubt(id);
+        }
+        return history;
+    }
+
+    private void doubt(int id) {
+        state.doubts.raiseOnInstrument(
+                id,
+                StoredReason.of(Reason.Cause.UNDATED_PRICE)
+                        .withInstrument(state.names.instruments().name(id)));
+    }
+
+    private boolean isInForce() {
+        return state.versions.has(RuleChange.UNDATED_PRICE_AT_A_SPLIT);
+    }
+
+    @Override
+    public Items freeze() {
+        return Items.of(
+                sentNs.entrySet().stream().map(Map.Entry::copyOf).toList(),
+                (each, out) -> out.varint(each.getKey()).i64(each.getValue()));
+    }
+
+    @Override
+    public void restore(ByteReader item) {
+        sentNs.put((int) item.varint(), item.i64());
+    }
+}
