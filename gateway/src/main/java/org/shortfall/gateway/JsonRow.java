@@ -26,7 +26,7 @@ record JsonRow(Map<String, String> texts, long nowNs) implements Fields {
 
     @Override
     public boolean has(String column) {
-        return !texts.getOrDefault(column, "").isEmpty();
+        return !text(column).isEmpty();
     }
 
     @Override
@@ -97,6 +97,11 @@ record JsonRow(Map<String, String> texts, long nowNs) implements Fields {
         if (!has(column)) {
             throw new InvalidInputException(column + " is missing");
         }
-        return Limits.name(column, texts.getOrDefault(column, ""));
+        return Limits.name(column, text(column));
+    }
+
+    /** Spaces around a value are dropped, as they are in a file, so that both name the same things. */
+    private String text(String column) {
+        return Validator.trimmed(texts.getOrDefault(column, ""));
     }
 }

@@ -173,6 +173,15 @@ class StatementApiTest {
     }
 
     @Test
+    void spacesAroundANameAreDroppedAsInAFile() throws Exception {
+        post("accounts", "[{'account':' PADDED\u00A0'}]");
+        post("positions", "[{'account':'PADDED  ','book':' ','instrument':'X ','quantity':3}]");
+
+        assertThat(get("export/positions").get("positions").toString())
+                .contains("{\"account\":\"PADDED\",\"book\":\"\",\"instrument\":\"X\",\"quantity\":\"3\"}");
+    }
+
+    @Test
     void noReadFindsHalfOfALargeCallUnflagged() throws Exception {
         post("accounts", "[{'account':'WIDE','cash':'-30000'}]");
         String rows = IntStream.range(0, 5000)

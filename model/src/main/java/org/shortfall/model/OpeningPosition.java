@@ -5,8 +5,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A holding brought in from elsewhere. It counts once for each account, book and instrument.
  *
- * @param price at which a future is carried, see {@link Decimals}: it adds only its gain since. Any other kind needs
- *     none, and adds its whole value
+ * @param price at which a future is carried, see {@link Decimals}: it adds only its gain since. Any other kind adds
+ *     its whole value. An option must have none, and that of any other is only compared with its mark
  */
 public record OpeningPosition(
         String account,
@@ -32,6 +32,12 @@ public record OpeningPosition(
     /** Why a position in this future is refused without a price. */
     public static String needsPrice(String future) {
         return future + " is a future, so its position needs the price at which it is carried";
+    }
+
+    /** Why a position in this option is refused with a price, which would otherwise be dropped. */
+    public static String needsNoPrice(String option) {
+        return option + " is an option, which adds its whole value: leave its price empty."
+                + " If it is margined like a future, take quantity x multiplier x price out of the opening cash too";
     }
 
     /** A holding of a whole quantity. */

@@ -22,10 +22,30 @@ public final class Validator {
                 throw new InvalidInputException(what + " has a line break or other control character in it");
             }
         }
+        if (trimmed(name).length() != name.length()) {
+            throw new InvalidInputException(what + " '" + name + "' has a space at its start or end");
+        }
         if (name.startsWith("#") && SPREADSHEET_ERRORS.contains(name)) {
             throw new InvalidInputException(what + " '" + name + "' is a spreadsheet's error, not a name");
         }
         return unicode(what, name);
+    }
+
+    /** Takes off the spaces around a value, also the no-break ones that come with pasted text. */
+    public static String trimmed(String text) {
+        int start = 0;
+        int end = text.length();
+        while (start < end && isBlank(text.charAt(start))) {
+            start++;
+        }
+        while (start < end && isBlank(text.charAt(end - 1))) {
+            end--;
+        }
+        return text.substring(start, end);
+    }
+
+    private static boolean isBlank(char c) {
+        return c <= ' ' || (c >= '\u00A0' && (Character.isSpaceChar(c) || c == '\u200B' || c == '\uFEFF'));
     }
 
     /** UTF-8 would turn half a surrogate pair into a question mark, and so the name into another. */

@@ -25,9 +25,9 @@ record ContractColumns(Row row, Directory directory) {
     String instrument() {
         String name = row.name("instrument");
         Set<Kind> kinds = Description.both(securityType(), putOrCall());
-        long strike = states("strike") ? row.price("strike") : 0;
+        long strike = row.states("strike") ? row.price("strike") : 0;
         String found = new Description(name, name, kinds, maturity(), strike).identify(directory);
-        if (states("multiplier") && row.count("multiplier").signum() != 0) {
+        if (row.states("multiplier") && row.count("multiplier").signum() != 0) {
             requireMultiplier(directory.find(found));
         }
         return found;
@@ -74,7 +74,7 @@ record ContractColumns(Row row, Directory directory) {
     }
 
     private @Nullable Maturity maturity() {
-        if (!states("expiry")) {
+        if (!row.states("expiry")) {
             return null;
         }
         try {
@@ -85,13 +85,6 @@ record ContractColumns(Row row, Directory directory) {
     }
 
     private String word(String column) {
-        return states(column) ? Columns.simplify(row.name(column)) : "";
-    }
-
-    /** A stock's row has a filler in a contract's columns. */
-    private boolean states(String column) {
-        return row.has(column)
-                && !Set.of("-", "--", "0", "n/a", "na")
-                        .contains(row.name(column).toLowerCase(Locale.ROOT));
+        return row.states(column) ? Columns.simplify(row.name(column)) : "";
     }
 }

@@ -65,7 +65,10 @@ public final class ControlTotals {
         boolean isWhole = badRows.count() == 0;
         for (Stated stated : trailers) {
             Trailer trailer = stated.trailer;
-            if (trailer.line() < lastRowLine) {
+            // A section of a statement may end with totals that are all of other columns.
+            boolean endsASection =
+                    trailer.place() > 0 && stated.figures.stream().noneMatch(Trailer.Figure::mustMatch);
+            if (trailer.line() < lastRowLine && !endsASection) {
                 badRows.add(trailer.line(), "'" + trailer.label() + "' is a row of totals, but more rows follow it");
             }
             stated.figures.stream()

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Validator;
 
 /** A UTF-8 file's records, as trimmed cells. Records with nothing in them are passed over. */
 final class CsvRecords implements AutoCloseable {
@@ -93,7 +94,7 @@ final class CsvRecords implements AutoCloseable {
         cells.clear();
         boolean filled = false;
         while (parser.nextToken() == JsonToken.VALUE_STRING) {
-            String cell = trim(parser.getText());
+            String cell = Validator.trimmed(parser.getText());
             filled |= !cell.isEmpty();
             cells.add(cell);
             if (cells.size() > MAX_CELLS) {
@@ -119,22 +120,5 @@ final class CsvRecords implements AutoCloseable {
             reader.reset();
         }
         return reader;
-    }
-
-    /** Also takes off the no-break spaces that come with pasted text. */
-    private static String trim(String cell) {
-        int start = 0;
-        int end = cell.length();
-        while (start < end && isBlank(cell.charAt(start))) {
-            start++;
-        }
-        while (start < end && isBlank(cell.charAt(end - 1))) {
-            end--;
-        }
-        return cell.substring(start, end);
-    }
-
-    private static boolean isBlank(char c) {
-        return c <= ' ' || (c >= '\u00A0' && (Character.isSpaceChar(c) || c == '\u200B' || c == '\uFEFF'));
     }
 }

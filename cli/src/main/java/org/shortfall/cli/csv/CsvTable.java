@@ -97,11 +97,12 @@ public final class CsvTable {
             throw new InvalidInputException(path + " changed while it was loaded");
         }
         int headerLines = part.start() == 0 ? header.line() : 0;
+        LotRows lots = new LotRows(notes::add);
         try (CsvRecords records = new CsvRecords(path, part, header.separator())) {
             try {
                 for (List<String> cells; (cells = records.next()) != null; ) {
                     if (records.line() > headerLines) {
-                        passOn(cells, records.line(), consumer, badRows, totals);
+                        passOn(cells, records.line(), lots, consumer, badRows, totals);
                     }
                 }
             } catch (CsvRecords.Malformed e) {
@@ -114,6 +115,7 @@ public final class CsvTable {
     private void passOn(
             List<String> cells,
             int line,
+            LotRows lots,
             ObjIntConsumer<Fields> consumer,
             BadRows badRows,
             @Nullable ControlTotals totals) {
@@ -121,6 +123,9 @@ public final class CsvTable {
             Trailer trailer = Trailer.in(cells, line, header);
             if (trailer == null || isData(trailer)) {
                 Row plain = new Row(cells, header, numbers, dates, nowNs);
+                if (lots.isLot(plain)) {
+                    return;
+                }
                 Fields row = new QualifiedRow(plain, directory, notes::add).checked();
                 noteCutOff(plain.cell(AS_OF));
                 consumer.accept(row, line);

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Kind;
 import org.shortfall.model.rows.Directions;
 import org.shortfall.model.rows.Layout;
 
@@ -53,6 +54,10 @@ record Guard(int place, String heading, Rule rule, boolean isOfASide) {
                 "price(scale|scalingfactor|factor|multiplier|divisor|per)|(quote|display|scaling)factor|scale|factor",
                 "1([.,]0*)?",
                 "scales the price: give prices as the instrument is marked"),
+        BOND_FACTOR(
+                ".*factor|(index|indexation|inflation)ratio",
+                "1([.,]0*)?|-|n/a",
+                "scales the bond's principal: multiply the instrument's multiplier by it"),
         PRICE_TYPE(
                 "(price|px|quote)(type|basis|unit|units|notation)|quotation",
                 "[12%]|(per ?)?(unit|share|contract)|pct|percent(age)?( of par)?|per 100|price|decimal|clean|close"
@@ -107,7 +112,7 @@ record Guard(int place, String heading, Rule rule, boolean isOfASide) {
         private boolean appliesTo(Layout layout) {
             boolean amends = Qualifier.has(layout, "ref_exec_id") || Qualifier.has(layout, "fill_sequence");
             return switch (this) {
-                case SCALE, PRICE_TYPE -> Qualifier.has(layout, "price");
+                case SCALE, BOND_FACTOR, PRICE_TYPE -> Qualifier.has(layout, "price");
                 case QUANTITY_TYPE -> Qualifier.has(layout, "quantity");
                 case CHARGE -> Qualifier.has(layout, "source") && Qualifier.hasFigure(layout) && !amends;
                 case STATUS, FLAG -> (Qualifier.has(layout, "quantity") || Qualifier.has(layout, "amount")) && !amends;
@@ -147,6 +152,7 @@ record Guard(int place, String heading, Rule rule, boolean isOfASide) {
     private boolean matters(QualifiedRow row) {
         return switch (rule) {
             case SALE_FLAG, PURCHASE_FLAG -> row.isPositiveByDefault();
+            case BOND_FACTOR -> row.kind() == null || row.kind() == Kind.BOND;
             case ACCOUNTS_CURRENCY ->
                 row.has("cash") && !row.has("currency") && row.money("cash").signum() != 0;
             default -> true;
@@ -178,7 +184,7 @@ record Guard(int place, String heading, Rule rule, boolean isOfASide) {
                 && isPhrase
                 && word.chars().anyMatch(Character::isDigit)
                 && OPTION_IN_TEXT.matcher(word).matches()
-                && row.isInAStock()) {
+                && row.kind() == Kind.STOCK) {
             throw refusal(value, "describes an option, but the row's instrument is a stock");
         }
     }

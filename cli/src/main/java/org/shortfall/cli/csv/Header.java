@@ -5,6 +5,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.shortfall.model.rows.Directions;
+import org.shortfall.model.rows.Layout;
+import org.shortfall.model.rows.RowKind;
 
 /**
  * Where a file's columns are.
@@ -13,6 +15,7 @@ import org.shortfall.model.rows.Directions;
  * @param qualifiers the place of each {@link Qualifier}, by our name for it
  * @param fixed the values of columns that the file lacks
  * @param ignored the names of the others
+ * @param firstHeading the first cell of the header
  * @param figure the column of a row's quantity or amount, or empty
  */
 record Header(
@@ -25,8 +28,9 @@ record Header(
         Set<String> fixedQualifiers,
         List<Guard> guards,
         List<String> ignored,
+        String firstHeading,
         String figure,
-        boolean definesTerms) {
+        Layout layout) {
     private static final List<String> CONTRACT_COLUMNS = Stream.of(
                     Qualifier.SECURITY_TYPE,
                     Qualifier.PUT_CALL,
@@ -35,6 +39,10 @@ record Header(
                     Qualifier.MULTIPLIER)
             .map(Qualifier::column)
             .toList();
+
+    boolean definesTerms() {
+        return layout == RowKind.INSTRUMENTS;
+    }
 
     boolean hasSide() {
         return columns.containsKey(Directions.COLUMN) || qualifiers.containsKey(Directions.COLUMN);

@@ -100,8 +100,9 @@ record HeaderSearch(Layout kind, Columns told) {
                 fixedQualifiers,
                 guards,
                 ignored,
+                row.cells.getFirst(),
                 figure,
-                Qualifier.has(kind, "kind"));
+                kind);
     }
 
     private Map<String, Integer> placesIn(Candidate row) {

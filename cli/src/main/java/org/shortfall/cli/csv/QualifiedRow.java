@@ -13,6 +13,7 @@ import org.shortfall.model.naming.Denomination;
 import org.shortfall.model.naming.Directory;
 import org.shortfall.model.rows.Directions;
 import org.shortfall.model.rows.Fields;
+import org.shortfall.model.rows.RowKind;
 
 /**
  * A row as its writer meant it: each value is read with the columns and marks that qualify it.
@@ -40,6 +41,7 @@ record QualifiedRow(Row row, Directory directory, Consumer<String> notes) implem
             throw new InvalidInputException(
                     "the row's currency is '%s', but a heading says %s".formatted(row.cell(CURRENCY), headed));
         }
+        new StatedValue(this).check();
         return this;
     }
 
@@ -51,14 +53,29 @@ record QualifiedRow(Row row, Directory directory, Consumer<String> notes) implem
                 && (figure.equals("quantity") ? count(figure) : money(figure)).signum() > 0;
     }
 
-    boolean isInAStock() {
-        Instrument defined = has(INSTRUMENT) ? directory.find(name(INSTRUMENT)) : null;
-        return defined != null && defined.kind() == Kind.STOCK;
+    /** Null if the row names none that is defined. */
+    @Nullable
+    Instrument instrument() {
+        return has(INSTRUMENT) ? directory.find(name(INSTRUMENT)) : null;
+    }
+
+    /** Null if it can't be told. */
+    @Nullable
+    Kind kind() {
+        Instrument defined = instrument();
+        return row.has("kind") ? row.choice("kind", Kind.values()) : defined == null ? null : defined.kind();
     }
 
     @Override
     public boolean has(String column) {
-        return row.has(column) || isPaired(column);
+        return (row.has(column) || isPaired(column)) && !(column.equals("price") && isValuedOption());
+    }
+
+    /** A position's value shows that its option is worth its whole premium. Its price is only for checking that. */
+    private boolean isValuedOption() {
+        boolean isValued = row.header().layout() == RowKind.POSITIONS && row.states(Qualifier.VALUE.column());
+        Kind kind = isValued ? kind() : null;
+        return kind != null && kind.isOption();
     }
 
     @Override
@@ -97,15 +114,16 @@ record QualifiedRow(Row row, Directory directory, Consumer<String> notes) implem
     @Override
     public long price(String column) {
         String text = row.required(column);
-        boolean isQuote = column.equals("price") || column.equals("new_price");
+        boolean isQuote =
+                column.equals("price") || column.equals("new_price") || column.equals(Qualifier.MARK.column());
         boolean converts = isQuote && row.has(CURRENCY) && !row.header().definesTerms();
         if (!converts && Numbers.isPlain(text)) {
             return row.price(column);
         }
         CurrencyMark mark = CurrencyMark.in(text);
         String number = mark == null ? text : mark.number();
-        Instrument defined = has(INSTRUMENT) ? directory.find(name(INSTRUMENT)) : null;
-        BigDecimal ticks = isQuote ? ThirtySeconds.read(column, number, kind(defined), defined) : null;
+        Instrument defined = instrument();
+        BigDecimal ticks = isQuote ? ThirtySeconds.read(column, number, kind(), defined) : null;
         BigDecimal value = ticks != null ? ticks : row.numbers().decimal(column, number);
         if (row.header().definesTerms() || !has(INSTRUMENT)) {
             requireIn(ownCurrency(), column, mark);
@@ -209,9 +227,5 @@ record QualifiedRow(Row row, Directory directory, Consumer<String> notes) implem
             return null;
         }
         return code;
-    }
-
-    private @Nullable Kind kind(@Nullable Instrument defined) {
-        return row.has("kind") ? row.choice("kind", Kind.values()) : defined == null ? null : defined.kind();
     }
 }

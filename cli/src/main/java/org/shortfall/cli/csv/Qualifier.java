@@ -28,6 +28,15 @@ enum Qualifier {
             "expiry expirydate expiration expirationdate expdate maturity maturitydate contractmonth"
                     + " maturitymonthyear deliverymonth"),
     MULTIPLIER(layout -> has(layout, "instrument"), "multiplier mult contractmultiplier pointvalue contractsize"),
+    VALUE(
+            Qualifier::hasAValue,
+            "value marketvalue positionvalue currentvalue mktvalue marketval mktval tradevalue trademoney proceeds"
+                    + " grossproceeds grossamount grossvalue principal principalamount consideration"),
+    MARK(
+            layout -> layout == RowKind.POSITIONS,
+            "mark markprice marketprice mktprice closeprice closingprice close lastprice last currentprice settleprice"
+                    + " settlementprice"),
+    LEVEL(layout -> layout == RowKind.POSITIONS, "levelofdetail datadiscriminator"),
     DATE(layout -> has(layout, "time"), "date tradedate executiondate"),
     AS_OF(
             layout -> layout == RowKind.POSITIONS || layout == RowKind.ACCOUNTS,
@@ -67,6 +76,10 @@ enum Qualifier {
     /** Beside a trade, long or short is said of the position that it leaves. */
     private static boolean isTrade(Layout layout) {
         return has(layout, "source") && (has(layout, "quantity") || has(layout, "exec_id"));
+    }
+
+    private static boolean hasAValue(Layout layout) {
+        return layout == RowKind.POSITIONS || layout == RowKind.FILLS || layout == RowKind.EXECUTIONS;
     }
 
     private static boolean namesAnInstrument(Layout layout) {

@@ -109,6 +109,8 @@ final class References {
                         && futures.contains(position.instrument())
                         && position.exactQuantity().signum() != 0) {
                     throw new InvalidInputException(OpeningPosition.needsPrice(position.instrument()));
+                } else if (position.price() != null && isOption(position.instrument())) {
+                    throw new InvalidInputException(OpeningPosition.needsNoPrice(position.instrument()));
                 }
             }
             default -> {}
@@ -167,6 +169,11 @@ final class References {
         if (instruments.containsKey(name) && !isCurrency(name)) {
             throw new InvalidInputException(Validator.notACurrency(name));
         }
+    }
+
+    private boolean isOption(String name) {
+        Instrument instrument = instruments.get(name);
+        return instrument != null && instrument.kind().isOption();
     }
 
     private boolean isCurrency(String name) {

@@ -3,6 +3,8 @@ package org.shortfall.cli.csv;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Limits;
@@ -11,6 +13,8 @@ import org.shortfall.model.rows.Fields;
 
 /** One record's cells, by column name and type, each taken by itself. */
 record Row(List<String> cells, Header header, Numbers numbers, Dates dates, long nowNs) implements Fields {
+    private static final Set<String> FILLERS = Set.of("-", "--", "0", "n/a", "na");
+
     Row {
         for (int i = header.width(); i < cells.size(); i++) {
             if (!cells.get(i).isEmpty()) {
@@ -63,6 +67,11 @@ record Row(List<String> cells, Header header, Numbers numbers, Dates dates, long
     @Override
     public long timeNsOrNow(String column) {
         return has(column) ? dates.timeNs(column, cell(column)) : nowNs;
+    }
+
+    /** Whether the cell has more than a filler, as a stock's row has in a contract's columns. */
+    boolean states(String column) {
+        return has(column) && !FILLERS.contains(cell(column).toLowerCase(Locale.ROOT));
     }
 
     String required(String column) {

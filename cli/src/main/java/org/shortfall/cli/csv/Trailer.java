@@ -29,11 +29,12 @@ record Trailer(int line, List<String> cells, Header header, int place, boolean u
 
     /** Null for a row with no such label. */
     static @Nullable Trailer in(List<String> cells, int line, Header header) {
-        int place = 0;
-        while (cells.get(place).isEmpty()) {
+        // In a statement with sections, every row starts with its section's name, as the header does.
+        int place = cells.getFirst().equals(header.firstHeading()) ? 1 : 0;
+        while (place < cells.size() && cells.get(place).isEmpty()) {
             place++;
         }
-        if (FIRST_LETTERS.indexOf(cells.get(place).charAt(0)) < 0) {
+        if (place == cells.size() || FIRST_LETTERS.indexOf(cells.get(place).charAt(0)) < 0) {
             return null;
         }
         Matcher label = LABEL.matcher(cells.get(place));

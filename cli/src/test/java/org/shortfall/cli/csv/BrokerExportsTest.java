@@ -90,6 +90,15 @@ class BrokerExportsTest {
             FILLS       | instrument=VOD; price=7250p                      | 10 VOD 72.5
             FILLS       | instrument=VOD; price=7250; Ccy=GBp              | 10 VOD 72.5
             FILLS       | instrument=VOD; price=£72.50                     | 10 VOD 72.5
+            FILLS       | Buy/Sell=BUY (Ca.); quantity=-10; Code=Ca        | -10 OAK 80
+            FILLS       | Buy/Sell=SELL (Ca.); Type=TradeCancel            | 10 OAK 80
+            FILLS       | Proceeds=($807.00)                               | 10 OAK 80
+            FILLS       | quantity=1; price=0.4; Value=0                   | 1 OAK 0.4
+            FILLS       | instrument=ESH7; Value=0.00                      | 10 ESH7 80
+            FILLS       | instrument=VOD; price=7250; Ccy=GBp; Value=72500 | 10 VOD 72.5
+            FILLS       | instrument=VOD; price=7250; Ccy=GBp; Value=725   | 10 VOD 72.5
+            POSITIONS   | Close Price=N/A; Value=5; Risk Factor=0.3        | 10 OAK
+            POSITIONS   | Strike=75; Right=P; Expiry=20270319; price=2; Value=2000 | 10 OAK   270319P00075000
             INSTRUMENTS | instrument=ZNH7; price=110-16; Point Value=1000  | 110.5 x1000
             """)
     void aColumnOrNotationThatChangesARowIsRead(RowKind kind, String cells, String expected) throws IOException {
@@ -143,6 +152,15 @@ class BrokerExportsTest {
             CASH        | amount=€100                     | is not in the row's currency, USD
             CASH        | amount=-100 DR                  | has two signs
             ACCOUNTS    | Currency=EUR                    | cash must be in USD, not EUR
+            FILLS       | Value=809                       | a factor of 1.011 would fit
+            FILLS       | instrument=OAK   270319P00075000; price=120; Value=1,200.00 | a factor of 0.01 would fit
+            EXECUTIONS  | side=buy; Gross Amount=80000    | a factor of 100 would fit
+            POSITIONS   | instrument=UST; MarkPrice=98; PositionValue=441 | a factor of 0.45 would fit
+            POSITIONS   | instrument=ESH7; price=50; Market Value=2500000 | a factor of 100 would fit
+            POSITIONS   | instrument=UST; PrincipalAdjustFactor=0.45 | scales the bond's principal
+            FILLS       | instrument=UST; Index Ratio=1.2 | scales the bond's principal
+            POSITIONS   | instrument=OAK   270319P00075000; price=3 | leave its price empty
+            POSITIONS   | LevelOfDetail=LOT               | follows no row of its whole position
             INSTRUMENTS | price=7250p; currency=GBP       | is not in the row's currency, GBP
             """)
     void orElseRefused(RowKind kind, String cells, String reason) throws IOException {
@@ -216,6 +234,26 @@ class BrokerExportsTest {
         assertThat(read(RowKind.FILLS, text + "x,3,A,OAK,1,80,01/14/2026 09:30:03 CT\n")
                         .getFirst())
                 .contains("line 2", "has no time zone");
+    }
+
+    @Test
+    void lotsAreCountedOnlyByTheirPositions() throws IOException {
+        String text = """
+                Open Positions,Header,DataDiscriminator,instrument,Quantity,Close Price,Value
+                Open Positions,Data,Summary,OAK,20,80,1600
+                Open Positions,Data,Lot,OAK,12,80,960
+                Open Positions,Data,Lot,OAK,8,80,640
+                Open Positions,Total,,,,,1600
+                Open Positions,Data,Summary,UST,5,99,495
+                Open Positions,Total,,,,,495
+                """;
+        columns = new Columns(Map.of(), Map.of("account", "A"), List.of(), false);
+
+        assertThat(read(RowKind.POSITIONS, text)).containsExactly("20 OAK", "5 UST");
+        assertThat(read(RowKind.POSITIONS, text.replace("Lot,OAK,8", "Lot,VOD,8")))
+                .singleElement()
+                .asString()
+                .startsWith("line 4: it is a lot");
     }
 
     @Test

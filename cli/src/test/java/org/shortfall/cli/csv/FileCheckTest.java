@@ -52,7 +52,8 @@ class FileCheckTest {
         file.forEach((input, _) -> inputs.add(input), new BadRows());
         assertThat(inputs)
                 .containsExactly(
-                        new Tick("ALPHA", 1234 * Decimals.ONE, NOW_NS), new Tick("CL", -3_763_000_000L, NOW_NS));
+                        new Tick("ALPHA", 1234 * Decimals.ONE, NOW_NS, true),
+                        new Tick("CL", -3_763_000_000L, NOW_NS, true));
     }
 
     @Test

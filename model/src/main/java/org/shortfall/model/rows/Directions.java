@@ -8,13 +8,13 @@ import org.shortfall.model.InvalidInputException;
 /** The words that give an unsigned figure its sign. */
 @SuppressWarnings("ImmutableEnumChecker") // The sets can't be modified.
 public enum Directions {
-    /** Of a trade or a position. */
+    /** Of a trade or a position. A cancelled purchase, which is written {@code BUY (Ca.)}, is undone by a sale. */
     QUANTITY(
             "buy, sell, long or short",
             "b buy buys bot bought purchase bto btc buytoopen buytoclose buytocover buyopen buyclose cover l long"
-                    + " kauf achat compra",
+                    + " kauf achat compra sellca",
             "s sell sells sld sold sale sto stc selltoopen selltoclose sellopen sellclose selllong ss sshort sellshort"
-                    + " shortsell shortsale soldshort sellshortexempt short verkauf vente venta"),
+                    + " shortsell shortsale soldshort sellshortexempt short verkauf vente venta buyca"),
     /** Of cash, as the account's statement shows it. */
     CASH("credit or debit", "c cr crdt credit deposit in", "d dr db dbit debit withdrawal withdraw out");
 

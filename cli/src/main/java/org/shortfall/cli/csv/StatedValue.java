@@ -1,0 +1,82 @@
+package org.shortfall.cli.csv;
+
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Kind;
+import org.shortfall.model.naming.Denomination;
+
+/**
+ * Holds a trade or a position to the value that its own row states. If they differ, the quantity, the price or the
+ * multiplier is in other units than ours.
+ */
+record StatedValue(QualifiedRow row) {
+    private static final String VALUE = Qualifier.VALUE.column();
+    private static final BigDecimal TOLERANCE = new BigDecimal("0.01");
+    private static final MathContext SHOWN = new MathContext(4);
+
+    void check() {
+        BigDecimal stated = stated();
+        Instrument defined = stated == null ? null : row.instrument();
+        // A future has no value of its own, so many files give it none.
+        if (stated == null || defined == null || (defined.kind() == Kind.FUTURE && stated.signum() == 0)) {
+            return;
+        }
+        BigDecimal quantity = row.count("quantity").abs();
+        BigDecimal units = quantity.multiply(defined.exactMultiplier().toBigDecimal());
+        List<BigDecimal> prices = Stream.of("price", Qualifier.MARK.column())
+                .filter(row.row()::states)
+                .map(column -> Decimals.toBigDecimal(row.price(column)).abs())
+                .toList();
+        if (prices.isEmpty() || prices.stream().anyMatch(price -> agrees(stated, units.multiply(price)))) {
+            return;
+        }
+        BigDecimal ours = units.multiply(prices.getFirst());
+        throw new InvalidInputException(
+                "the row's value is %s, but quantity %s x multiplier %s x price %s is %s%s. If the value is in another currency or of something else, give --ignore-column for it"
+                        .formatted(
+                                plain(stated),
+                                plain(quantity),
+                                defined.exactMultiplier(),
+                                plain(prices.getFirst()),
+                                plain(ours),
+                                ours.signum() == 0
+                                        ? ""
+                                        : ": a factor of " + plain(stated.divide(ours, SHOWN)) + " would fit"));
+    }
+
+    /** Without its sign, as some files give the holding's and others the cash's. Null if the row states none. */
+    private @Nullable BigDecimal stated() {
+        Row plain = row.row();
+        if (!plain.header().qualifies(VALUE)
+                || !(plain.states(VALUE) || plain.cell(VALUE).equals("0"))) {
+            return null;
+        }
+        CurrencyMark mark = CurrencyMark.in(plain.cell(VALUE));
+        return plain.numbers()
+                .money(VALUE, mark == null ? plain.cell(VALUE) : mark.number())
+                .abs();
+    }
+
+    /** Beside a price in pence, the value may be in pence or in pounds. */
+    private boolean agrees(BigDecimal stated, BigDecimal ours) {
+        String currency = row.row().cell(Qualifier.CURRENCY.column());
+        return isNear(stated, ours)
+                || (Denomination.of(currency).inHundredths() && isNear(stated, ours.movePointRight(2)));
+    }
+
+    /** A small value may differ by more than the tolerance only because it is rounded. */
+    private static boolean isNear(BigDecimal stated, BigDecimal ours) {
+        BigDecimal rounding = BigDecimal.valueOf(5, Math.max(0, stated.scale()) + 1);
+        return stated.subtract(ours).abs().compareTo(ours.multiply(TOLERANCE).max(rounding)) <= 0;
+    }
+
+    private static String plain(BigDecimal number) {
+        return number.stripTrailingZeros().toPlainString();
+    }
+}
