@@ -80,7 +80,7 @@ public class Recorder {
                 "OIL,rules,0",
                 "DESK,rules,10000",
                 "WAITING,rules,1000");
-        once("positions", "account,instrument,quantity", "OIL,NG,1");
+        once("positions", "account,instrument,quantity,price", "OIL,NG,1,3");
         repeatable(
                 "positions",
                 "account,book,instrument,quantity",

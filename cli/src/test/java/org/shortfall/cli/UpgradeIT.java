@@ -12,23 +12,25 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.fix.Counterparty;
 import org.shortfall.fix.Messages;
 import org.shortfall.provision.Topologies;
 
-/** Today's nodes on a folder that the last release wrote, with no step by an operator. See the README beside it. */
+/** Today's nodes on a folder that each release wrote, with no step by an operator. See the README beside it. */
 @Timeout(240)
 class UpgradeIT {
-    private static final Path RELEASE = Shell.ROOT.resolve("cli/src/test/resources/released-cluster/0.1.0");
+    private static final Path RELEASES = Shell.ROOT.resolve("cli/src/test/resources/released-cluster");
     private static final Set<String> OF_THE_MOMENT = Set.of("price_age_ms", "stale", "token");
     private static final String MONDAY = "2026-03-02T15:00:00Z";
     private static final String FILLS = "source,sequence,account,instrument,quantity,price,time\n";
@@ -38,10 +40,12 @@ class UpgradeIT {
     private ClusterFolder folder;
     private DaySite site;
 
-    @Test
-    void aReleasedClusterOpensWholeGoesOnAndKeepsItsPast(@TempDir Path scratch) throws Exception {
-        record = new ObjectMapper().readTree(RELEASE.resolve("record.json").toFile());
-        try (UpCluster unpacked = new UpCluster(scratch, unpack(scratch.resolve("cluster")), 2)) {
+    @ParameterizedTest
+    @ValueSource(strings = {"0.1.0", "0.2.0"})
+    void aReleasedClusterOpensWholeGoesOnAndKeepsItsPast(String version, @TempDir Path scratch) throws Exception {
+        Path release = RELEASES.resolve(version);
+        record = new ObjectMapper().readTree(release.resolve("record.json").toFile());
+        try (UpCluster unpacked = new UpCluster(scratch, unpack(release, scratch.resolve("cluster")), 2)) {
             cluster = unpacked;
             folder = ClusterFolder.open(cluster.path);
             cluster.up();
@@ -50,7 +54,7 @@ class UpgradeIT {
                 site = opened;
                 recordedCallsHaveTheSameReplies();
                 tokensAndCursorsHold();
-                repeatsChangeNothing();
+                repeatsChangeNothing(version);
                 oldTradesCanBeAmendedUnderNewRules();
                 theDropCopyGoesOnFromItsNumbers();
                 oldTagsHaveTheirOldFigures();
@@ -66,6 +70,12 @@ class UpgradeIT {
         record.get("calls").findParents("kind").stream()
                 .filter(terms -> terms.get("kind").asText().equals("fx"))
                 .forEach(terms -> ((ObjectNode) terms).put("long_rate", "0.025").put("short_rate", "0.025"));
+        // Version 3 makes the default of max_move depend on the kind.
+        Map<String, String> maxMoves = Map.of("future", "0.3", "bond", "0.3", "fx", "0.15");
+        record.get("calls")
+                .findParents("max_move")
+                .forEach(terms -> ((ObjectNode) terms)
+                        .put("max_move", maxMoves.getOrDefault(terms.get("kind").asText(), "0.4")));
         for (JsonNode call : record.get("calls")) {
             String path = call.get("path").asText();
             boolean isGet = call.get("method").asText().equals("GET");
@@ -84,11 +94,11 @@ class UpgradeIT {
         assertThat(site.firstEventAfter(record.get("cursor").asText())).isIn("gap", "enter", "leave", "flag");
     }
 
-    private void repeatsChangeNothing() throws Exception {
+    private void repeatsChangeNothing(String version) throws Exception {
         for (JsonNode input : record.get("inputs")) {
             JsonNode reply =
                     site.post(input.get("path").asText(), input.get("body").asText());
-            if (input.get("path").asText().equals("/v1/positions")) {
+            if (version.equals("0.1.0") && input.get("path").asText().equals("/v1/positions")) {
                 // The release kept no opening quantity, so only that of a holding which has not moved can be compared.
                 assertThat(reply.findValuesAsText("status")).containsOnly("duplicate", "conflict");
             } else {
@@ -114,7 +124,8 @@ class UpgradeIT {
         // Only version 2 takes fractions. These accounts are in different shards.
         cluster.load("fills", FILLS + "new,1,DESK,PLAIN,0.5,8,\nnew,2,FUND,ACME,100.5,147," + MONDAY);
         // 100.5 shares from before the 7 for 1 split cost 14,773.50, and are 703.5 at 21.50 beside the 9,100.
-        assertFigures("FUND", "81931.75", "94848.87", "");
+        // Its positions were sent again with no cut-off, and this fill is dated before that.
+        assertFigures("FUND", "81931.75", "94848.87", "undated_opening");
         // A currency's default rate is now 0.025: 100 x 50 x 1.0837 + 0.025 x 10,891.185.
         assertFigures("EURO", "15891.18", "5690.78", "");
         assertThat(answer("OIL").findValuesAsText("reason")).contains("unsettled_expiry");
@@ -174,7 +185,9 @@ class UpgradeIT {
 
     /** A reply may have gained fields, but each that it had must be as it was. */
     private static void assertKept(JsonNode old, JsonNode now, String where) {
-        if (old.isObject()) {
+        if (where.endsWith(" reasons")) {
+            assertThat(causesOfDoubt(now)).as(where).isEqualTo(causesOfDoubt(old));
+        } else if (old.isObject()) {
             old.propertyStream()
                     .filter(field -> !OF_THE_MOMENT.contains(field.getKey()))
                     .forEach(field ->
@@ -187,6 +200,15 @@ class UpgradeIT {
         } else {
             assertThat(now.toString()).as(where).isEqualTo(old.toString());
         }
+    }
+
+    /** A reason to be stale is of the moment, and any reason's words may change. */
+    private static List<String> causesOfDoubt(JsonNode reasons) {
+        return reasons.valueStream()
+                .filter(reason -> reason.get("flag").asText().equals("incomplete"))
+                .map(reason -> reason.get("reason").asText() + " "
+                        + reason.path("instrument").asText())
+                .toList();
     }
 
     private void assertFigures(String account, String equity, String requirement, String doubts) throws Exception {
@@ -217,8 +239,8 @@ class UpgradeIT {
     }
 
     /** Only the ports are changed, to free ones. */
-    private static Path unpack(Path to) throws IOException {
-        try (FileSystem zip = FileSystems.newFileSystem(RELEASE.resolve("cluster.zip"));
+    private static Path unpack(Path release, Path to) throws IOException {
+        try (FileSystem zip = FileSystems.newFileSystem(release.resolve("cluster.zip"));
                 Stream<Path> files = Files.walk(zip.getPath("/"))) {
             for (Path file : files.toList()) {
                 Files.copy(file, to.resolve(file.toString().substring(1)));
