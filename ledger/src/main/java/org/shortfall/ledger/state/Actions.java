@@ -12,8 +12,8 @@ import org.shortfall.model.Expiry;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.PriceOverride;
 import org.shortfall.model.PriceRelease;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.Validator;
-import org.shortfall.model.Version;
 
 /** Takes expiries, overrides and releases. */
 public final class Actions {
@@ -44,7 +44,7 @@ public final class Actions {
         } else if (instruments.refusesPrice(id, expiry.price())) {
             return instruments.negativePrice(id);
         }
-        String misprint = state.versions.has(Version.V2) && !state.carriage.isTaking()
+        String misprint = state.versions.has(RuleChange.CHECKED_SETTLEMENTS) && !state.carriage.isTaking()
                 ? new PayoutCheck(state).ofSettlement(id, expiry.price())
                 : null;
         if (misprint != null) {
@@ -120,7 +120,7 @@ public final class Actions {
     /** A settlement is final, so a mistyped row must not close what still trades. */
     private @Nullable String objectionToSettling(int id) {
         Instrument given = instruments.given(id);
-        if (!state.versions.has(Version.V2)) {
+        if (!state.versions.has(RuleChange.CHECKED_SETTLEMENTS)) {
             return given.kind().expires()
                     ? null
                     : given.instrument() + " is neither an option nor a future, so it can't expire";

@@ -3,7 +3,7 @@ package org.shortfall.ledger.state;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Adjustment;
-import org.shortfall.model.Version;
+import org.shortfall.model.RuleChange;
 import org.shortfall.protocol.Epoch;
 
 /** Tells each kind of doubt about an instrument's price of the changes that concern it. The first version had none. */
@@ -25,7 +25,8 @@ final class PriceDoubts {
         state.instruments.onDefined(this::defined);
         state.adjustments.onChanged(this::adjusted);
         // An old journal does not say which feed a tick came from. The images that follow the upgrade do.
-        state.versions.onActivation(Version.V2, () -> state.instruments.forEachListed(id -> defined(null, id)));
+        state.versions.onActivation(
+                RuleChange.CHECKED_PRICES, () -> state.instruments.forEachListed(id -> defined(null, id)));
     }
 
     /** A currency at zero would erase every balance and charge in it. */

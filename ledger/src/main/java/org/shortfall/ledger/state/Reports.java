@@ -21,8 +21,8 @@ import org.shortfall.model.FillCorrection;
 import org.shortfall.model.NumberedId;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.ReportId;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.Trade;
-import org.shortfall.model.Version;
 import org.shortfall.protocol.Original;
 import org.shortfall.protocol.QuantityCode;
 
@@ -151,7 +151,7 @@ final class Reports {
 
     /** The first version dropped amendments whose trades could no longer arrive. Now they wait for an operator. */
     private void abandon(Predicate<ReportId> isGone) {
-        if (!versions.has(Version.V2)) {
+        if (!versions.has(RuleChange.AMENDMENTS_WAIT)) {
             suspense.abandon(isGone);
         }
     }
@@ -173,7 +173,8 @@ final class Reports {
         if (!identities.isTaken(source, sequence)) {
             return Outcome.SAVED;
         }
-        return versions.has(Version.V2) || identities.judge(source, sequence, content) == Sight.DIFFERENT
+        return versions.has(RuleChange.TAKEN_NUMBERS_CONFLICT)
+                        || identities.judge(source, sequence, content) == Sight.DIFFERENT
                 ? Outcome.CONFLICT
                 : Outcome.DUPLICATE;
     }

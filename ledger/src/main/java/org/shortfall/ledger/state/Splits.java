@@ -21,7 +21,6 @@ import org.shortfall.model.RuleChange;
 import org.shortfall.model.Split;
 import org.shortfall.model.Times;
 import org.shortfall.model.Validator;
-import org.shortfall.model.Version;
 import org.shortfall.protocol.Original;
 
 /**
@@ -142,7 +141,7 @@ public final class Splits {
                         .formatted(name, Times.toInstant(other.effectiveNs()));
             }
         }
-        if (state.versions.has(Version.V2)) {
+        if (state.versions.has(RuleChange.FIRM_WIDE_SPLITS)) {
             return others.count() < SplitCalendar.MAX_OF_STOCK
                     ? null
                     : "%s has reached the limit of %d splits".formatted(name, SplitCalendar.MAX_OF_STOCK);
@@ -228,7 +227,7 @@ public final class Splits {
     }
 
     private Conversion conversion(int id, Ratio ratio, long effectiveNs) {
-        if (!state.versions.has(Version.V2)) {
+        if (!state.versions.has(RuleChange.FIRM_WIDE_SPLITS)) {
             return converter.unchanged(id, effectiveNs).bySplitAlone(ratio);
         }
         Conversion latest = adjustments.of(id).latestConversion();
