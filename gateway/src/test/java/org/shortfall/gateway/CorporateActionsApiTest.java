@@ -45,7 +45,7 @@ class CorporateActionsApiTest {
                 .contains("META")
                 .doesNotContain("FB");
         assertThat(get("/v1/actions").get("aliases").findValuesAsText("alias"))
-                .filteredOn(alias -> !alias.startsWith("ODD"))
+                .filteredOn(alias -> !List.of("ODD-C", "TARGET").contains(alias))
                 .containsExactly("FB", "FB");
         assertThat(breaks(Instant.now(), account, "FB", "100", "0")).isEmpty();
         assertThat(breaks(Instant.now(), account, "META", "100", "0")).isEmpty();
@@ -159,6 +159,22 @@ class CorporateActionsApiTest {
                 "{'source':'odd','sequence':2,'account':'%s','instrument':'ODD1-C','quantity':-1,'price':'11'}"
                         .formatted(account));
         awaitEquity(account, "11650.00");
+    }
+
+    @Test
+    void aFeedThatStillQuotesAMergedStockDoesNotPriceItsBuyer() throws Exception {
+        String account = holder("TARGET", "deal");
+        post("instruments", "{'instrument':'BUYER','kind':'stock','price':'200','feed':'deal'}");
+        post("splits", "{'source':'deal','sequence':1,'instrument':'TARGET','new_shares':1,'old_shares':2}");
+        post("symbol-changes", "{'instrument':'TARGET','new_symbol':'BUYER'}");
+        post("instruments", "{'instrument':'LAST','kind':'stock','price':'1','feed':'deal'}");
+        post("positions", "{'account':'%s','instrument':'LAST','quantity':1}".formatted(account));
+
+        publish("deal", 1, "BUYER", "210");
+        publish("deal", 2, "TARGET", "160");
+        publish("deal", 3, "LAST", "1.25");
+
+        awaitEquity(account, "10501.25");
     }
 
     /** An account of shard 2 that holds 100 shares at 100. */

@@ -30,6 +30,8 @@ import org.shortfall.model.FillBust;
 import org.shortfall.model.Input;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.PriceOverride;
+import org.shortfall.model.Version;
+import org.shortfall.protocol.Activation;
 import org.shortfall.protocol.Records;
 import org.shortfall.protocol.Timed;
 
@@ -185,6 +187,22 @@ class OptionSymbolsTest {
 
         assertThat(doubts(desk, "A")).containsExactly(UNADJUSTED_OPTION);
         assertThat(doubts(desk, "B")).containsExactly(UNADJUSTED_OPTION);
+    }
+
+    @Test
+    void theSymbolsThatASplitLeftUnderVersionTwoAreFlaggedUntilAnAdjustmentRenamesThem() {
+        Desk old = new Desk(Version.V2, stock("X", 300), account("A", 100_000));
+        hold(old, "A", call(C300, "300", "20"), -5);
+        hold(old, "A", call(C150, "150", "152"), -1);
+        old.send(split(1, 2, 1, 10, 10));
+
+        old.rig.apply(new Activation(Version.V3));
+        assertThat(doubts(old, "A")).containsExactly(UNADJUSTED_OPTION, UNADJUSTED_OPTION);
+        old.rig.apply(adjustment(C300, null, null, null, 0, 20), adjustment(C150, null, null, null, 0, 20));
+
+        assertThat(old.quantity("A", C150)).isEqualTo(-10);
+        assertThat(old.quantity("A", C75)).isEqualTo(-2);
+        assertThat(doubts(old, "A")).isEmpty();
     }
 
     @ParameterizedTest

@@ -81,6 +81,17 @@ class StockMergerTest {
     }
 
     @Test
+    void theTargetsPriceAndTermsInTheNextFilesAreNotTheBuyers() {
+        desk.send(new OpeningPosition("B", "", "BUYER", 100));
+        merge();
+
+        desk.rig.apply(stock("X", 84), Rows.terms("X long_rate=1"));
+        desk.tick("X", "84", 30);
+
+        assertThat(desk.rig.margin("B").requirement()).isEqualByComparingTo("2500");
+    }
+
+    @Test
     void aLateFillOrBustInTheTargetsSharesIsConverted() {
         Fill early = new Fill("venue", 1, "B", "", "X", 10_000, price("84"), 15 * SECOND);
         desk.send(early);

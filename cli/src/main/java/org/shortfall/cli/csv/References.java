@@ -19,6 +19,7 @@ import org.shortfall.model.InstrumentChange;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
 import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.OptionAdjustment;
 import org.shortfall.model.PriceOverride;
 import org.shortfall.model.PriceRelease;
 import org.shortfall.model.Scenarios;
@@ -85,6 +86,10 @@ final class References {
             case Dividend dividend ->
                 Validator.dividend(
                         dividend.instrument(), require(dividend.instrument()).kind());
+            // A repeat may name a symbol that the option has lost, so only the shard can say that it is undefined.
+            case OptionAdjustment row
+            when instruments.containsKey(row.instrument()) ->
+                Validator.adjustment(row.instrument(), require(row.instrument()).kind());
             case Alias alias -> require(alias.instrument());
             case Delivery delivery -> {
                 Instrument option = instruments.get(delivery.option());

@@ -44,6 +44,7 @@ public enum Wording {
     AFTER_SPLIT("a split of %s for %s"),
     AFTER_DIVIDEND("a dividend of %s"),
     AFTER_MERGER("a merger into %s"),
+    OLD_SYMBOL("its symbol has the strike from before a split"),
     SYMBOL_TAKEN("%s has its new symbol, and must be adjusted or renamed first"),
     ADJUSTMENT_OVERTAKEN("its adjustment and a split came in the wrong order"),
     TRADED_AS("%s was by then another contract's symbol: reconcile the account, and dismiss this"),

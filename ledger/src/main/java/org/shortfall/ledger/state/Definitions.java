@@ -59,6 +59,9 @@ final class Definitions {
 
     /** It builds on any terms that still wait in suspense, as those are the latest. */
     Verdict change(InstrumentChange sent) {
+        if (state.names.instruments().isOfBoughtStock(sent.instrument())) {
+            return Verdict.DUPLICATE;
+        }
         Input waiting = suspense.like(sent);
         InstrumentChange change = waiting instanceof InstrumentChange earlier ? earlier.then(sent) : sent;
         Instrument old = waiting instanceof Instrument terms ? terms : defined(sent.instrument());
@@ -95,6 +98,9 @@ final class Definitions {
     }
 
     Verdict instrument(Instrument sent) {
+        if (state.names.instruments().isOfBoughtStock(sent.instrument())) {
+            return Verdict.DUPLICATE;
+        }
         if (state.expired.hasSpareId() && isNewAndReady(sent)) {
             state.expired.giveSpareIdTo(sent.instrument());
         }

@@ -15,8 +15,12 @@ import org.shortfall.protocol.ByteReader;
  * symbol of the old 150 call, so only a trade's time says which it means. Any thread may read it.
  */
 final class FormerNames implements Section {
-    /** Before {@code untilNs}, the spelling meant this instrument. */
-    record Former(int spelling, int instrument, long untilNs) {}
+    /**
+     * Before {@code untilNs}, the spelling meant this instrument.
+     *
+     * @param buyer the stock that it was merged into, or {@link Names#UNKNOWN} for an option
+     */
+    record Former(int spelling, int instrument, long untilNs, int buyer) {}
 
     private final List<Former> all = new ArrayList<>();
     private final Map<Integer, List<Former>> bySpelling = new ConcurrentHashMap<>();
@@ -63,11 +67,14 @@ final class FormerNames implements Section {
     public Items freeze() {
         return Items.of(
                 List.copyOf(all),
-                (name, out) -> out.varint(name.spelling).varint(name.instrument).i64(name.untilNs));
+                (name, out) -> out.varint(name.spelling)
+                        .varint(name.instrument)
+                        .i64(name.untilNs)
+                        .signed(name.buyer));
     }
 
     @Override
     public void restore(ByteReader item) {
-        add(new Former((int) item.varint(), (int) item.varint(), item.i64()));
+        add(new Former((int) item.varint(), (int) item.varint(), item.i64(), (int) item.signed()));
     }
 }

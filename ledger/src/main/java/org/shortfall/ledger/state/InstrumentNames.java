@@ -160,6 +160,19 @@ public final class InstrumentNames extends Names {
         return name == null ? meaning(spelling) : name.instrument();
     }
 
+    /** What a price or a row of terms under this spelling is about. A merged stock's are not its buyer's. */
+    int described(int spelling) {
+        List<FormerNames.Former> owners = formerOwners.of(spelling);
+        return !owners.isEmpty() && owners.getLast().buyer() == meaning(spelling)
+                ? owners.getLast().instrument()
+                : meaning(spelling);
+    }
+
+    /** Whether the name was that of a stock which has been merged into its buyer. */
+    boolean isOfBoughtStock(String name) {
+        return !formerOwners.isEmpty() && described(spellings.id(name)) != id(name);
+    }
+
     public int idAt(String name, long timeNs) {
         return meaningAt(spellings.id(name), timeNs);
     }
@@ -357,7 +370,7 @@ public final class InstrumentNames extends Names {
                                     .limit(count)
                                     .toList());
                 }
-                effects.named(id, spellings.name(id), meaning(id));
+                effects.named(id, spellings.name(id), described(id));
             }
         };
     }

@@ -66,7 +66,7 @@ record OptionSymbols(Sections state, Effects effects) {
                 .toList();
         for (String old : lost) {
             int spelling = names().spellings().id(old);
-            names().formerOwners.add(new FormerNames.Former(spelling, option, effectiveNs));
+            names().formerOwners.add(new FormerNames.Former(spelling, option, effectiveNs, Names.UNKNOWN));
             names().free(spelling);
             effects.named(spelling, old, names().meaning(spelling));
         }

@@ -124,15 +124,15 @@ final class Renamings {
         return instruments.isListed(id) && instruments.get(id).terms().kind() == Kind.STOCK;
     }
 
-    /** The buyer keeps its terms, mark and history. A trade from before either's latest action goes by the target's. */
+    /** The buyer keeps its terms, mark and history. A trade from before either's latest action goes by the target's history. The price desk hears nothing, as a quote of the target must not price the buyer. */
     private void buy(int target, int buyer) {
         String symbol = names.name(target);
         Trades trades = new Trades(state, effects);
         long untilNs = Math.max(trades.latestActionNs(target), trades.latestActionNs(buyer));
         for (String name : names.namesOf(target)) {
             int spelling = names.spellings().id(name);
-            names.formerOwners.add(new FormerNames.Former(spelling, target, untilNs));
-            point(spelling, name, buyer);
+            names.formerOwners.add(new FormerNames.Former(spelling, target, untilNs, buyer));
+            names.setMeaning(spelling, buyer);
         }
         state.splitAgreement.rename(symbol, names.name(buyer));
         state.calendar.merged(target, buyer);

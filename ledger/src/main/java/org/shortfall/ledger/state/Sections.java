@@ -32,7 +32,7 @@ public final class Sections {
     final RecentFills recentFills;
     public final Ownership ownership;
     final Splits splits;
-    final UnadjustedOptions unadjusted = new UnadjustedOptions(this);
+    final UnadjustedOptions unadjusted;
     public final Dividends dividends;
     public final DividendPayer payer;
     private final Section aliases;
@@ -72,6 +72,7 @@ public final class Sections {
         calendar = new SplitCalendar(names.instruments(), effects, instruments::setTime);
         progress.dateByEpochs(calendar::nowNs);
         splitAgreement = new SplitAgreement(calendar, versions);
+        unadjusted = new UnadjustedOptions(this);
         splits = new Splits(this, effects);
         dividends = new Dividends(this);
         payer = new DividendPayer(this, effects);

@@ -40,6 +40,9 @@ public final class Ticks {
     }
 
     Verdict tick(Tick tick) {
+        if (names.isOfBoughtStock(tick.instrument())) {
+            return Verdict.DUPLICATE;
+        }
         int id = names.idAt(tick.instrument(), tick.timeNs());
         if (instruments.isListed(id) && instruments.isOption(id) && state.versions.has(RuleChange.RENAMED_BY_SPLITS)) {
             // The tick may be the first sign of a split that gives its name to another option.

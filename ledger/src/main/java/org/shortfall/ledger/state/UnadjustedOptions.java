@@ -10,11 +10,13 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.model.OptionAdjustment;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
+import org.shortfall.model.naming.OsiSymbol;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.Smile;
 
@@ -34,6 +36,17 @@ final class UnadjustedOptions implements Section {
 
     UnadjustedOptions(Sections state) {
         this.state = state;
+        state.versions.onActivation(
+                RuleChange.RENAMED_BY_SPLITS.since(),
+                () -> state.adjustments.all().keySet().forEach(this::doubtIfMisnamed));
+    }
+
+    /** An earlier version's split left its options their old symbols. */
+    private void doubtIfMisnamed(int id) {
+        OsiSymbol symbol = OsiSymbol.parse(state.names.instruments().name(id));
+        if (symbol != null && state.adjustments.of(id).splits() != null && !symbol.suits(state.instruments.given(id))) {
+            doubt(id, Phrase.of(Wording.OLD_SYMBOL));
+        }
     }
 
     /** Doubts each option on the stock, unless its terms have been stated as of this action or later. */
