@@ -68,7 +68,7 @@ unless it says otherwise:
 | 1 | 2 | no | yes | no | 6.4M | yes |
 | 2 | 1 | no | yes | no | 1.8M | yes |
 | 1 | 2 | no | no | yes | 7.0M | yes |
-| 1 | any number | no | yes | no | 45M | no |
+| 1 | any number | no | yes | yes | 153M | no |
 | 1 | 2 | yes | yes | yes | 32M | no |
 | 2 | 2 | no | no | yes | 45M | no |
 | 1, with 3 terms and 1 entry | 2 | no | no | yes | 50M | no |

@@ -119,6 +119,7 @@ final class StatusReport {
     void status(Consumer<NodeStatus> done) {
         Status core = sequencer.status();
         String explanation = explanation();
+        boolean serving = progress.isServing(clock.monotonicNs());
         boolean verified = core.verified() && !isCopyingIndex(core);
         List<NodeStatus.Peer> peers =
                 core.peers().stream().map(peer -> describe(peer, core)).toList();
@@ -157,7 +158,7 @@ final class StatusReport {
                             ? null
                             : settings.members().get(core.leader()),
                     verified,
-                    progress.isServing(clock.monotonicNs()),
+                    serving,
                     explanation,
                     counts.tag().position(),
                     counts.tag().epoch(),

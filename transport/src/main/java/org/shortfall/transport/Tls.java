@@ -8,9 +8,19 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.io.File;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import javax.net.ssl.SSLContext;
@@ -96,7 +106,7 @@ public final class Tls {
 
     static Tls forDialingPeer(ClusterFolder folder, NodeConfig node) {
         return folder.config().tls()
-                ? of(client(folder).keyManager(file(folder.certificate(node)), file(folder.privateKey(node))))
+                ? of(client(folder).keyManager(key(folder, node), certificates(folder, node)))
                 : NONE;
     }
 
@@ -135,7 +145,27 @@ public final class Tls {
     }
 
     private static SslContextBuilder server(ClusterFolder folder, NodeConfig node) {
-        return SslContextBuilder.forServer(file(folder.certificate(node)), file(folder.privateKey(node)));
+        return SslContextBuilder.forServer(key(folder, node), certificates(folder, node));
+    }
+
+    /** Netty would read the file with Bouncy Castle, whose signed jars take a starting node half a second to load. */
+    private static PrivateKey key(ClusterFolder folder, NodeConfig node) {
+        try {
+            String pem = Files.readString(file(folder.privateKey(node)).toPath());
+            byte[] encoded = Base64.getMimeDecoder().decode(pem.replaceAll("-----.*-----", ""));
+            return KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(encoded));
+        } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
+            throw new InvalidInputException(folder.privateKey(node) + " holds no key that this cluster issued: " + e);
+        }
+    }
+
+    private static List<X509Certificate> certificates(ClusterFolder folder, NodeConfig node) {
+        try (InputStream pem = new FileInputStream(file(folder.certificate(node)))) {
+            return List.of(
+                    (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem));
+        } catch (IOException | GeneralSecurityException e) {
+            throw new InvalidInputException(folder.certificate(node) + " holds no certificate: " + e);
+        }
     }
 
     private static SslContextBuilder client(ClusterFolder folder) {

@@ -17,9 +17,6 @@ import org.shortfall.storage.PendingFile;
 final class Refill {
     private static final int PIECE_BYTES = 256 << 10;
 
-    /** With a piece's size, this keeps a refill under 13 MB/s. */
-    private static final long PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(20);
-
     private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(1);
 
     private record Incoming(IndexFormat format, PendingFile file) {}
@@ -101,7 +98,7 @@ final class Refill {
             local.files.publish(next.file, next.format);
             dropIncoming();
         }
-        after(PAUSE_NS, this::fetch);
+        fetch();
     }
 
     void dropIncoming() {
