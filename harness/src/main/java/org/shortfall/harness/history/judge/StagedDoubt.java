@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.model.Account;
+import org.shortfall.model.CutOff;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Dismissal;
 import org.shortfall.model.Execution;
@@ -101,6 +102,8 @@ public final class StagedDoubt {
     public List<Input> opening() {
         List<Input> inputs = new ArrayList<>(List.of(terms(name, null, Instrument.MANUAL_FEED)));
         for (Party party : parties) {
+            // An outage can hold the opening up until after the time that its fills are given.
+            inputs.add(CutOff.ofOpening(party.account, timeNs - 1));
             inputs.add(new Account(party.account, Method.RULES, AMPLE_CASH));
             inputs.add(new OpeningPosition(party.account, "", name, Quantity.of(1), PRICE));
             if (script.doubtsInstrument && !party.isSubject) {
