@@ -35,7 +35,12 @@ final class Narrowings {
     /** That of the short which asked last. */
     private long rung;
 
-    void start(Ladder ladder) {
+    /** Most ladders leave no short to ask, so the trees are built only when one does. */
+    void clear() {
+        size = 0;
+    }
+
+    private void start(Ladder ladder) {
         size = ladder.byRung.legs.size();
         if (tails.length < size) {
             passed = new Match[2 * size];
@@ -56,6 +61,9 @@ final class Narrowings {
     /** Null if it would narrow none. Of equals it is the one that was made first. */
     @Nullable
     Match mostNarrowedBy(OpenLeg sold, Ladder ladder) {
+        if (size == 0) {
+ start(ladder);
+}
         moveTo(sold.rung, ladder.byRung.legs);
         Match best = null;
         int from = size + ladder.byExpiry.above(Long.MIN_VALUE, sold.expiry);

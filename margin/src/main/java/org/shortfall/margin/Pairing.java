@@ -112,7 +112,7 @@ final class Pairing {
 
     /** The stock covers the shorts of one kind, and is protected by the longs of the other. */
     private void pairWithStock(Ladder covered, Ladder protecting) {
-        narrowings.start(covered);
+        narrowings.clear();
         for (int at = 0; at < covered.shorts.size(); at++) {
             OpenLeg sold = covered.shorts.get(at);
             passLongsOn(sold, covered, protecting);
@@ -134,7 +134,7 @@ final class Pairing {
 
     /** While it narrows a spread, the stock covers a dearer short than this one, which passes its long on to this. */
     private void passLongsOn(OpenLeg sold, Ladder covered, Ladder protecting) {
-        while (sold.left > 0 && shares != 0) {
+        while (sold.left > 0 && shares != 0 && !covered.matches.isEmpty()) {
             Ladder.Match match = narrowings.mostNarrowedBy(sold, covered);
             long units = match == null ? 0 : unitsThatStockTakes(match.sold, Math.min(match.units, sold.left));
             if (match == null || units == 0) {
