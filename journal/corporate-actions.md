@@ -35,6 +35,15 @@ It is two trades: the option at no price, and the underlying at the strike. A tr
 so if the cash expiry came first, the first trade takes that cash back with no code of its own. The clearing house's two files
 can then be loaded in either order.
 
+## A stock merger
+
+A merger is a split of the target and a change of its symbol to the buyer's. At first the target's id went on, as in any change of symbol.
+That was refused once the buyer had paid a dividend. Worse, where it was accepted the buyer's holders got the target's rates, and a late fill of
+the buyer was converted by the target's ratio. Now the buyer goes on, and the target's id remains for trades dated before the merger.
+
+The target's name had to stay an alias, since old option rows name it as their underlying. But a plain alias let the next day's files give the
+buyer the target's price and terms, so those two kinds of input are passed over under that name.
+
 ## Asking every shard
 
 Shard 1 decides firm-wide inputs, but can't know whether another shard holds an instrument.

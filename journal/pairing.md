@@ -47,16 +47,22 @@ The generator is ours, and no broker's accounts were to be had.
 
 ## Cost
 
-The book pairs an account's legs in an underlying only when they have changed and a figure is needed. These are µs of CPU for
-one call in `PairingBench`, over three alternating runs on a machine with three times as many busy threads as cores.
+At first each short scanned every long, and with stock every match. That was chosen for its plainness, as nearly all holdings are small. But one fill of an
+account with 50,000 legs then held its worker for 3 s, and every other account of that worker with it.
 
-| Legs | 2 | 6 | 100 | 500 |
-|---|---|---|---|---|
-| One list of longs for each kind (chosen) | 0.18-0.20 | 0.6-0.8 | 51-65 | 490-670 |
-| A list for each expiry, and one of those still free | 0.22-0.28 | 0.9-1.1 | 45-54 | 340-430 |
+The searches now go through trees over the longs, whose leaves are runs of 16 that are scanned, so a small holding builds none. The first code is kept as
+`PlainPairing`, and `PairingTest` holds the two to the same strategies. These are µs of CPU for one pairing in `PairingBench`, from one run on a busy
+32-core AMD EPYC, so differences under a third are noise.
 
-Nearly all holdings are small, so the plainer code stayed. It takes 14 to 21 ms for 5,000 legs, where the other takes 5. A
-dealer's book of that size belongs under `portfolio`.
+| Legs | 2 | 7 | 25 | 100 | 500 | 5,000 | 50,000 |
+|---|---|---|---|---|---|---|---|
+| Scans | 0.21 | 1.2 | 4.5 | 70 | 620 | 19,000 | 1,500,000 |
+| Trees, with objects that are used again (chosen) | 0.17 | 1.2 | 5.3 | 52 | 560 | 4,400 | 110,000 |
+
+Allocating nothing was expected to make small holdings quicker too, and did not. Their profile is flat, with sorting at a fifth. It only spares the collector.
+
+The bound is n log n in the legs and the pairs made. The order itself can make more pairs than there are legs: if stock lets each of m large shorts
+in turn take over the same k small longs, there are m x k. Each moves at least a contract, unless holdings are fractional.
 
 ## Choices within the formulas
 
@@ -70,6 +76,8 @@ dealer's book of that size belongs under `portfolio`.
   before the assignment is loaded.
 - **Stated rates.** A rate at its default value may or may not have been stated, and leverage must tell. A bit for each such
   rate is stored only when it is set, so old instruments keep their bytes.
+- **One expiry in a collar.** Version 2 let the put expire later, which gave a collar's relief where a broker sees a covered call and a put.
+- **Morning settlement is stated.** A symbol's root hints at it, but names are the user's own, and the list of such roots changes.
 
 ## Wrong guesses
 

@@ -15,9 +15,11 @@ import static org.shortfall.model.Outcome.SAVED;
 import static org.shortfall.model.Reason.Cause.LATE_SPLIT;
 import static org.shortfall.model.Reason.Cause.UNADJUSTED_OPTION;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.shortfall.model.CutOff;
 import org.shortfall.model.Delivery;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Fill;
@@ -27,6 +29,8 @@ import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.OptionAdjustment;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Split;
+import org.shortfall.model.StatementAdjustment;
+import org.shortfall.model.StatementAdjustment.OfPosition;
 import org.shortfall.model.SymbolChange;
 
 /** Each share of X becomes 0.8381 of BUYER, which has paid a dividend. A holds both sides of the deal. */
@@ -134,6 +138,19 @@ class StockMergerTest {
 
         assertThat(desk.quantity("B", "BUYER")).isEqualTo(83);
         assertThat(desk.cash("B")).isEqualByComparingTo("-8000");
+    }
+
+    @Test
+    void aBreakFromBeforeTheMergerIsNotBooked() {
+        merge();
+        desk.send(new CutOff("A", 15 * SECOND, false, false));
+        List<OfPosition> lines = List.of(new OfPosition("", "BUYER", Quantity.of(162), 0));
+        long comparedAt = desk.rig.ledger.applied().position();
+
+        assertThat(desk.refusal(new StatementAdjustment(
+                        "A", 15 * SECOND, comparedAt, 1, 0, true, lines, List.of(), "ann", "Monday")))
+                .contains("in a merger since the cut-off");
+        assertThat(desk.quantity("A", "BUYER")).isZero();
     }
 
     @Test

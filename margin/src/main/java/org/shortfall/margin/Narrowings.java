@@ -62,8 +62,8 @@ final class Narrowings {
     @Nullable
     Match mostNarrowedBy(OpenLeg sold, Ladder ladder) {
         if (size == 0) {
- start(ladder);
-}
+            start(ladder);
+        }
         moveTo(sold.rung, ladder.byRung.legs);
         Match best = null;
         int from = size + ladder.byExpiry.above(Long.MIN_VALUE, sold.expiry);

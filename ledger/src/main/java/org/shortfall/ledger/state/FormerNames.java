@@ -25,6 +25,7 @@ final class FormerNames implements Section {
     private final List<Former> all = new ArrayList<>();
     private final Map<Integer, List<Former>> bySpelling = new ConcurrentHashMap<>();
     private final Map<Integer, List<Former>> byInstrument = new ConcurrentHashMap<>();
+    private final Map<Integer, Long> boughtUntilNs = new ConcurrentHashMap<>();
     private volatile long latestNs = Long.MIN_VALUE;
 
     boolean isEmpty() {
@@ -35,6 +36,7 @@ final class FormerNames implements Section {
         all.add(name);
         bySpelling.merge(name.spelling, List.of(name), FormerNames::join);
         byInstrument.merge(name.instrument, List.of(name), FormerNames::join);
+        boughtUntilNs.merge(name.buyer, name.untilNs, Math::max);
         latestNs = Math.max(latestNs, name.untilNs);
     }
 
@@ -53,6 +55,11 @@ final class FormerNames implements Section {
     @Nullable
     Former ofInstrument(int instrument, long timeNs) {
         return timeNs < latestNs ? at(byInstrument.getOrDefault(instrument, List.of()), timeNs) : null;
+    }
+
+    /** Whether the stock has bought another that still had shares of its own at this time. */
+    boolean hasBoughtSince(int stock, long timeNs) {
+        return timeNs < boughtUntilNs.getOrDefault(stock, Long.MIN_VALUE);
     }
 
     private static @Nullable Former at(List<Former> names, long timeNs) {

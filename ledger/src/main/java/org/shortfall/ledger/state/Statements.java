@@ -146,6 +146,11 @@ final class Statements {
         if (state.instruments.isIndex(instrument)) {
             throw new InvalidInputException(Validator.anIndex(line.instrument()));
         }
+        InstrumentNames names = state.names.instruments();
+        if (names.formerOwners.hasBoughtSince(names.survivor(instrument), cutOffNs)) {
+            throw new InvalidInputException(line.instrument()
+                    + " has been in a merger since the cut-off, so its break can't be trusted: use a later statement");
+        }
     }
 
     /** Whether a split from before the cut-off had not taken effect when the account was compared. */

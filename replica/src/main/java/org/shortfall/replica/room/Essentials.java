@@ -13,6 +13,7 @@ import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InstrumentChange;
 import org.shortfall.model.IssueToken;
+import org.shortfall.model.OptionAdjustment;
 import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.PriceOverride;
 import org.shortfall.model.PriceRelease;
@@ -65,6 +66,7 @@ final class Essentials {
             case Scenarios scenarios -> has(known, NameSpace.INSTRUMENT, scenarios.instrument());
             // The market's prices follow these whether the shard does or not.
             case Split split -> has(known, NameSpace.INSTRUMENT, split.instrument());
+            case OptionAdjustment adjustment -> has(known, NameSpace.INSTRUMENT, adjustment.instrument());
             case Dividend dividend -> has(known, NameSpace.INSTRUMENT, dividend.instrument());
             case SymbolChange change -> has(known, NameSpace.INSTRUMENT, change.instrument());
             case Alias alias -> has(known, NameSpace.INSTRUMENT, alias.instrument());
