@@ -1,9 +1,9 @@
 package org.shortfall.replica;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import org.shortfall.model.PeakRate;
 import org.shortfall.model.Timing;
 
@@ -27,22 +27,16 @@ final class Admission {
 
     private record Proposal(long index, long inputBytes, long atNs) {}
 
-    /** What one lagging follower has room for, of the inputs that wait for it. */
+    /** What a lagging follower has room for. */
     private static final class Credit {
-        final int member;
-        final Priority priority;
         long bytes;
+        long lagNs;
         long grantedAtNs;
-
-        Credit(int member, Priority priority) {
-            this.member = member;
-            this.priority = priority;
-        }
     }
 
     private final Deque<Proposal> uncommitted = new ArrayDeque<>();
     private final Deque<Proposal> unapplied = new ArrayDeque<>();
-    private final List<Credit> credits = new ArrayList<>();
+    private final Map<Integer, Credit> credits = new HashMap<>();
     private final PeakRate rate;
     private long outstandingBytes;
     private long commitNs;
@@ -66,27 +60,23 @@ final class Admission {
         }
         rate.add(appliedBytes, nowNs);
         commitNs = uncommitted.isEmpty() ? 0 : Math.min(nowNs - uncommitted.element().atNs, longestCommitNs);
-        credits.removeIf(credit -> nowNs - credit.grantedAtNs >= Timing.SILENCE_NS);
+        credits.values().removeIf(credit -> nowNs - credit.grantedAtNs >= Timing.SILENCE_NS);
     }
 
     void onProposed(long index, long inputBytes, long nowNs) {
         if (inputBytes > 0) {
             uncommitted.add(new Proposal(index, inputBytes, nowNs));
             outstandingBytes += inputBytes;
-            credits.forEach(credit -> credit.bytes -= inputBytes);
+            credits.values().forEach(credit -> credit.bytes -= inputBytes);
         }
     }
 
     void onLag(int member, Lag lag, long nowNs) {
         long grantedBytes = (long) Math.max(GRANTED_SHARE * lag.appliedBytes(), LEAST_SHARE * peakBytesInBeat());
-        for (Priority priority : Priority.values()) {
-            if (priority.waitsFor(lag.ns())) {
-                Credit credit = creditOf(member, priority);
-                long mostBytes = windowBytes(priority);
-                credit.bytes = Math.clamp(credit.bytes + grantedBytes, -mostBytes, mostBytes);
-                credit.grantedAtNs = nowNs;
-            }
-        }
+        Credit credit = credits.computeIfAbsent(member, _ -> new Credit());
+        credit.bytes = Math.clamp(credit.bytes + grantedBytes, -windowBytes(), windowBytes());
+        credit.lagNs = lag.ns();
+        credit.grantedAtNs = nowNs;
     }
 
     void onLeaderChanged() {
@@ -98,29 +88,19 @@ final class Admission {
 
     /** While this is above zero, one more batch of any size may go. */
     long roomBytes(Priority priority) {
-        long roomBytes = windowBytes(priority) - outstandingBytes;
-        for (Credit credit : credits) {
-            roomBytes = credit.priority == priority ? Math.min(roomBytes, credit.bytes) : roomBytes;
+        long roomBytes = windowBytes() - outstandingBytes;
+        for (Credit credit : credits.values()) {
+            roomBytes = priority.waitsFor(credit.lagNs) ? Math.min(roomBytes, credit.bytes) : roomBytes;
         }
         return roomBytes;
     }
 
     /** Inputs that wait for their commit give the ledger no work, so the window allows for that wait too. */
-    private long windowBytes(Priority priority) {
-        return Math.max(LEAST_WINDOW_BYTES, rate.over(priority.queueNs + commitNs));
+    private long windowBytes() {
+        return Math.max(LEAST_WINDOW_BYTES, rate.over(Timing.QUEUE_NS + commitNs));
     }
 
     private long peakBytesInBeat() {
         return Math.max(LEAST_WINDOW_BYTES * Timing.BEAT_NS / Timing.QUEUE_NS, rate.over(Timing.BEAT_NS));
-    }
-
-    private Credit creditOf(int member, Priority priority) {
-        for (Credit credit : credits) {
-            if (credit.member == member && credit.priority == priority) {
-                return credit;
-            }
-        }
-        credits.add(new Credit(member, priority));
-        return credits.getLast();
     }
 }

@@ -10,18 +10,14 @@ import org.shortfall.protocol.Translated;
 /** The order in which clients' inputs enter the journal. Epochs go before both. */
 enum Priority {
     /** A follower that is further behind than this has lost its clients, so waiting for it would help nobody. */
-    LIVE(Timing.QUEUE_NS, Timing.LEFT_BEHIND_NS),
+    LIVE(Timing.LEFT_BEHIND_NS),
 
     /** Old fills, as from a site that returns or a source that resends. They also wait for a follower that rejoins. */
-    BACKLOG(Timing.QUEUE_NS / 2, 20 * Timing.LEFT_BEHIND_NS);
-
-    /** Inputs are admitted until the leader's ledger has this much work waiting. */
-    final long queueNs;
+    BACKLOG(20 * Timing.LEFT_BEHIND_NS);
 
     private final long givesUpAtLagNs;
 
-    Priority(long queueNs, long givesUpAtLagNs) {
-        this.queueNs = queueNs;
+    Priority(long givesUpAtLagNs) {
         this.givesUpAtLagNs = givesUpAtLagNs;
     }
 
@@ -43,6 +39,6 @@ enum Priority {
     }
 
     boolean waitsFor(long lagNs) {
-        return lagNs > queueNs * (Timing.LAG_NS / Timing.QUEUE_NS) && lagNs < givesUpAtLagNs;
+        return lagNs > Timing.LAG_NS && lagNs < givesUpAtLagNs;
     }
 }

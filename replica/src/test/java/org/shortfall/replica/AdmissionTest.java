@@ -22,7 +22,6 @@ class AdmissionTest {
     void theWindowIsTheLedgersQueuePlusTheWaitForACommit() {
         measureRate();
         assertThat(admission.roomBytes(LIVE)).isEqualTo(bytesIn(QUEUE_NS));
-        assertThat(admission.roomBytes(BACKLOG)).isEqualTo(bytesIn(QUEUE_NS / 2));
 
         admission.onProposed(1, bytesIn(QUEUE_NS), 0);
         assertThat(admission.roomBytes(LIVE)).isZero();
@@ -70,8 +69,8 @@ class AdmissionTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"10, false, false", "30, false, true", "100, true, true", "2000, false, true", "11000, false, false"})
-    void aBacklogWaitsForAFollowerSoonerAndLongerThanLiveInputsDo(long lagMs, boolean live, boolean backlog) {
+    @CsvSource({"30, false, false", "100, true, true", "2000, false, true", "11000, false, false"})
+    void aBacklogWaitsForAFollowerLongerThanLiveInputsDo(long lagMs, boolean live, boolean backlog) {
         measureRate();
         admission.onLag(1, new Lag(lagMs * MS, 0), 0);
         assertThat(admission.roomBytes(LIVE) < bytesIn(BEAT_NS)).isEqualTo(live);
