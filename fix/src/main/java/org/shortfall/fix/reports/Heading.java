@@ -123,6 +123,13 @@ record Heading(FixSession session, Form form, Tags report, Tags own) {
                 .orElseThrow(() -> new InvalidInputException(Field.SENDING_TIME + " is missing")));
     }
 
+    /** A trade with no time of its own that is reported on a later day must not pass its account's cut-off. */
+    long tradeTimeNs() {
+        return report.time(Field.TRANSACT_TIME).isPresent()
+                ? timeNs()
+                : Times.ofReportNs(tradeDate(), zone(), timeNs());
+    }
+
     UnbookedReport unbooked(String cause) {
         return unbooked(requireNonNullElse(ifReadable(this::account), own.first(Field.ACCOUNT)), cause);
     }
@@ -200,11 +207,12 @@ record Heading(FixSession session, Form form, Tags report, Tags own) {
         return report.text(Field.ORDER_ID) + ":" + contract + ":" + number.group();
     }
 
+    /** A system with fields of fixed width pads it with spaces. */
     private String account() {
-        return Parties.account(own)
+        return Validator.trimmed(Parties.account(own)
                 .or(() -> Parties.account(report.before(Field.NO_SIDES)))
                 .or(() -> Optional.ofNullable(session.account()))
-                .orElseGet(() -> own.required(Field.ACCOUNT));
+                .orElseGet(() -> own.required(Field.ACCOUNT)));
     }
 
     /** Never from the time of sending, which differs between the copies of one fill. */

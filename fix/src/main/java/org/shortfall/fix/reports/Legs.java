@@ -48,7 +48,7 @@ record Legs(Heading heading, Securities securities) {
                             InstrumentFields.LEG,
                             name,
                             leg.find(Field.LEG_CURRENCY).orElseGet(heading::currency)),
-                    heading.timeNs()));
+                    heading.tradeTimeNs()));
         }
         return fills;
     }

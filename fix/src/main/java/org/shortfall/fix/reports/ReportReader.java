@@ -136,7 +136,7 @@ final class ReportReader {
             return new Notice.Amended(target(heading, id.side()), new Notice.Figures(name, size, price));
         }
         return new Notice.Traded(
-                new Execution(id, heading.book(), name, size, price, heading.timeNs()),
+                new Execution(id, heading.book(), name, size, price, heading.tradeTimeNs()),
                 heading.order(),
                 report.text(Field.MULTI_LEG_REPORTING_TYPE).equals("2"),
                 heading.capture());

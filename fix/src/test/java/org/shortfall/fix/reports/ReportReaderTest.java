@@ -117,6 +117,18 @@ class ReportReaderTest {
     }
 
     @Test
+    void aTradeWithoutATimeThatIsReportedOnALaterDayCountsOnItsOwn() {
+        assertThat(Times.toInstant(
+                        booked("60=|75=20260303|52=20260305-09:00:00").timeNs()))
+                .isBetween("2026-03-03T00:00:00Z", "2026-03-03T23:00:00Z");
+    }
+
+    @Test
+    void spacesAroundAnAccountAreDropped() {
+        assertThat(booked("1=FUND  ").account()).isEqualTo("FUND");
+    }
+
+    @Test
     void aLeapSecondStaysInItsDay() {
         assertThat(booked("60=20161231-23:59:60.500").id().tradeDate()).hasToString("2016-12-31");
     }
