@@ -4,6 +4,7 @@ import static java.util.function.Predicate.not;
 
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -25,11 +26,13 @@ import org.shortfall.harness.workload.OpeningBook;
 import org.shortfall.harness.workload.Workload;
 import org.shortfall.harness.workload.WorkloadInstruments;
 import org.shortfall.model.Account;
+import org.shortfall.model.CutOff;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Method;
 import org.shortfall.model.Outcome;
+import org.shortfall.model.Times;
 import org.shortfall.protocol.service.Query;
 
 /**
@@ -37,6 +40,9 @@ import org.shortfall.protocol.service.Query;
  * host can tell that the whole of the right book is there.
  */
 public final class BookLoader {
+    /** The book's cut-off. It is the same for every load, so that one which was cut short can be run again. */
+    private static final long OPENED_NS = Times.toNs(Instant.parse("2025-01-01T00:00:00Z"));
+
     private static final int BATCH = 4_096;
     private static final int MAX_CLIENTS = 4;
     private static final Duration PATIENCE = Duration.ofMinutes(2);
@@ -73,6 +79,7 @@ public final class BookLoader {
             shareInstruments(i -> Stream.of(instruments.definition(i)).filter(BookLoader::isOption));
             shareInstruments(instruments::scenarios);
             meetOtherParts(client, "options");
+            send(client, accounts.join().stream().map(account -> CutOff.ofOpening(account.account(), OPENED_NS)));
             send(client, accounts.join().stream());
             share(workload.accounts().count(), book::positions);
             meetOtherParts(client, "positions");
