@@ -101,7 +101,8 @@ public final class CsvTable {
         try (CsvRecords records = new CsvRecords(path, part, header.separator())) {
             try {
                 for (List<String> cells; (cells = records.next()) != null; ) {
-                    if (records.line() > headerLines) {
+                    // A statement repeats its header for each class of asset.
+                    if (records.line() > headerLines && !cells.equals(header.headings())) {
                         passOn(cells, records.line(), lots, consumer, badRows, totals);
                     }
                 }

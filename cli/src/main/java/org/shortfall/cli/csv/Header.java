@@ -15,7 +15,7 @@ import org.shortfall.model.rows.RowKind;
  * @param qualifiers the place of each {@link Qualifier}, by our name for it
  * @param fixed the values of columns that the file lacks
  * @param ignored the names of the others
- * @param firstHeading the first cell of the header
+ * @param headings the cells of the header
  * @param figure the column of a row's quantity or amount, or empty
  */
 record Header(
@@ -28,7 +28,7 @@ record Header(
         Set<String> fixedQualifiers,
         List<Guard> guards,
         List<String> ignored,
-        String firstHeading,
+        List<String> headings,
         String figure,
         Layout layout) {
     private static final List<String> CONTRACT_COLUMNS = Stream.of(

@@ -100,7 +100,7 @@ record HeaderSearch(Layout kind, Columns told) {
                 fixedQualifiers,
                 guards,
                 ignored,
-                row.cells.getFirst(),
+                row.cells,
                 figure,
                 kind);
     }

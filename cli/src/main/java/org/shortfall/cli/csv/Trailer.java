@@ -30,7 +30,7 @@ record Trailer(int line, List<String> cells, Header header, int place, boolean u
     /** Null for a row with no such label. */
     static @Nullable Trailer in(List<String> cells, int line, Header header) {
         // In a statement with sections, every row starts with its section's name, as the header does.
-        int place = cells.getFirst().equals(header.firstHeading()) ? 1 : 0;
+        int place = cells.getFirst().equals(header.headings().getFirst()) ? 1 : 0;
         while (place < cells.size() && cells.get(place).isEmpty()) {
             place++;
         }

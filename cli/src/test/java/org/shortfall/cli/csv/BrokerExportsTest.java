@@ -244,6 +244,7 @@ class BrokerExportsTest {
                 Open Positions,Data,Lot,OAK,12,80,960
                 Open Positions,Data,Lot,OAK,8,80,640
                 Open Positions,Total,,,,,1600
+                Open Positions,Header,DataDiscriminator,instrument,Quantity,Close Price,Value
                 Open Positions,Data,Summary,UST,5,99,495
                 Open Positions,Total,,,,,495
                 """;
