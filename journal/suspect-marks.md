@@ -21,12 +21,28 @@ suspect: a stock that goes 100, 60, 45 would otherwise be trusted at 45 a minute
 Periods come from the journal's time. For a tick sent as a record that is the later of the last epoch's time and the
 tick's own, since a quiet shard's last epoch may be hours old.
 
+## Thresholds
+
+Version 2 had one `max_move` of 0.5 and let a fill be within tenfold. That passed an inverted currency (1.25 to 0.80), a bond that fell from 98
+to 58, a missed 2 for 1 (100 to 50.20) and a fill at a tenth. The defaults now depend on the kind, and a fill must be within twofold. They are
+judgement, and were not fitted to market data. The benchmark's crash, in which stocks fall by up to 16.5% in half a second, flags nothing.
+
+## Options
+
+An option's price can honestly move by any share, so version 2 never doubted one. A put at 90 that was quoted at 200 for 2.00 then turned a
+shortfall of 719,182 into an excess of 1,274,709. What is certain is a ceiling: a put can't pay more than its strike, nor a call more than its underlying.
+
+Comparing each tick with the option's terms would add a cache miss to most marks, since most marks are options'. But each tick is already compared with
+the band in which its option need not be priced again. That band now ends at the ceiling, so only a tick that crosses it does any more work. A fill
+reads one float, as a stock's fill reads its mark. Neither cost has been measured.
+
 ## Confirmations
 
 A confirmation can be delayed, and shards see ticks at different moments. Naming a price would make the operator chase a
 moving mark, and "confirm if no tick is newer" never succeeds on a live feed. The shard instead remembers when a suspect
 mark last *jumped*, and a confirmation covers only jumps before its own time. Its outcome does not say whether it ended a
-doubt, because a firm-wide input must have the same outcome everywhere.
+doubt, because a firm-wide input must have the same outcome everywhere. Only the deciding shard refuses one, for an option's mark that is
+above its ceiling or is zero. An operator's word gives no model anything to price such an option from.
 
 ## Near zero
 
@@ -51,4 +67,5 @@ mark. Reading a batch's cells ahead in a short loop removed most of it. Some cos
 ## What remains
 
 A misprint of less than `max_move` is trusted, and if it stands for a minute the true price may then be the suspect one.
+A missed 3 for 2 split is within a stock's default. An option that is priced for a whole contract passes if that is still under its ceiling.
 A fill that was doubted only because a split had not been sent yet stays flagged until it is dismissed.

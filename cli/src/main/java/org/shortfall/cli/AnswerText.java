@@ -2,6 +2,7 @@ package org.shortfall.cli;
 
 import java.io.PrintWriter;
 import java.math.BigDecimal;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.shortfall.model.Margin;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Tag;
 import org.shortfall.model.Times;
+import org.shortfall.protocol.service.AccountDetail;
 
 /** Answers for a person to read. */
 final class AnswerText {
@@ -78,8 +80,14 @@ final class AnswerText {
 
         String age = answer.priceAgeMs() == Answer.UNKNOWN_AGE
                 ? "no live feed vouches for its prices"
-                : "prices are at most " + answer.priceAgeMs() + " ms old";
+                : "prices from feeds are at most " + answer.priceAgeMs() + " ms old";
         return tag(answer.tag()) + "; " + age + ".";
+    }
+
+    static String oldestManualPrice(AccountDetail.ManualPrice price) {
+        Instant time = price.time();
+        return TextTable.printable("The oldest price set by hand is that of " + price.instrument() + ", from "
+                + (time == null ? "its definition" : Times.format(Times.toNs(time))) + ".");
     }
 
     static void printTags(ShortfallPage list, PrintWriter out) {

@@ -54,6 +54,10 @@ final class GetCommand extends Subcommand {
         Answer ofCharges = detail.value().answer();
         Seen<Answer> shown = ofCharges.stale() ? read() : detail.map(AccountDetail::answer);
         print(shown);
+        AccountDetail.ManualPrice manual = detail.value().oldestManualPrice();
+        if (manual != null) {
+            out().println(AnswerText.oldestManualPrice(manual));
+        }
         ChargeText.print(detail.value().charges(), out());
         if (!detail.value().charges().isEmpty() && !shown.value().margin().equals(ofCharges.margin())) {
             out().println("The charges are as of position " + ofCharges.tag().position() + ".");

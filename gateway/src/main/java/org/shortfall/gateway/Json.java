@@ -14,6 +14,7 @@ import com.fasterxml.jackson.databind.module.SimpleModule;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -48,6 +49,7 @@ public final class Json {
                     .addSerializer(Quantity.class, asNumber())
                     .addSerializer(Multiplier.class, asNumber())
                     .addSerializer(LocalDate.class, as(LocalDate::toString))
+                    .addSerializer(Instant.class, as(Instant::toString))
                     .addSerializer(Token.class, as(Token::toString))
                     .addSerializer(Tag.class, as(JsonViews::tag))
                     .addSerializer(Instrument.class, as(InputViews::instrument))

@@ -178,6 +178,16 @@ class CorporateActionsApiTest {
     }
 
     /** An account of shard 2 that holds 100 shares at 100. */
+    @Test
+    void theDetailDatesTheOldestPriceSetByHand() throws Exception {
+        String detail = "/v1/accounts/" + holder("HAND", "manual") + "/detail";
+        assertThat(get(detail).get("oldest_manual_price")).hasToString("{\"instrument\":\"HAND\",\"time\":null}");
+
+        post("marks", "{'instrument':'HAND','price':'100','time':'2025-03-03T21:00:00Z'}");
+
+        assertThat(get(detail).at("/oldest_manual_price/time").asText()).isEqualTo("2025-03-03T21:00:00Z");
+    }
+
     private static String holder(String stock, String feed) throws Exception {
         String account = IntStream.range(0, 100)
                 .mapToObj(n -> stock + n)

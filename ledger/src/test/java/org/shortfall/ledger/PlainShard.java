@@ -176,16 +176,31 @@ public final class PlainShard {
 
     private Outcome opening(OpeningPosition o) {
         List<String> holding = List.of(o.account(), o.book(), o.instrument());
+        boolean followsWaitingFill = waiting.stream()
+                .anyMatch(input -> input instanceof Fill f && holdingOf(f).equals(holding));
+        if (accounts.containsKey(o.account()) && admits(o.instrument(), 0) && !followsWaitingFill) {
+            judgePrice(o);
+        }
         if (openings.containsKey(holding)) {
             return openings.get(holding).equals(o.exactQuantity()) ? DUPLICATE : CONFLICT;
-        } else if (traded.contains(holding)
-                || waiting.stream()
-                        .anyMatch(
-                                input -> input instanceof Fill f && holdingOf(f).equals(holding))) {
+        } else if (traded.contains(holding) || followsWaitingFill) {
             return CONFLICT;
         }
         openings.put(holding, o.exactQuantity());
         return save(o);
+    }
+
+    /** A future's price is judged also if its row turns out to be a repeat or a conflict. */
+    private void judgePrice(OpeningPosition o) {
+        if (o.instrument().equals("OIL") && o.exactQuantity().signum() != 0) {
+            String row = "the position in OIL that is stated at " + Decimals.format(o.price());
+            long mark = listing(INSTRUMENTS.indexOf("OIL")).mark();
+            if (suspicions
+                    .ofAccount(o.account())
+                    .noneMatch(reason -> reason.input().equals(row))) {
+                suspicions.booked(o.account(), row, instruments.get("OIL"), o.price(), mark);
+            }
+        }
     }
 
     private static List<String> holdingOf(Fill f) {
@@ -263,6 +278,7 @@ public final class PlainShard {
                 int id = INSTRUMENTS.indexOf(o.instrument());
                 cashAlone.remove(o.account());
                 long cost = o.instrument().equals("OIL") ? o.price() : 0;
+                judgePrice(o);
                 accounts.compute(
                         o.account(),
                         (_, held) -> held.withFill(0, id, listing(id).terms(), o.exactQuantity(), cost));

@@ -3,6 +3,7 @@ package org.shortfall.ledger;
 import static org.shortfall.model.Decimals.ONE;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,8 +60,11 @@ final class PlainSuspicions {
         return Decimals.format(price) + " is more than the option could ever pay";
     }
 
+    /** Those of opening positions come first. */
     Stream<Reason> ofAccount(String account) {
-        return ofFills.getOrDefault(account, List.of()).stream().sorted();
+        return ofFills.getOrDefault(account, List.of()).stream()
+                .sorted()
+                .sorted(Comparator.comparing(reason -> reason.input().startsWith("number")));
     }
 
     List<Reason> ofInstrument(String name) {

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.ledger.state.FrozenMarket;
+import org.shortfall.model.CutOff;
 import org.shortfall.model.Dismissal;
 import org.shortfall.model.Expiry;
 import org.shortfall.model.Fill;
@@ -33,6 +34,8 @@ import org.shortfall.model.Quantity;
 import org.shortfall.model.Rates;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Split;
+import org.shortfall.model.StatementAdjustment;
+import org.shortfall.model.StatementAdjustment.OfPosition;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.Activation;
@@ -229,6 +232,26 @@ class SuspectPricesTest {
         desk.send(Rows.terms("X long_rate=0.5"));
         mark("26", 101, true);
         assertThat(causes("A")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2.90, true", "144, true", "145, false", "580, false", "29000, true"})
+    void aFuturesOpeningOrStatementPriceIsJudgedAsAFillIs(String carriedAt, boolean suspect) {
+        desk = holding(Instrument.future("X", price("290"), 500, price("4000")));
+        OpeningPosition opening = new OpeningPosition("B", "", "X", Quantity.of(2), price(carriedAt));
+        long opened = desk.rig.apply(opening).tag().position();
+        desk.clock(10);
+        long comparedAt = desk.rig.apply(new CutOff("A", SECOND, true)).tag().position();
+        OfPosition line = new OfPosition("", "X", Quantity.of(1), price(carriedAt));
+        desk.send(new StatementAdjustment(
+                "A", SECOND, comparedAt, 1, 0, true, List.of(line), List.of(), "kim", "Monday"));
+
+        assertThat(causes("A")).isEqualTo(suspect ? List.of(SUSPECT_FILL) : List.of());
+        assertThat(causes("B")).isEqualTo(causes("A"));
+        desk.send(new Dismissal("B", opened, "kim", "checked"));
+        mark(suspect ? "291" : "290", 11, true);
+        assertThat(desk.send(opening)).isEqualTo(Outcome.DUPLICATE);
+        assertThat(causes("B")).isEmpty();
     }
 
     @Test

@@ -9,9 +9,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.AccountCopy;
 import org.shortfall.ledger.TaggedValuation;
+import org.shortfall.ledger.state.FrozenMarket;
+import org.shortfall.ledger.state.ListedInstrument;
 import org.shortfall.ledger.state.NameTables;
 import org.shortfall.margin.Breakdown;
 import org.shortfall.margin.Holdings;
@@ -21,6 +24,7 @@ import org.shortfall.margin.Reference;
 import org.shortfall.margin.Terms;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Decimals;
+import org.shortfall.model.Times;
 import org.shortfall.protocol.service.AccountDetail;
 import org.shortfall.protocol.service.NameSearch;
 import org.shortfall.protocol.service.Query;
@@ -74,7 +78,27 @@ final class AccountDetails {
                 positions.size(),
                 positionsShown,
                 charges.size(),
-                chargesShown);
+                chargesShown,
+                oldestManualPrice());
+    }
+
+    private AccountDetail.@Nullable ManualPrice oldestManualPrice() {
+        FrozenMarket market = copy.market();
+        IntStream ofLots = holdings.lots().stream()
+                .filter(lot -> lot.quantity().signum() != 0)
+                .flatMapToInt(lot -> IntStream.of(
+                        lot.instrument(),
+                        market.listing(lot.instrument()).terms().underlying()));
+        return IntStream.concat(ofLots, breakdown.currencies().stream().mapToInt(Breakdown.Currency::currency))
+                .filter(market::hasManualPrice)
+                .mapToObj(market::entry)
+                .min(Comparator.comparingLong(ListedInstrument::markTimeNs))
+                .map(oldest -> new AccountDetail.ManualPrice(
+                        oldest.terms().instrument(),
+                        oldest.markTimeNs() == ListedInstrument.NEVER_TICKED
+                                ? null
+                                : Times.toInstant(oldest.markTimeNs())))
+                .orElse(null);
     }
 
     private List<Ranked<AccountDetail.Position>> positions() {

@@ -1420,6 +1420,13 @@ components:
         position_count: {type: integer, format: int64}
         positions: {type: array, items: {$ref: "#/components/schemas/Holding"}}
         charges: {type: array, items: {$ref: "#/components/schemas/Charge"}}
+        oldest_manual_price:
+          type: [object, "null"]
+          description: Of the prices set by hand that the answer uses, if there are any. One that is still the opening price has no time.
+          required: [instrument]
+          properties:
+            instrument: {type: string}
+            time: {type: [string, "null"], format: date-time}
     Book:
       type: object
       required: [book, positions, value]

@@ -12,6 +12,7 @@ import org.shortfall.margin.Market;
 import org.shortfall.margin.Membership;
 import org.shortfall.margin.RiskVector;
 import org.shortfall.margin.Terms;
+import org.shortfall.model.Instrument;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Version;
 
@@ -115,6 +116,13 @@ public final class FrozenMarket implements Market {
                 standIn == null ? ticks.price(instrument) : standIn.mark(),
                 definition.scenarios(),
                 standIn != null && standIn.overridden());
+    }
+
+    /** Whether the instrument is priced by hand, and no override stands in for that price. */
+    public boolean hasManualPrice(int instrument) {
+        return isListed(instrument)
+                && definition(instrument).terms().feed() == feeds.id(Instrument.MANUAL_FEED)
+                && !listing(instrument).overridden();
     }
 
     /** The defined instruments, by id. */

@@ -22,6 +22,7 @@ public final class Openings {
     private final NameTables names;
     private final Suspense suspense;
     private final Trades trades;
+    private final SuspectFills suspectFills;
     private final Effects effects;
 
     Openings(Sections state, Effects effects) {
@@ -30,6 +31,7 @@ public final class Openings {
         names = state.names;
         suspense = state.suspense;
         trades = new Trades(state, effects);
+        suspectFills = new SuspectFills(state);
         state.versions.onActivation(
                 Version.V2, () -> effects.toHolders(book -> book.history().noteOpeningQuantities()));
     }
@@ -175,6 +177,9 @@ public final class Openings {
             long position, int account, int book, int instrument, long millionths, @Nullable Long price) {
         boolean isCarried = price != null && isCarried(instrument);
         long cost = price != null && isCarried ? price : 0;
+        if (isCarried && millionths != 0) {
+            suspectFills.carried(account, instrument, cost);
+        }
         ObjIntConsumer<Book> trade = trades.opening(position, cutOffNs(account), book, instrument, millionths, cost);
         return (target, id) -> {
             if (target.markOpened(id, book, instrument, millionths)) {

@@ -1,6 +1,7 @@
 package org.shortfall.protocol.service;
 
 import java.math.BigDecimal;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import org.shortfall.model.Tag;
  * @param books a page of {@code bookCount}, the largest first
  * @param positions the same, of {@code positionCount}
  * @param charges the same, of {@code chargeCount}
+ * @param oldestManualPrice null if the answer uses no price of the feed {@code manual}
  */
 public record AccountDetail(
         Answer answer,
@@ -26,7 +28,8 @@ public record AccountDetail(
         int positionCount,
         List<Position> positions,
         int chargeCount,
-        List<Charge> charges)
+        List<Charge> charges,
+        @Nullable ManualPrice oldestManualPrice)
         implements Valued {
     @Override
     public Tag tag() {
@@ -44,8 +47,12 @@ public record AccountDetail(
                 positionCount,
                 positions,
                 chargeCount,
-                charges);
+                charges,
+                oldestManualPrice);
     }
+
+    /** When a price was set by hand. An opening price has no time. */
+    public record ManualPrice(String instrument, @Nullable Instant time) {}
 
     /** A book's count of positions, and their value in USD. */
     public record BookTotal(String book, int positions, BigDecimal value) {}
