@@ -172,7 +172,7 @@ final class Comparison {
         String name = key.article.name();
         if (key.article.use() == Use.UNDEFINED) {
             throw refusal("holds " + name + ", which is not a defined instrument");
-        } else if (key.article.use() == Use.SETTLED) {
+        } else if (key.article.use() == Use.SETTLED && stated.signum() != 0) {
             throw refusal("holds " + name + ", which had been settled by the cut-off: state it as cash");
         } else if (stated.signum() == 0) {
             lots.forEach(lot -> positions.add(

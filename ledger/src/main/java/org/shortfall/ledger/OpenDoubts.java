@@ -141,7 +141,8 @@ public final class OpenDoubts {
         for (InstrumentDoubts.Open doubt : onInstruments) {
             Stream<Map<Integer, Holders>> found = shares.stream().map(share -> share.byInstrument);
             DoubtList.Item item = held(doubt.reason(), doubt.position(), doubt.instrument(), found);
-            if (item.holderCount() > 0 || doubt.reason().cause() != Reason.Cause.NO_MODEL_PRICE) {
+            if (item.holderCount() > 0
+                    || !InstrumentDoubts.isRoutine(doubt.reason().cause())) {
                 items.add(item);
             }
         }

@@ -5,6 +5,7 @@ import static org.shortfall.ledger.Desk.SECOND;
 import static org.shortfall.ledger.Desk.price;
 import static org.shortfall.ledger.Inputs.account;
 import static org.shortfall.ledger.Rows.terms;
+import static org.shortfall.model.Reason.Cause.AWAITED_DELIVERY;
 import static org.shortfall.model.Reason.Cause.SUSPENSE;
 
 import java.util.List;
@@ -18,6 +19,7 @@ import org.shortfall.model.Expiry;
 import org.shortfall.model.Input;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Outcome;
+import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Split;
@@ -38,6 +40,45 @@ class DeliveriesTest {
                 account("B", 350_000),
                 new OpeningPosition("A", "", "PUT", -100),
                 new OpeningPosition("B", "", "PUT", -100));
+    }
+
+    @Test
+    void aLapseInTheMoneyFlagsEachHolderUntilItsOwnAssignmentComes() {
+        desk.send(new Expiry("PUT", 0));
+        desk.restart();
+        assertThat(causes("A")).containsExactly(AWAITED_DELIVERY);
+        // The puts still count, at their floor of 28.60.
+        assertThat(desk.equity("A")).isEqualByComparingTo("64000");
+
+        desk.send(assignment(1, 60));
+        assertThat(causes("A")).containsExactly(AWAITED_DELIVERY);
+        desk.send(assignment(2, 40));
+        assertThat(causes("A")).isEmpty();
+        assertThat(desk.rig.margin("A").excess()).isEqualByComparingTo("-125000");
+        assertThat(causes("B")).containsExactly(AWAITED_DELIVERY);
+    }
+
+    @Test
+    void aTradeOrAConfirmationEndsTheWaitOfThoseWhoAreNotAssigned() {
+        desk.send(new Expiry("PUT", 0));
+        desk.fill("A", "PUT", 100, "0", 1);
+        assertThat(causes("A")).isEmpty();
+
+        assertThat(desk.send(new PriceConfirmation("PUT", "kim", "not assigned", SECOND)))
+                .isEqualTo(Outcome.SAVED);
+        assertThat(causes("B")).isEmpty();
+        assertThat(desk.equity("B")).isEqualByComparingTo("350000");
+        assertThat(desk.send(new Expiry("PUT", 0))).isEqualTo(Outcome.DUPLICATE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"V3, 98, true", "V3, 98.04, false", "V3, 110, false", "V2, 70, false"})
+    void onlyALapseOverTwoPercentInTheMoneyIsDoubted(Version version, String stock, boolean doubted) {
+        desk = desk(version);
+        desk.send(terms("X price=" + stock + " max_move=1"));
+        desk.send(new Expiry("PUT", 0));
+        assertThat(causes("A")).isEqualTo(doubted ? List.of(AWAITED_DELIVERY) : List.of());
+        assertThat(desk.quantity("A", "PUT")).isEqualTo(doubted ? -100 : 0);
     }
 
     @ParameterizedTest

@@ -65,6 +65,11 @@ public record Anchor(Terms option, Terms underlying, long underlyingMark, long m
         return most > 0 ? Math.min(most, Limits.MAX_PRICE) : Limits.MAX_PRICE;
     }
 
+    /** Whether the option is in the money by more than a lag of its underlying's mark could explain. */
+    public boolean isWellInTheMoney() {
+        return Rules.leastOptionValue(option, underlyingMark) > 0;
+    }
+
     /** How far the underlying's mark may move either way. */
     public long underlyingBand() {
         boolean isNarrower = usesStatedVolatility() && years() > 0;

@@ -77,7 +77,10 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
                 "the opening had no cut-off, so an input from before its load may count twice: reconcile the account"),
         UNADJUSTED_OPTION(
                 Flag.INCOMPLETE, false, "a corporate action may have changed the option's terms: adjust or confirm it"),
-        UNDATED_PRICE(Flag.INCOMPLETE, false, "its price came with no time, and may be from either side of its split");
+        UNDATED_PRICE(Flag.INCOMPLETE, false, "its price came with no time, and may be from either side of its split"),
+        OLD_PRICE(Flag.STALE, false, "the price was set by hand over four days ago"),
+        AWAITED_DELIVERY(
+                Flag.INCOMPLETE, false, "the option lapsed in the money, and its exercise or assignment has not come");
 
         private final Flag flag;
         private final boolean dismissible;

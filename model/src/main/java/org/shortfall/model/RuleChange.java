@@ -31,7 +31,8 @@ public enum RuleChange {
     TWOFOLD_TRADE_PRICES(V3, "A fill, or a future's carried price, is suspect at over twice or under half the mark."),
     OPTION_CEILING(V3, "An option's mark or fill is suspect above the most that the option could pay."),
     REFUSED_CONFIRMATIONS(V3, "A confirmation of an option's mark that no model can use is refused."),
-    MANUAL_PRICES_AGE(V3, "A price that is set by hand turns stale after four days."),
+    MANUAL_PRICES_AGE(
+            V3, "A price that is set by hand turns stale after four days, and needs a time to replace a feed's."),
 
     // Expiry.
     CHECKED_DELIVERIES(V3, "A lapse in the money awaits a delivery, and no more is delivered than was held."),

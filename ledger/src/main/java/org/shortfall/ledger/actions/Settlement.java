@@ -2,15 +2,27 @@ package org.shortfall.ledger.actions;
 
 import java.math.BigDecimal;
 import org.shortfall.margin.Book;
+import org.shortfall.model.Added;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Multiplier;
 
-/** What an expired instrument's lots are closed for. */
-public record Settlement(int instrument, int currency, Multiplier multiplier, long price) {
+/**
+ * What an expired instrument's lots are closed for.
+ *
+ * @param awaitsDeliveries they stay open for now, as the option lapsed in the money
+ */
+public record Settlement(
+        int instrument,
+        int currency,
+        Multiplier multiplier,
+        long price,
+        @Added boolean awaitsDeliveries) {
 
     /** Turns whatever the lot holds into cash. */
     public void close(Book book, int account, int accountsBook) {
-        book.addCash(account, currency, proceeds(book.settle(account, accountsBook, instrument)));
+        if (!awaitsDeliveries) {
+            book.addCash(account, currency, proceeds(book.settle(account, accountsBook, instrument)));
+        }
     }
 
     public BigDecimal proceeds(BigDecimal quantity) {

@@ -34,11 +34,16 @@ public final class InstrumentDoubts implements Section {
     }
 
     /**
-     * Whether the doubt counts toward the alert on incomplete values. A missing model price does not, because every
-     * market has options that are marked at zero and that nobody is short of.
+     * Whether a doubt is only worth listing while it flags somebody. Every market has options that are marked at zero and
+     * that nobody is short of, and every expiry has options in the money that nobody holds any more.
      */
+    public static boolean isRoutine(Reason.Cause cause) {
+        return cause == Reason.Cause.NO_MODEL_PRICE || cause == Reason.Cause.AWAITED_DELIVERY;
+    }
+
+    /** Whether the doubt counts toward the alert on incomplete values, which knows nothing of holders. */
     private static boolean isCounted(Reason.Cause cause) {
-        return cause.flag() == Reason.Flag.INCOMPLETE && cause != Reason.Cause.NO_MODEL_PRICE;
+        return cause.flag() == Reason.Flag.INCOMPLETE && !isRoutine(cause);
     }
 
     public List<Open> all() {

@@ -34,6 +34,7 @@ public enum Wording {
     MOVE("from %s to %s"),
     ABOVE_CEILING("%s is more than the option could ever pay"),
     CARRIED_PRICE("the position in %s that is stated at %s"),
+    PRICED_AT("it is from %s"),
     NEEDS_MODEL_INPUT("it needs a mark above zero, a volatility or a vector"),
 
     // Expiry.

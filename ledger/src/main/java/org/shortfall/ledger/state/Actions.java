@@ -50,9 +50,18 @@ public final class Actions {
         if (misprint != null) {
             return Verdict.refused(misprint);
         }
-        Settlement settlement = new Settlement(id, terms.currency(), terms.multiplier(), expiry.price());
+        Settlement settlement = new Settlement(
+                id,
+                terms.currency(),
+                terms.multiplier(),
+                expiry.price(),
+                state.prices.lapses.isDoubtful(id, expiry.price()));
         adjustments.set(id, adjustment.settledAt(settlement));
-        effects.expired(settlement);
+        if (settlement.awaitsDeliveries()) {
+            state.prices.lapses.raise(id);
+        } else {
+            effects.expired(settlement);
+        }
         state.postings.settled(id);
         // Fills that waited for a split of the underlying have nothing to wait for now.
         state.met.add(Need.instrument(id));

@@ -13,6 +13,7 @@ import org.shortfall.model.Reason;
 record Forgetting(Sections state, Effects effects) {
     /** Returns the latest time at which any of them changed an account. */
     long forget(BitSet ids) {
+        ids.stream().forEach(state.prices.lapses::end);
         effects.forgotten(ids);
         long latestNs = Math.max(state.recentFills.forget(ids), state.postings.forget(ids));
         InstrumentNames names = state.names.instruments();

@@ -10,6 +10,8 @@ import org.shortfall.protocol.Epoch;
 final class PriceDoubts {
     final SuspectMarks suspectMarks;
     final OptionCeilings ceilings;
+    final ManualPrices manual;
+    final Lapses lapses;
     final Unmentioned unmentioned;
     final RedefinedHoldings redefinedHoldings;
     private final UnsettledExpiries expiries;
@@ -19,6 +21,8 @@ final class PriceDoubts {
         this.state = state;
         suspectMarks = new SuspectMarks(state);
         ceilings = new OptionCeilings(state);
+        manual = new ManualPrices(state);
+        lapses = new Lapses(state, effects);
         unmentioned = new Unmentioned(state, effects);
         redefinedHoldings = new RedefinedHoldings(state);
         expiries = new UnsettledExpiries(state);
@@ -42,6 +46,8 @@ final class PriceDoubts {
     void afterEpoch(Epoch epoch, long beforeNs) {
         if (state.doubts.isInForce()) {
             expiries.timeMovedFrom(beforeNs);
+            manual.afterEpoch(epoch, beforeNs);
+            state.calendar.needEpochAt(Math.min(expiries.tomorrowNs(), manual.nextReviewNs()));
             unmentioned.take(epoch.mentions());
             unmentioned.tellDesk();
         }
@@ -59,6 +65,10 @@ final class PriceDoubts {
             suspectMarks.redefined(id, old.terms());
             redefinedHoldings.defined(id, old.terms());
         }
+        if (old != null && old.openingPrice() != state.instruments.get(id).openingPrice()) {
+            manual.openingPriceChanged(id);
+        }
+        manual.follow(id);
         expiries.review(id);
     }
 
@@ -67,6 +77,7 @@ final class PriceDoubts {
         Adjustment now = state.adjustments.of(id);
         if (now.settlement() != null || !Objects.equals(old.override(), now.override())) {
             ceilings.lookAgain(id);
+            manual.follow(id);
         }
         if (now.settlement() != null) {
             unmentioned.end(id);

@@ -121,6 +121,7 @@ public final class Sections {
         sections.put(Part.ACCOUNT_DOUBTS, doubts.onAccounts);
         sections.put(Part.INSTRUMENT_DOUBTS, doubts.onInstruments);
         sections.put(Part.TRUSTED_MARKS, prices.suspectMarks.table);
+        sections.put(Part.MANUAL_PRICES, prices.manual);
         sections.put(Part.SUPPLIED_VECTORS, repricing.supplied);
         sections.put(Part.ANCHORS, repricing);
         sections.put(Part.CUT_OFFS, cutOffs);

@@ -215,5 +215,6 @@ public final class ShardState {
     public void finishRestore() {
         snapshotReader.finish();
         sections.prices.unmentioned.restored();
+        sections.prices.manual.restored();
     }
 }

@@ -96,6 +96,7 @@ final class SuspectMarks {
         if (table.get(id) instanceof TrustedMark.Suspect suspect && suspect.jumpedAtNs() <= confirmation.timeNs()) {
             put(id, null);
         } else {
+            state.prices.lapses.end(id);
             state.doubts.endOnInstrument(id, Reason.Cause.LATE_SPLIT);
             state.doubts.endOnInstrument(id, Reason.Cause.LATE_DIVIDEND);
             state.doubts.endOnInstrument(id, Reason.Cause.UNADJUSTED_OPTION);

@@ -61,11 +61,17 @@ public final class Ticks {
         if (tick.timeNs() < 0) {
             return Verdict.refused("the tick is dated before 1970");
         }
+        if (tick.undated() && isMarkedByItsFeed(id)) {
+            return Verdict.refused(
+                    "%s is priced by the feed %s, and a price with no time may be older than the feed's: give it a time, or override the mark"
+                            .formatted(tick.instrument(), instruments.given(id).feed()));
+        }
         splits.reach(id, tick.timeNs());
         long before = adjustments.marketMark(id);
         boolean isLatest = instruments.takeIfLatest(id, tick.price(), tick.timeNs());
         if (isLatest) {
             instruments.announceTick(id);
+            state.prices.manual.ticked(id);
         }
         SplitHistory splitsBefore = adjustments.of(id).splits();
         boolean isLatestOfItsEra =
@@ -76,6 +82,13 @@ public final class Ticks {
         // A quiet shard's latest epoch may be long ago.
         judge(id, before, periodAt(Math.max(state.calendar.nowNs(), tick.timeNs())), tick.timeNs());
         return isLatest || isLatestOfItsEra ? Verdict.SAVED : Verdict.DUPLICATE;
+    }
+
+    private boolean isMarkedByItsFeed(int id) {
+        return state.versions.has(RuleChange.MANUAL_PRICES_AGE)
+                && !state.carriage.isTaking()
+                && adjustments.of(id).settlement() == null
+                && state.prices.unmentioned.isFed(id);
     }
 
     /** A mark that the shard can't use is passed over, as an epoch has nobody to refuse it to. */

@@ -53,6 +53,11 @@ final class Unmentioned {
         }
     }
 
+    /** Whether the instrument has a feed that has named it, so that its mark is that feed's. */
+    boolean isFed(int id) {
+        return !ids.get(id) && feedOf(id) != state.feeds.id(Instrument.MANUAL_FEED);
+    }
+
     void end(int id) {
         if (ids.get(id)) {
             ids.clear(id);

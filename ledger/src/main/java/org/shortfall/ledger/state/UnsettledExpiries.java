@@ -32,7 +32,10 @@ final class UnsettledExpiries {
         if (dayAt(beforeNs) != today()) {
             state.instruments.forEachListed(this::review);
         }
-        state.calendar.needEpochAt((today() + 1) * DAY_NS + DAY_BEGINS_NS);
+    }
+
+    long tomorrowNs() {
+        return (today() + 1) * DAY_NS + DAY_BEGINS_NS;
     }
 
     void review(int id) {

@@ -1,0 +1,42 @@
+package org.shortfall.ledger.state;
+
+import org.shortfall.ledger.actions.Adjustment;
+import org.shortfall.ledger.actions.Settlement;
+import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.margin.Anchor;
+import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
+
+/**
+ * Doubts an option that lapses at zero while it is well in the money, as nearly all of those are exercised. Its positions
+ * stay open, so the doubt flags each holder for just as long as a delivery or a trade has not closed theirs. It counts as
+ * settled in every other way, since shards may judge it differently and must still forget it together.
+ */
+record Lapses(Sections state, Effects effects) {
+    /** Whether the positions must stay open if the instrument is settled at this price. */
+    boolean isDoubtful(int id, long price) {
+        return price == 0
+                && state.versions.has(RuleChange.CHECKED_DELIVERIES)
+                && state.instruments.isOption(id)
+                && Anchor.of(state.instruments.presentMarket(), id).isWellInTheMoney();
+    }
+
+    void raise(int option) {
+        state.doubts.raiseOnInstrument(
+                option,
+                StoredReason.of(Reason.Cause.AWAITED_DELIVERY)
+                        .withInstrument(state.names.instruments().name(option)));
+    }
+
+    /** Lets what is still held lapse after all. It does nothing to any other instrument. */
+    void end(int id) {
+        Adjustment adjustment = state.adjustments.of(id);
+        Settlement open = adjustment.settlement();
+        if (open != null && open.awaitsDeliveries()) {
+            Settlement closed = new Settlement(id, open.currency(), open.multiplier(), open.price(), false);
+            state.adjustments.set(id, adjustment.settledAt(closed));
+            effects.expired(closed);
+            state.doubts.endOnInstrument(id, Reason.Cause.AWAITED_DELIVERY);
+        }
+    }
+}

@@ -1,0 +1,129 @@
+package org.shortfall.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.ledger.Desk.SECOND;
+import static org.shortfall.ledger.Desk.price;
+
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.shortfall.model.Alias;
+import org.shortfall.model.Input;
+import org.shortfall.model.Outcome;
+import org.shortfall.model.PriceOverride;
+import org.shortfall.model.PriceRelease;
+import org.shortfall.model.Reason;
+import org.shortfall.model.SymbolChange;
+import org.shortfall.model.Tick;
+import org.shortfall.model.Version;
+import org.shortfall.protocol.Activation;
+import org.shortfall.protocol.Body;
+import org.shortfall.protocol.Epoch;
+import org.shortfall.protocol.Marks;
+import org.shortfall.protocol.Mentions;
+import org.shortfall.protocol.Records;
+
+/** X is priced by hand, and was defined at noon on 19 February. */
+class ManualPricesTest {
+    private static final String X = "X kind=stock price=100 feed=manual";
+    private static final long HOUR_S = 3_600;
+
+    private PortfolioDesk market = new PortfolioDesk(X);
+    private String holder = market.open("rules", "X=10");
+
+    @Test
+    void anOpeningPriceIsStaleAfterFourDaysUntilItIsChanged() {
+        market.waitHours(0);
+        market.waitHours(95.9);
+        assertThat(staleReasons()).isEmpty();
+        assertThat(market.desk.rig.epochNeededAtNs).isEqualTo((market.nowS + HOUR_S / 10) * SECOND);
+
+        market.desk.restart();
+        market.waitHours(0.1);
+        assertThat(staleReasons()).singleElement().asString().contains("X: ", "2027-02-19T12:00:00Z");
+        assertThat(market.margin(holder).incomplete()).isFalse();
+        market.define("X long_rate=0.5");
+        assertThat(staleReasons()).hasSize(1);
+        market.define("X price=101");
+        assertThat(staleReasons()).isEmpty();
+    }
+
+    @Test
+    void aTickCountsFromItsOwnTimeAndAnOverrideFromWhenItWasSet() {
+        market.desk.tick("X", "100", market.nowS - 700 * 24 * HOUR_S);
+        assertThat(staleReasons()).singleElement().asString().contains("2025-03-21");
+        market.save(new PriceOverride("X", price("90"), "kim", "a broker's quote", market.nowS * SECOND));
+        assertThat(staleReasons()).isEmpty();
+        market.save(new PriceRelease("X", "kim", "done"));
+        assertThat(staleReasons()).hasSize(1);
+        market.tick("X=100");
+        assertThat(staleReasons()).isEmpty();
+    }
+
+    @Test
+    void versionTwoGaveItNoAge() {
+        market = new PortfolioDesk(Version.V2, "2027-02-19", X);
+        holder = market.open("rules", "X=10");
+        market.tick("X=100");
+        market.waitHours(1_000);
+        assertThat(staleReasons()).isEmpty();
+        market.desk.rig.apply(new Activation(Version.V3));
+        assertThat(staleReasons()).hasSize(1);
+    }
+
+    @Test
+    void anUndatedPriceIsRefusedOnceTheInstrumentsFeedHasNamedIt() {
+        market.define("FED kind=stock price=100");
+        assertThat(market.desk.send(undated("X"))).isEqualTo(Outcome.SAVED);
+        assertThat(market.desk.send(undated("FED"))).isEqualTo(Outcome.SAVED);
+
+        List<Mentions> named = List.of(new Mentions("main", List.of(1)));
+        market.desk.rig.apply(new Epoch(0, 0, 0, Epoch.KEEP_DATES, Marks.NONE, List.of(), named));
+        assertThat(market.desk.refusal(undated("FED"))).contains("FED is priced by the feed main", "time");
+        market.tick("FED=101");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aReplicaThatKeepsRestoringSnapshotsHasTheSameState(long seed) {
+        Random random = new Random(seed);
+        PortfolioDesk restoring = new PortfolioDesk(X);
+        var _ = restoring.open("rules", "X=10");
+        int stale = 0;
+        for (long step = 1, nowS = market.nowS; step <= 80; step++) {
+            nowS += random.nextInt(50) * HOUR_S;
+            long pricedNs = (nowS - random.nextInt(150) * HOUR_S) * SECOND;
+            Input input = switch (random.nextInt(10)) {
+                case 0 -> new PriceOverride("X", price("90"), "kim", "doubt " + step, pricedNs);
+                case 1, 2 -> new PriceRelease("X", "kim", "mended");
+                case 3 -> new SymbolChange("X", "X" + step);
+                case 4 -> Rows.terms("X price=" + (100 + random.nextInt(2)));
+                case 5 -> new Tick("X", price("100"), pricedNs);
+                default -> new Alias("X", "ALIAS");
+            };
+            Marks.Builder marks = new Marks.Builder(1);
+            Epoch epoch = Epoch.of(
+                    nowS * SECOND, (random.nextInt(8) == 0 ? marks.add(0, price("100"), pricedNs) : marks).build());
+            for (Body body : List.of(new Records(step, List.of(input)), epoch)) {
+                market.desk.rig.apply(body);
+                restoring.desk.rig.apply(body);
+                restoring.desk.restart();
+                assertThat(restoring.desk.rig.snapshot().hash).isEqualTo(market.desk.rig.snapshot().hash);
+            }
+            stale += staleReasons().size();
+        }
+        assertThat(stale).isBetween(5, 75);
+    }
+
+    private Tick undated(String instrument) {
+        return new Tick(instrument, price("99"), ++market.nowS * SECOND, true);
+    }
+
+    private List<String> staleReasons() {
+        return market.desk.rig.read(holder).staleReasons().stream()
+                .map(Reason::message)
+                .toList();
+    }
+}
