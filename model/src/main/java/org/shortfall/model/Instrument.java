@@ -175,7 +175,7 @@ public record Instrument(
                 currency,
                 feed,
                 deliverable,
-                version.has(Version.V2) ? ownRisk : null);
+                version.has(RuleChange.RISK_TERMS) ? ownRisk : null);
     }
 
     /** The same terms under another of the instrument's names. */

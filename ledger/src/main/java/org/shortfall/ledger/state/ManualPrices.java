@@ -43,8 +43,7 @@ final class ManualPrices implements Section {
     ManualPrices(Sections state) {
         this.state = state;
         instruments = state.instruments;
-        state.versions.onActivation(
-                RuleChange.MANUAL_PRICES_AGE.since(), () -> instruments.forEachListed(this::follow));
+        state.versions.onActivation(RuleChange.MANUAL_PRICES_AGE, () -> instruments.forEachListed(this::follow));
     }
 
     /** After a whole snapshot. */

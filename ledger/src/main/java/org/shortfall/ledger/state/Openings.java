@@ -9,7 +9,6 @@ import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.RuleChange;
-import org.shortfall.model.Version;
 
 /** Opening positions. One that names something undefined is judged here, and any other by its account's book. */
 public final class Openings {
@@ -33,7 +32,8 @@ public final class Openings {
         trades = new Trades(state, effects);
         suspectFills = new SuspectFills(state);
         state.versions.onActivation(
-                Version.V2, () -> effects.toHolders(book -> book.history().noteOpeningQuantities()));
+                RuleChange.STRICT_OPENINGS,
+                () -> effects.toHolders(book -> book.history().noteOpeningQuantities()));
     }
 
     /** One that is saved here may still turn out to be a repeat or a conflict. */
@@ -213,7 +213,7 @@ public final class Openings {
     }
 
     private boolean isStrict() {
-        return state.versions.has(Version.V2);
+        return state.versions.has(RuleChange.STRICT_OPENINGS);
     }
 
     private @Nullable Need need(int account, int instrument) {

@@ -27,8 +27,7 @@ final class OptionCeilings {
     OptionCeilings(Sections state) {
         this.state = state;
         instruments = state.instruments;
-        state.versions.onActivation(
-                RuleChange.OPTION_CEILING.since(), () -> instruments.forEachListed(this::lookAgain));
+        state.versions.onActivation(RuleChange.OPTION_CEILING, () -> instruments.forEachListed(this::lookAgain));
     }
 
     /** Has an option anchored again, though its mark may not have moved. */

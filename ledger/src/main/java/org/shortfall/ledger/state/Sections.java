@@ -11,7 +11,7 @@ import org.shortfall.ledger.reports.KeptReports;
 import org.shortfall.ledger.reports.Spill;
 import org.shortfall.ledger.snapshot.Part;
 import org.shortfall.ledger.snapshot.Section;
-import org.shortfall.model.Version;
+import org.shortfall.model.RuleChange;
 
 /** All of the replicated state but cash and positions. New state is a field here and a {@link Part}. */
 public final class Sections {
@@ -61,8 +61,8 @@ public final class Sections {
         versions = new Versions(progress, effects);
         ownership = new Ownership(shard, this, effects);
         recentFills = new RecentFills(ownership::owns);
-        identities = new Identities(() -> versions.has(Version.V2));
-        versions.onActivation(Version.V2, identities::startKeepingOriginals);
+        identities = new Identities(() -> versions.has(RuleChange.KEPT_ORIGINALS));
+        versions.onActivation(RuleChange.KEPT_ORIGINALS, identities::startKeepingOriginals);
         reports = new KeptReports(names, spill);
         accounts = new Accounts(effects);
         instruments = new InstrumentTable(names.instruments(), feeds, versions, effects);

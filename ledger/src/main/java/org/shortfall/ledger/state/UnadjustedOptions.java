@@ -37,7 +37,7 @@ final class UnadjustedOptions implements Section {
     UnadjustedOptions(Sections state) {
         this.state = state;
         state.versions.onActivation(
-                RuleChange.RENAMED_BY_SPLITS.since(),
+                RuleChange.RENAMED_BY_SPLITS,
                 () -> state.adjustments.all().keySet().forEach(this::doubtIfMisnamed));
     }
 

@@ -38,12 +38,7 @@ final class Versions implements Section {
 
     /** The step runs once, at the position where {@code change} takes effect. A restored snapshot has had it. */
     void onActivation(RuleChange change, Runnable step) {
-        onActivation(change.since(), step);
-    }
-
-    /** The step runs once, at the position where {@code version} takes effect. A restored snapshot has had it. */
-    void onActivation(Version version, Runnable step) {
-        migrations.add(new Migration(version, step));
+        migrations.add(new Migration(change.since(), step));
     }
 
     /**
