@@ -71,6 +71,26 @@ class DeliveriesTest {
         assertThat(desk.send(new Expiry("PUT", 0))).isEqualTo(Outcome.DUPLICATE);
     }
 
+    @Test
+    void whatIsStillHeldLapsesWhenTheOptionIsForgottenAndItsIdIsNotPricedByHand() {
+        desk.send(new Expiry("PUT", 0));
+        desk.clock(20 * 86_400);
+        for (int day = 1; day <= 9; day++) {
+            desk.send(terms(
+                    "F%d kind=future price=1 multiplier=1 contract_margin=1 expiry=1970-01-0%d".formatted(day, day)));
+            desk.send(new Expiry("F" + day, price("1")));
+        }
+        assertThat(causes("A")).isEmpty();
+        assertThat(desk.equity("A")).isEqualByComparingTo("350000");
+
+        Long hash = desk.rig.snapshot().hash;
+        Rig restored = Rig.restored(desk.rig.snapshot().chunks, 1, 1);
+        assertThat(restored.snapshot().hash).isEqualTo(hash);
+        desk.clock(30 * 86_400);
+        restored.apply(SplitOrderTest.clock(30 * 86_400 * SECOND));
+        assertThat(restored.snapshot().hash).isEqualTo(desk.rig.snapshot().hash);
+    }
+
     @ParameterizedTest
     @CsvSource({"V3, 98, true", "V3, 98.04, false", "V3, 110, false", "V2, 70, false"})
     void onlyALapseOverTwoPercentInTheMoneyIsDoubted(Version version, String stock, boolean doubted) {

@@ -73,10 +73,11 @@ final class ManualPrices implements Section {
         }
     }
 
-    /** Says whether the instrument is priced by hand. */
+    /** Says whether the instrument is priced by hand. A forgotten id only borrows that feed. */
     private boolean classify(int id) {
         boolean isManual = state.versions.has(RuleChange.MANUAL_PRICES_AGE)
                 && instruments.get(id).terms().feed() == state.feeds.id(Instrument.MANUAL_FEED)
+                && !state.names.instruments().spellings().isForgotten(id)
                 && state.adjustments.of(id).settlement() == null;
         manual.set(id, isManual);
         undated.set(id, isManual && openedNs.get(id, 0) == 0);
