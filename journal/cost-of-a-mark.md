@@ -42,9 +42,8 @@ it every 5 ms and not every one.
 A follower relayed whatever the journal had not shown after a fixed wait. That can't tell a dead feed at the leader from a
 slow leader, or from its own ledger being behind, and in the last two cases relaying makes things worse.
 
-Asking the leader would be simplest, but a node of the last release stops at a message that it does not know. The epochs
-say enough. Between two turns of one feed every other has had a turn, so the follower knows up to when the leader's intake
-has been journaled. While epochs with the leader's own watermarks keep coming, it measures its wait by that time.
+A follower now measures its wait by when the epochs that it has applied were cut, and the leader
+[asks](prices-in-the-order.md#a-feed-that-lags-at-the-leader) for a feed that it lacks.
 
 Lengthening the wait by the delay last observed was rejected on paper: the first epoch after a silence looks very late, and
 would stop the relay that had caused it.
@@ -82,7 +81,15 @@ Losing the leader's site still turns answers stale at this rate. With rounds hel
 which must be cut, cross the far link and be applied before any account is fresh. After that run, finding those marks was
 moved into the election. A node that is catching up also still relays everything, as it can't yet see the journal.
 
+## At scale 1
+
+Marks cost little outside the workers. In a profile of a leader on three sites, with 200,000 fills a second, the workers had 6,364 samples, the
+price thread 133, and the ledger thread's epochs 108 of its 451. That is about 0.03 cores each for the last two. The price thread really took 0.12 cores,
+so most of its time is in waking. The timer now wakes it only when a cut is due.
+
 ## Epoch length at scale 1
+
+These runs had the [first pacer](prices-in-the-order.md#pacing).
 
 With the faster books, rounds sat at their floor of four turns of 3 ms. One run each of 20 s, at site A, p50 / p99 in ms.
 The floor's p99 shows how busy the machine was. The first three had smaller heaps.
@@ -99,6 +106,4 @@ The floor's p99 shows how busy the machine was. The first three had smaller heap
 | 1.5 ms; 65% up to 12 ms, then 50% (chosen) | 8-9 | 11.9 / 20 | 5.2 / 12 | 5.8 | 3.07 |
 | The same, `--day crash` | 8-17 | 12.3 / 39 | 5.3 / 18 | 6.2 | 3.13 |
 
-A lower floor alone is not enough. The books are busy 40% of the time at 14 ms and 48 to 60% at 8, so a little noise took
-the pacer back to 14. It now accepts 65% while rounds are short. Under heavy fills they are longer than 12 ms, and the rule
-is as it was. The aim of 12 ms is out of reach this way: the commit, the flush and one round already add up to more.
+The aim of 12 ms is out of reach this way: the commit, the flush and one round already add up to more.

@@ -41,6 +41,35 @@ Acknowledgements at first did not wait. But the largest account takes 8% of the 
 7.5% of its answers were stale for late ticks. They now wait as reads do. A list speaks for all accounts, so it waits before it is
 made. The stream can't wait without holding back later epochs, and still says `late_tick`.
 
+### Thousands at once
+
+When an eighth of a feed's instruments reached only the far site, that site gave no fresh answer for 7 to 11 s, and the other two gave
+answers without its ticks as fresh. A profile showed the first of these causes, and reading the code the other two.
+
+- Each answer walked every flagged tick of every epoch since its own, and read the clock for each.
+- Once the site was some 90 ms behind, every missing tick grew old and was flagged: about 100,000 a second, each a visit to all holders.
+- A site that was out of touch stopped relaying, a rule that was meant for one that is rejoining.
+
+| Option | Result |
+|---|---|
+| Give every flagged account the age of the site's oldest tick | One number, but a tick 5 s late would make the holders of every mildly late one wait, and name the wrong instrument. Not built |
+| Show the desk committed epochs ahead of the ledger, so that it always knows what to relay | It needs a second table of marks and a second decoding, only to save bytes while a site is behind. Not built |
+| Limit the flags that are open | They would still come and go at the full rate. Rejected on paper |
+| **Limit the flags of the last 250 ms, and flag ticks that grow old only while few are missing. Relay by the clock once the ledger is too far behind** | Chosen |
+
+A flag now records the epoch that ended it, so an instrument's age at any epoch is one look-up. Each epoch keeps three times that sum up its
+flags, for accounts with too many to list. Ticks that find no room age their whole feed, at earlier epochs too.
+
+`bench --day patchy` shows it. On three sites, with scale 1, seed 7311, 150,000 fills a second and 50 s measured, one run each:
+
+| Build | Answers called fresh that lacked an old tick | Stale at A, B and C | Tick to shortfall at A, p99 |
+|---|---|---|---|
+| 864bc48e | 3,905 | 18%, 20%, 20% | 2,540 ms |
+| With these limits | None | 16%, 12%, 21% | 266 ms |
+| And with the leader [asking for a lagging feed](prices-in-the-order.md#a-feed-that-lags-at-the-leader) | None | None, one answer, 0.8% | 131 ms |
+
+I had expected the first fix to be enough. Nearly all that stayed stale came from the day's second spell, in which no tick is late at all.
+
 ## The age that a client adds
 
 The client added a read's whole time to its age, so one that had waited for a leader came back stale. Reads hid that by asking a second time,
@@ -72,7 +101,3 @@ side on a busy shared machine.
 
 A feed that once named an instrument and then stops, as after a change of symbol that nobody sent, still vouches for it.
 That can't be told from a quiet instrument without comparing images.
-
-Answers are still stale as a site returns with a backlog. Rounds stretch toward 100 ms, since an epoch that waits behind fills looks like a dear one, and a follower may lag
-by up to 150 more. The limit was 50 ms until version 2's rules, under which the peak's marks left fills almost no time: 90,000 a second were acknowledged at `31b2549`. A queue of
-50 ms at the leader with six partitions, and one turn a round for all feeds, gave 278,000 and 327,000 against 256,000 on slightly different builds, and more stale answers. Neither was kept.

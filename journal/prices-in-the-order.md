@@ -34,13 +34,8 @@ common divisor. The fixed-width coder is in commit 40affab. The variable-length 
 more per epoch, where the fixed one had only 4% to spare under 3 MB/s before any framing. The gain is smaller than I
 expected. Times and prices are close to uniform within a block, so there is little skew for a code to use.
 
-The 1.5 MB/s aim is missed by 1.1 MB/s. The table shows why a longer epoch is a poor lever: ten times the wait saves 44%,
-since a Zipf tail keeps supplying new instruments. Source times are a third of the bytes (1.77 MB/s with millisecond
-times), and they can't be dropped: a tick that repeats the old price must still outrank a late one. Coding prices against
-the previous epoch would save perhaps another byte a mark. It was not built, because an epoch would then be unreadable
-without the state before it, and a new leader does not know that state until its predecessor's tail has settled.
-
-5 ms is the shortest of these lengths that fits in 3 MB/s.
+The table shows why a longer epoch is a poor lever: ten times the wait saves 44%, since a Zipf tail keeps supplying new
+instruments.
 
 ## A new leader cuts at once
 
@@ -51,9 +46,31 @@ are never forwarded to another leader.
 
 ## Pacing
 
-At first a lagging ledger only lengthened epochs, up to 50 ms. Then the first sweep after a full load was seen to take
-2 s, which would queue 40 epochs that each need a sweep of their own, with fills behind them. The leader now also pauses
-while four are unswept. Conflation holds the ticks meanwhile.
+The first pacer sampled whether any epoch was unswept, and steered that share toward a half. An epoch that only waited behind
+fills looked dear to it, so rounds stretched to 100 ms in every burst, just when freshness was scarce. Its turns went by counts of marks
+that had been fitted to one book and one engine. Together they had fourteen constants.
+
+The ledger's threads now time each slice of their own work on an epoch. A round is three times the busiest thread's work, from 5 to 50 ms, and is divided
+into turns of about 2 ms of work. Time on the clock was chosen over CPU time, because a thread that is kept from its core holds fills up just as much.
+
+Two limits remain. The first sweep after a full load can take 2 s, so the leader pauses while the workers have 50 ms of epochs' work
+ahead of them. And rounds grow once a commit is over 50 ms late, which relieves a narrow link and needs no cap on epochs in flight.
+I first made a round at least a quarter of any commit's wait. That lengthened rounds whenever a metro site was dark, and a test of the far site's ages
+went from under 200 ms to 211.
+
+## A feed that lags at the leader
+
+A follower waited for each tick to show in the journal: 25 ms, a round and one and a half round trips. With the metro sites' feeds 600 ms behind and
+rounds of 50 ms, that wait and the way back made every answer just too old, for as long as the lag lasted. Ticks took 266 ms to show at p99.
+
+| Option | Result |
+|---|---|
+| Stop waiting while the journal's watermarks are relayed ones | The epochs can't show when the leader's own feed is back. Not built |
+| The leader reports its watermarks, and each follower decides | Both would relay, and a leader that is merely slow would look like a lagging feed. Not built |
+| **Followers offer watermarks that the leader should have by then, and it asks for the feeds that it lacks** | 131 ms at p99. Offers queue behind the leader's own ticks, so a slow leader asks for nothing |
+
+A follower offers only what the journal has not shown, so the near site is silent on a normal day. When both relay, the nearer one's watermarks always come
+first, and the leader stops asking the other.
 
 ## Cover over a lossy path
 

@@ -96,9 +96,10 @@ final class DeskState {
         return cutter != null;
     }
 
-    /** Any thread may ask. Only a leader has something to do in every millisecond, and waking a thread is dear. */
+    /** Any thread may ask. Waking a thread is dear, so the desk takes every tick of the timer only while a cut is due. */
     boolean wantsTick() {
-        return isLeading() || clock.monotonicNs() - tickedAtNs >= EpochPacer.SHORTEST_NS;
+        long nowNs = clock.monotonicNs();
+        return nowNs - tickedAtNs >= EpochPacer.SHORTEST_NS || (isLeading() && pacer.isCutNear(nowNs));
     }
 
     void tick() {
@@ -288,6 +289,7 @@ final class DeskState {
     private void cutIfDue() {
         long nowNs = clock.monotonicNs();
         if (cutter != null && pacer.mayCut(nowNs)) {
+            Invariants.check(leader == options.self(), "a follower is cutting epochs");
             List<Watermark> vouched = intake.watermarks();
             vouched.addAll(relays.watermarks());
             boolean wanted = inputsAwaitEpoch.getAndSet(false) || time.bounds().earlyNs(nowNs) >= epochNeededAtNs;

@@ -105,6 +105,10 @@ final class EpochCutter {
             }
             addUnjournaled(count, nowNs);
         }
+        for (Watermark each : watermarks) {
+            Invariants.check(
+                    !assignments.hasAny(each.feed(), table.uncut), "a watermark was cut ahead of marks that it covers");
+        }
         if (wanted || marks.size() > 0 || !watermarks.isEmpty() || !named.isEmpty()) {
             propose(Epoch.KEEP_DATES, watermarks, named, nowNs);
         }

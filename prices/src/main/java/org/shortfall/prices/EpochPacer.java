@@ -26,6 +26,7 @@ final class EpochPacer {
     private int turns = 1;
     private int turnsAtLastCut = 1;
     private long cutAtNs;
+    private volatile long earliestCutAtNs;
     private boolean firstOfTerm;
 
     EpochPacer(IntSupplier unsweptEpochs) {
@@ -62,6 +63,7 @@ final class EpochPacer {
         roundNs = SHORTEST_NS;
         turnsAtLastCut = 1;
         cutAtNs = nowNs - LONGEST_NS;
+        earliestCutAtNs = nowNs;
         firstOfTerm = true;
     }
 
@@ -69,6 +71,11 @@ final class EpochPacer {
     void epochTook(long workNs) {
         Invariants.check(workNs >= 0, "an epoch took less than no time");
         roundWorkNs += (Math.min(workNs, LONGEST_NS) * turns - roundWorkNs) / (2L * turns);
+    }
+
+    /** Whether the time that was planned at the last cut has passed. Any thread may ask. */
+    boolean isCutNear(long nowNs) {
+        return nowNs - earliestCutAtNs >= 0;
     }
 
     /** No epoch is cut while the workers have a longest round's work on earlier ones, as it would only queue. */
@@ -89,6 +96,7 @@ final class EpochPacer {
             uncommittedCutsNs.add(nowNs);
         }
         cutAtNs = nowNs;
+        earliestCutAtNs = nowNs + plannedNs(nowNs) / turns;
         firstOfTerm = false;
     }
 

@@ -51,6 +51,10 @@ final class FeedAssignments {
         return found;
     }
 
+    boolean hasAny(int feed, BitSet ids) {
+        return members[feed].intersects(ids);
+    }
+
     int feedOf(int id) {
         return id < feedPlusOne.length ? feedPlusOne[id] - 1 : NO_FEED;
     }
@@ -59,7 +63,7 @@ final class FeedAssignments {
     long feedsOf(BitSet ids) {
         long feeds = 0;
         for (int feed = 0; feed < members.length; feed++) {
-            feeds |= members[feed].intersects(ids) ? 1L << feed : 0;
+            feeds |= hasAny(feed, ids) ? 1L << feed : 0;
         }
         return feeds;
     }

@@ -36,7 +36,10 @@ public final class Freshness {
             this.epoch = epoch;
             byFeed = new Watermark
                     [watermarks.isEmpty() ? 0 : watermarks.getLast().feed() + 1];
-            watermarks.forEach(watermark -> byFeed[watermark.feed()] = watermark);
+            for (Watermark each : watermarks) {
+                Invariants.check(byFeed[each.feed()] == null, "an epoch has two watermarks for one feed");
+                byFeed[each.feed()] = each;
+            }
         }
     }
 

@@ -142,6 +142,7 @@ final class UnjournaledMarks {
         }
         sentWatermarks = watermarks;
         long needsFrom = sent.isEmpty() ? nextNumber : sent.getFirst().firstNumber;
+        Invariants.check(needsFrom <= nextNumber, "a relay depends on one that has not been sent");
         int from = 0;
         do {
             int to = Math.min(due.size(), from + MAX_MARKS_IN_RELAY);
