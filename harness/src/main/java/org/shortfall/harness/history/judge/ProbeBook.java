@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.model.Account;
+import org.shortfall.model.CutOff;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Fill;
 import org.shortfall.model.Input;
@@ -101,6 +102,10 @@ public final class ProbeBook {
         }
         return List.of(
                 instruments,
+                // The fills are dated at the start of the run, which may be long before the book is loaded.
+                all.stream()
+                        .map(probe -> CutOff.ofOpening(probe.name(), market.wallNs(0) - 1))
+                        .toList(),
                 all.stream()
                         .map(probe -> new Account(probe.name(), Method.RULES, BigDecimal.valueOf(probe.cash())))
                         .toList(),
