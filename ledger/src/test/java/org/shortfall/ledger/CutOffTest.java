@@ -254,6 +254,32 @@ class CutOffTest {
     }
 
     @Test
+    void anOpeningsPriceIsInTheSharesOfItsCutOff() {
+        desk.send(new Split("s", 1, "X", 3, 1, LATER_NS, 200 * SECOND));
+        desk.rig.apply(CutOff.ofOpening("A", CUT_OFF_NS), account("A", 0));
+
+        desk.send(new OpeningPosition("A", "", "X", Quantity.of(10), 61 * ONE));
+        assertThat(desk.equity("A")).isEqualByComparingTo("600");
+        assertThat(causes("A")).isEmpty();
+        desk.send(new OpeningPosition("A", "", "Y", Quantity.of(10), 6000 * ONE));
+        assertThat(causes("A")).containsExactly(Reason.Cause.SUSPECT_FILL);
+    }
+
+    @Test
+    void anOptionsOpeningPriceIsNeverDropped() {
+        desk.send(account("A", 0));
+        assertThat(desk.refusal(new OpeningPosition("A", "", "X-C", Quantity.of(1), 6 * ONE)))
+                .contains("leave its price empty");
+
+        desk.send(new OpeningPosition("A", "", "X-P", Quantity.of(1), 2 * ONE));
+        desk.send(Instrument.option("X-P", Kind.PUT, 2 * ONE, "X", 60 * ONE));
+        assertThat(causes("A")).containsExactly(Reason.Cause.SUSPENSE);
+        desk.send(new OpeningPosition("A", "", "X-P", 1));
+        assertThat(desk.equity("A")).isEqualByComparingTo("200");
+        assertThat(causes("A")).isEmpty();
+    }
+
+    @Test
     void versionTwoBooksAnEarlierSplitAndFlagsNothing() {
         desk = newDesk(Version.V2);
         open("A", CUT_OFF_NS);

@@ -190,15 +190,15 @@ public final class PlainShard {
         return save(o);
     }
 
-    /** A future's price is judged also if its row turns out to be a repeat or a conflict. */
+    /** A price is judged also if its row turns out to be a repeat or a conflict. */
     private void judgePrice(OpeningPosition o) {
-        if (o.instrument().equals("OIL") && o.exactQuantity().signum() != 0) {
-            String row = "the position in OIL that is stated at " + Decimals.format(o.price());
-            long mark = listing(INSTRUMENTS.indexOf("OIL")).mark();
+        if (o.price() != null && o.exactQuantity().signum() != 0) {
+            String row = "the position in " + o.instrument() + " that is stated at " + Decimals.format(o.price());
+            long mark = listing(INSTRUMENTS.indexOf(o.instrument())).mark();
             if (suspicions
                     .ofAccount(o.account())
                     .noneMatch(reason -> reason.input().equals(row))) {
-                suspicions.booked(o.account(), row, instruments.get("OIL"), o.price(), mark);
+                suspicions.booked(o.account(), row, instruments.get(o.instrument()), o.price(), mark);
             }
         }
     }

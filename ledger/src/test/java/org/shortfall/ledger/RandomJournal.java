@@ -119,8 +119,13 @@ public final class RandomJournal {
     }
 
     private OpeningPosition opening() {
-        return new OpeningPosition(
-                pick(ACCOUNTS), book(), tradable(), random.nextBoolean() ? Quantity.of(10) : quantity(), price());
+        String account = pick(ACCOUNTS);
+        String book = book();
+        String instrument = tradable();
+        Quantity quantity = random.nextBoolean() ? Quantity.of(10) : quantity();
+        Long price = price();
+        boolean isOption = instrument.equals("CALL") || instrument.equals("PUT");
+        return new OpeningPosition(account, book, instrument, quantity, isOption ? null : price);
     }
 
     private Epoch epoch() {

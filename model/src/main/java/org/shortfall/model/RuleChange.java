@@ -23,6 +23,8 @@ public enum RuleChange {
     CUT_OFF_COVERS_ACTIONS(
             V3, "An opening or a statement has the splits and dividends up to its cut-off, and no others."),
     UNDATED_OPENINGS(V3, "An input from before the load of an opening with no cut-off flags its account."),
+    EVERY_OPENING_PRICE(
+            V3, "An opening position's price is refused for an option, and compared with any other's mark."),
     UNDATED_PRICE_AT_A_SPLIT(V3, "A price with no time of its own is in doubt after a split from before its load."),
 
     // Prices and marks.

@@ -42,9 +42,9 @@ public final class Openings {
         if (state.instruments.isIndex(instrument)) {
             return state.instruments.tradeRefusal(instrument);
         }
-        if (lacksPrice(instrument, millionths, price)) {
-            return Verdict.refused(
-                    OpeningPosition.needsPrice(names.instruments().name(instrument)));
+        String objection = objectionToPrice(instrument, millionths, price);
+        if (objection != null) {
+            return Verdict.refused(objection);
         }
         long latestActionNs = trades.latestActionNs(instrument);
         state.undated.openedWith(account, instrument, latestActionNs);
@@ -65,6 +65,7 @@ public final class Openings {
             suspense.supersede(opening);
         }
         changedPast(account);
+        compare(account, instrument, millionths, price);
         if (state.adjustments.has(instrument)
                 || isCarried(instrument)
                 || !names.instruments().formerOwners.of(spelling).isEmpty()
@@ -107,10 +108,11 @@ public final class Openings {
         Need need = need(account, instrument);
         if (need != null
                 || state.instruments.isIndex(instrument)
-                || lacksPrice(instrument, millionths, opening.price())) {
+                || objectionToPrice(instrument, millionths, opening.price()) != null) {
             suspense.add(position, opening, need != null ? need : Need.instrument(instrument));
         } else {
             changedPast(account);
+            compare(account, instrument, millionths, opening.price());
             ObjIntConsumer<Book> add = addition(position, account, book, instrument, millionths, opening.price());
             List<FormerNames.Former> owners = names.instruments().formerOwners.of(spelling);
             effects.toAccount(account, (target, id) -> {
@@ -119,6 +121,14 @@ public final class Openings {
                 }
             });
             trades.followMerger(account, book, instrument, namesNs(account));
+        }
+    }
+
+    /** A price that is far from the mark shows that the row is in other units than its instrument. */
+    private void compare(int account, int instrument, long millionths, @Nullable Long price) {
+        if (price != null && millionths != 0 && readsEveryPrice()) {
+            long cutOffNs = cutOffNs(account);
+            suspectFills.carried(account, instrument, price, cutOffNs == 0 ? Long.MAX_VALUE : cutOffNs);
         }
     }
 
@@ -177,9 +187,7 @@ public final class Openings {
             long position, int account, int book, int instrument, long millionths, @Nullable Long price) {
         boolean isCarried = price != null && isCarried(instrument);
         long cost = price != null && isCarried ? price : 0;
-        if (isCarried && millionths != 0) {
-            suspectFills.carried(account, instrument, cost);
-        }
+
         ObjIntConsumer<Book> trade = trades.opening(position, cutOffNs(account), book, instrument, millionths, cost);
         return (target, id) -> {
             if (target.markOpened(id, book, instrument, millionths)) {
@@ -202,8 +210,20 @@ public final class Openings {
         state.cutOffs.pastChanged(account, state.progress.position());
     }
 
-    private boolean lacksPrice(int instrument, long millionths, @Nullable Long price) {
-        return price == null && millionths != 0 && isCarried(instrument);
+    /** Null if the price, or the lack of one, suits the instrument. */
+    private @Nullable String objectionToPrice(int instrument, long millionths, @Nullable Long price) {
+        if (price == null) {
+            return millionths != 0 && isCarried(instrument)
+                    ? OpeningPosition.needsPrice(names.instruments().name(instrument))
+                    : null;
+        }
+        return readsEveryPrice() && state.instruments.isListed(instrument) && state.instruments.isOption(instrument)
+                ? OpeningPosition.needsNoPrice(names.instruments().name(instrument))
+                : null;
+    }
+
+    private boolean readsEveryPrice() {
+        return state.versions.has(RuleChange.EVERY_OPENING_PRICE);
     }
 
     private boolean isCarried(int instrument) {

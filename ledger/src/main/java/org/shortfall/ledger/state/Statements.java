@@ -134,7 +134,7 @@ final class Statements {
             trades.trade(account, book, instrument, line.change().millionths(), isFuture ? line.price() : 0, cutOffNs);
         }
         if (isFuture) {
-            new SuspectFills(state).carried(account, instrument, line.price());
+            new SuspectFills(state).carried(account, instrument, line.price(), cutOffNs);
             effects.toAccount(account, (target, id) -> target.history().carry(id, book, instrument, line.price()));
         }
     }

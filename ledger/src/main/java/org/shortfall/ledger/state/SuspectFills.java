@@ -64,15 +64,15 @@ final class SuspectFills {
     }
 
     /**
-     * A future is bought at the price at which an opening or a statement carries it. Loading the same row again does not
-     * raise a doubt that was dismissed.
+     * Judges the price at which an opening or a statement carries a position, in the shares of this time. Loading the same
+     * row again does not raise a doubt that was dismissed.
      */
-    void carried(int account, int future, long price) {
-        if (state.versions.has(RuleChange.TWOFOLD_TRADE_PRICES) && isSuspect(future, price, Long.MAX_VALUE)) {
-            Phrase input =
-                    Phrase.of(Wording.CARRIED_PRICE, state.names.instruments().name(future), Decimals.format(price));
+    void carried(int account, int instrument, long price, long timeNs) {
+        if (state.versions.has(RuleChange.TWOFOLD_TRADE_PRICES) && isSuspect(instrument, price, timeNs)) {
+            Phrase input = Phrase.of(
+                    Wording.CARRIED_PRICE, state.names.instruments().name(instrument), Decimals.format(price));
             if (!state.doubts.onAccounts.knows(account, Reason.Cause.SUSPECT_FILL, input)) {
-                raise(account, input, future, price);
+                raise(account, input, instrument, price);
             }
         }
     }

@@ -298,7 +298,7 @@ public final class Suspense implements Section {
         } else if (need.space() != NameSpace.INSTRUMENT || !isListed.test(need.id())) {
             return name;
         } else if (waiting.input instanceof OpeningPosition) {
-            return "the same row with a price, as " + name + " is a future";
+            return "the same row, with a price only if " + name + " is a future";
         }
         return (waiting.input instanceof Trade trade && trade.price() >= 0 ? "the split of " : "other terms for ")
                 + name;
