@@ -123,6 +123,10 @@ final class Progress {
         return matchIndex != UNKNOWN;
     }
 
+    boolean isFarBehind() {
+        return !streaming() || log.bytesAfter(matchIndex) >= settings.windowBytes();
+    }
+
     boolean needsSnapshot() {
         return matchIndex != UNKNOWN && matchIndex < log.baseIndex();
     }

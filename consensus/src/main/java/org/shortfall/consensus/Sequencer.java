@@ -254,9 +254,12 @@ public final class Sequencer {
                 || voter.partnership().isLeftOutBy(links.getLast());
     }
 
-    /** A voter that reaches one peer only by way of the other would send everything twice on one link, if it led. */
+    /**
+     * A voter that reaches one peer only by way of the other would send everything twice on one link, if it led. A leader
+     * overlooks that while a follower is far behind: a site that returns gets its links back one at a time, and has no clients yet.
+     */
     public void setDetoured(boolean detoured) {
-        voter.standing().setDetoured(detoured);
+        voter.standing().setDetoured(detoured && roles.followers().stream().noneMatch(Progress::isFarBehind));
     }
 
     public Status status() {

@@ -23,6 +23,23 @@ class ElectionTest {
     }
 
     @Test
+    void aLeaderHandsOverForADetourOnlyOnceNoFollowerIsFarBehind() {
+        SimCluster small = new SimCluster(1).withSmallBounds().started();
+        small.startLoad(MS);
+        small.node(B).stallDisk(3000 * MS);
+        small.runMs(1500);
+        for (int ms = 0; ms < 1000; ms++) {
+            small.sequencer(A).setDetoured(true);
+            small.runMs(1);
+        }
+        assertThat(small.checker.terms).hasSize(1);
+        small.await("a hand-over", 5000, () -> {
+            small.sequencer(A).setDetoured(true);
+            return small.checker.terms.size() > 1;
+        });
+    }
+
+    @Test
     void aVoterThatIsStillReplayingLosesToOneWithTheSameLog() {
         cluster.runMs(100);
         cluster.sequencer(B).setReplaying(true);
