@@ -1,7 +1,6 @@
 package org.shortfall.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import org.shortfall.model.Timing;
 import org.shortfall.protocol.wire.Response;
@@ -13,12 +12,6 @@ final class Health {
      * next ping, the client leaves a dark node after 30 to 45 ms.
      */
     private static final long SILENCE_NS = MILLISECONDS.toNanos(30);
-
-    /**
-     * After this much silence the connection is replaced. TCP's retries are so far apart by then that a new connection
-     * recovers sooner.
-     */
-    private static final long DEAD_NS = SECONDS.toNanos(3);
 
     /** Two monotonic clocks drift apart by at most one part in this many. */
     private static final long DRIFT_DIVISOR = 1000;
@@ -87,7 +80,7 @@ final class Health {
     }
 
     boolean isDead() {
-        return silentNs >= DEAD_NS;
+        return silentNs >= Timing.DEAD_NS;
     }
 
     long roundTripNs() {

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.NodeConfig;
+import org.shortfall.model.Timing;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
 import org.shortfall.protocol.NameSpace;
@@ -26,7 +27,6 @@ import org.shortfall.transport.Connection;
 final class NodeLink {
     private static final long REDIAL_NS = MILLISECONDS.toNanos(100);
     private static final long REDIAL_IF_REFUSED_NS = SECONDS.toNanos(1);
-    private static final long WELCOME_TIMEOUT_NS = SECONDS.toNanos(3);
 
     private final Context context;
     private final ShardRouter router;
@@ -128,7 +128,7 @@ final class NodeLink {
                 health().onPing();
                 send(new Request.Ping(nowNs));
             }
-        } else if (nowNs - attempt.startedNs > WELCOME_TIMEOUT_NS) {
+        } else if (nowNs - attempt.startedNs > Timing.DEAD_NS) {
             attempt.lose(node.name() + " does not answer");
         }
     }

@@ -1,7 +1,5 @@
 package org.shortfall.client;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -11,13 +9,12 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Timing;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.wire.Response;
 
 /** One shard's links and its calls in flight. Each call is sent, and sent again elsewhere, until it ends or times out. */
 final class ShardRouter {
-    private static final long WATCHED_PING_NS = MILLISECONDS.toNanos(9);
-    private static final long STANDBY_PING_NS = MILLISECONDS.toNanos(200);
 
     private final Context context;
     private final int shard;
@@ -106,7 +103,8 @@ final class ShardRouter {
     void tick(long nowNs, long listenedNs) {
         long oldestInputWaitNs = oldestInputWaitNs(nowNs);
         for (NodeLink link : links) {
-            link.tick(nowNs, listenedNs, oldestInputWaitNs, choice.watches(link) ? WATCHED_PING_NS : STANDBY_PING_NS);
+            link.tick(
+                    nowNs, listenedNs, oldestInputWaitNs, choice.watches(link) ? Timing.BEAT_NS : Timing.PROBATION_NS);
         }
         NodeLink chosen = choice.current();
         choice.review(nowNs);

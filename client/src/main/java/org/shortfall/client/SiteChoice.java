@@ -7,17 +7,15 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Timing;
 
 /** Picks which of a shard's nodes to use: home while it is well, and otherwise the nearest that is. */
 final class SiteChoice {
-    /** How long home must have been well before calls return to it, so that a flapping node is left alone. */
-    private static final long RETURN_AFTER_NS = MILLISECONDS.toNanos(200);
 
     /** How long a new client waits for home before it turns to a site that connected sooner. */
     private static final long HEAD_START_NS = SECONDS.toNanos(1);
 
     private static final long REST_NS = MILLISECONDS.toNanos(20);
-    private static final long REST_IF_UNWELL_NS = MILLISECONDS.toNanos(500);
 
     private final NodeLink home;
     private final List<NodeLink> candidates;
@@ -58,7 +56,7 @@ final class SiteChoice {
         }
         if (current == null || !current.isWell()) {
             current = best(0);
-        } else if (nowNs - homeUnwellNs >= RETURN_AFTER_NS) {
+        } else if (nowNs - homeUnwellNs >= Timing.PROBATION_NS) {
             current = home;
         }
     }
@@ -78,7 +76,7 @@ final class SiteChoice {
      * serving, because quick retries of many calls would take time that the nodes need to catch up.
      */
     boolean hasRested(long restedNs) {
-        return restedNs >= (current != null && current.isWell() ? REST_NS : REST_IF_UNWELL_NS);
+        return restedNs >= (current != null && current.isWell() ? REST_NS : Timing.LEFT_BEHIND_NS);
     }
 
     /** Why a node turned this client away, if none has let it in. */

@@ -33,6 +33,9 @@ public final class Timing {
     /** A client keeps this much work unanswered. */
     public static final long IN_FLIGHT_NS = commitNs(LONGEST_ROUND_TRIP_NS) + QUEUE_NS + LAG_NS;
 
+    /** A link or a node that has failed must work for this long before it is used again, so one that flaps is left alone. */
+    public static final long PROBATION_NS = FRESH_NS - ROUND_NS;
+
     /** A node that is this far behind is no use to its clients, who go elsewhere. */
     public static final long LEFT_BEHIND_NS = 2 * FRESH_NS;
 
@@ -42,6 +45,9 @@ public final class Timing {
     /** A node gives up on inputs whose queue has not moved for this long. */
     public static final long STUCK_NS = 8 * FRESH_NS;
 
+    /** A connection that is silent for this long is replaced. TCP's retries are so far apart by then that a new one is quicker. */
+    public static final long DEAD_NS = 12 * FRESH_NS;
+
     static {
         require(
                 ROUND_NS + commitNs(LONGEST_ROUND_TRIP_NS) + QUEUE_NS + LAG_NS + LONGEST_ROUND_TRIP_NS <= FRESH_NS,
@@ -49,6 +55,7 @@ public final class Timing {
         require(2 * BEAT_NS <= QUEUE_NS, "a follower must report its lag more often than a queue can fill");
         require(IN_FLIGHT_NS + FRESH_NS < BACKLOG_AGE_NS, "fills that a failover held up must still count as live");
         require(LEFT_BEHIND_NS < STUCK_NS, "inputs must outlast the wait for a follower that has stopped");
+        require(PROBATION_NS > 2 * LONGEST_ROUND_TRIP_NS, "a link must have time to reconnect before it is used");
     }
 
     private Timing() {}

@@ -1,5 +1,7 @@
 package org.shortfall.replica;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.shortfall.consensus.Sequencer;
@@ -7,9 +9,12 @@ import org.shortfall.model.Timing;
 
 /** Tells the leader's {@link Admission} at every beat that this follower's ledger or link lags, for as long as it does. */
 final class BackPressure {
+    private static final int MOST_COMMITS = 2048;
+
     private record Commit(long index, long knownAtNs) {}
 
     private final Sequencer sequencer;
+    private final ReplicaState progress;
     private final Environment environment;
     private final StatusReport report;
 
@@ -19,8 +24,9 @@ final class BackPressure {
     private long beatAtNs;
     private long appliedBytes;
 
-    BackPressure(Sequencer sequencer, Environment environment, StatusReport report, long nowNs) {
+    BackPressure(Sequencer sequencer, ReplicaState progress, Environment environment, StatusReport report, long nowNs) {
         this.sequencer = sequencer;
+        this.progress = progress;
         this.environment = environment;
         this.report = report;
         beatAtNs = nowNs;
@@ -53,11 +59,15 @@ final class BackPressure {
     private long lagNs(long appliedIndex, long nowNs) {
         long knownIndex = sequencer.knownCommitIndex();
         if (unapplied.isEmpty() || knownIndex > unapplied.getLast().index) {
-            unapplied.add(new Commit(knownIndex, nowNs));
+            unapplied.add(
+                    new Commit(knownIndex, unapplied.size() < MOST_COMMITS ? nowNs : unapplied.removeLast().knownAtNs));
         }
         while (!unapplied.isEmpty() && unapplied.element().index <= appliedIndex) {
             unapplied.remove();
         }
-        return unapplied.isEmpty() ? 0 : nowNs - unapplied.element().knownAtNs;
+        long lagNs = unapplied.isEmpty() ? 0 : nowNs - unapplied.element().knownAtNs;
+        // A replica that has been away has only just heard of commits that are old.
+        boolean isLeftBehind = MILLISECONDS.toNanos(progress.outOfTouchMs(nowNs)) >= Timing.LEFT_BEHIND_NS;
+        return isLeftBehind && lagNs > Timing.LAG_NS ? Math.max(lagNs, Timing.LEFT_BEHIND_NS) : lagNs;
     }
 }

@@ -2,6 +2,8 @@ package org.shortfall.replica;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import org.shortfall.model.Timing;
+
 /**
  * Judges the direct link to one peer. The link is broken only on evidence: the third member reports beacons from that peer
  * which never arrive here. Silence proves nothing, since it is also what a dead or paused peer sends, and a detour to such
@@ -10,12 +12,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 final class LinkHealth {
     /** A direct link may be this much slower than the way round, as the far one is now and then. */
     private static final long OVERDUE_NS = MILLISECONDS.toNanos(15);
-
-    /**
-     * The longest that a broken link must deliver steadily before it is used again, which is enough for its lanes to
-     * reconnect. A link that was down for less than this need only be steady for as long as it was down.
-     */
-    private static final long LONGEST_PROBATION_NS = MILLISECONDS.toNanos(200);
 
     /** Several beacons of an idle node. */
     private static final long SILENT_NS = MILLISECONDS.toNanos(100);
@@ -52,7 +48,8 @@ final class LinkHealth {
         heardAtNs = nowNs;
         overdue = false;
         peerIsDeaf = beacon.deaf();
-        deaf &= nowNs - steadySinceNs < Math.min(LONGEST_PROBATION_NS, steadySinceNs - deafSinceNs);
+        // A link that was down only briefly need be steady only for as long.
+        deaf &= nowNs - steadySinceNs < Math.min(Timing.PROBATION_NS, steadySinceNs - deafSinceNs);
     }
 
     /**

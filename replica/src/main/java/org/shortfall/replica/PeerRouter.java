@@ -1,7 +1,5 @@
 package org.shortfall.replica;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -16,8 +14,6 @@ import org.shortfall.replica.room.Heap;
  * they cope with already. Confined to the sequencer's thread.
  */
 final class PeerRouter implements Environment {
-    /** Each report of a loss has both peers send again all that is unconfirmed, which a full link must get time to take. */
-    private static final long LOSS_REPORT_EVERY_NS = MILLISECONDS.toNanos(200);
 
     /** Well above any urgent message. */
     private static final int MOST_URGENT_BYTES = 4096;
@@ -67,7 +63,7 @@ final class PeerRouter implements Environment {
         this.listener = listener;
         long nowNs = clock.monotonicNs();
         beaconAtNs = nowNs - Timing.BEAT_NS;
-        lossReportedAtNs = nowNs - LOSS_REPORT_EVERY_NS;
+        lossReportedAtNs = nowNs - Timing.PROBATION_NS;
         peers = IntStream.range(0, Settings.VOTERS)
                 .filter(member -> member != settings.self())
                 .mapToObj(member -> new Peer(member, nowNs))
@@ -115,7 +111,8 @@ final class PeerRouter implements Environment {
         if (nowNs - beaconAtNs < Timing.BEAT_NS) {
             return;
         }
-        if (hasUnreportedLoss && nowNs - lossReportedAtNs >= LOSS_REPORT_EVERY_NS) {
+        // Each report has both peers send again all that is unconfirmed, which a full link must get time to take.
+        if (hasUnreportedLoss && nowNs - lossReportedAtNs >= Timing.PROBATION_NS) {
             hasUnreportedLoss = false;
             lossReportedAtNs = nowNs;
             losses++;

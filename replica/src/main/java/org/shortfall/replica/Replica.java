@@ -164,7 +164,7 @@ public final class Replica {
                 new HistoryReach(files, stages.history(), clock),
                 environment,
                 clock);
-        backPressure = new BackPressure(sequencer, environment, report, clock.monotonicNs());
+        backPressure = new BackPressure(sequencer, progress, environment, report, clock.monotonicNs());
         unreadable = new UnreadableMessages(settings.members(), report, environment, clock.monotonicNs());
         gates = new ReadGates(sequencer, progress, stages.sequencer(), clock, report::explanation);
         forks = new Forks(progress, submissions, folder.forkFiles(), stages, clock.monotonicNs());

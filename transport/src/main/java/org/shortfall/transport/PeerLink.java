@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import java.net.ProtocolException;
 import java.util.concurrent.ThreadLocalRandom;
 import org.shortfall.cluster.NodeConfig;
+import org.shortfall.model.Timing;
 import org.shortfall.transport.bundle.Outgoing;
 import org.shortfall.transport.bundle.Shape;
 import org.slf4j.Logger;
@@ -16,7 +17,6 @@ import org.slf4j.event.Level;
  */
 final class PeerLink implements SocketBundle.Owner {
     private static final Logger LOG = LoggerFactory.getLogger(PeerLink.class);
-    private static final long MAX_SILENCE_NS = 3_000_000_000L;
     private static final int URGENT_LANES = 6;
     private static final int MIN_BULK_LANES = 6;
     private static final int MAX_BULK_LANES = 64;
@@ -140,8 +140,8 @@ final class PeerLink implements SocketBundle.Owner {
     }
 
     void tick() {
-        if (isConnected() && silenceNs() > MAX_SILENCE_NS) {
-            endSession("it has been silent for " + MAX_SILENCE_NS / 1_000_000 + " ms");
+        if (isConnected() && silenceNs() > Timing.DEAD_NS) {
+            endSession("it has been silent for " + Timing.DEAD_NS / 1_000_000 + " ms");
         }
         urgent.probe();
         bulk.probe();
