@@ -18,6 +18,19 @@ Now a client holds inputs for up to 1 ms after a send, the leader cuts at most o
 flushed each 1.5 ms, and a client's feeds flush together. The first input after a quiet spell waits for nothing. At
 scale 1 the leader's packets fell from 22,000 a second each way to 13,000.
 
+Those spacings were later halved for clients, and then measured again. Four settings took turns of 5 s for two minutes on three sites, at
+`--scale 0.5`. Waits are the median second's, at the busiest site, which did not lead.
+
+| Between entries; forwards; a client's sends, ms | The leader's machine, cores | Fill to answer |
+|---|---|---|
+| 0.75; 0.5; 0.5 | 5.3 | 19 / 84 |
+| 1.5; 0.5; 0.5 | 5.2 | 20 / 74 |
+| **1.5; 1; 1** | 4.9 | 17 / 73 |
+| 2.5; 1.5; 1.5 | 4.8 | 16 / 71 |
+
+Waiting longer made the wait shorter, since every stage then works in larger batches. The last row gains little more, and would hold back a caller
+that waits for each acknowledgement.
+
 We also tried one parity for every four segments on the metro link, in place of a copy of each: 9,500 packets a second.
 It gives up the guarantee that one lost packet delays nothing, which the transport's tests hold it to, and no gain in
 the wait could be told from noise. It was dropped.

@@ -18,6 +18,7 @@ import org.shortfall.model.FirmOrder;
 import org.shortfall.model.Input;
 import org.shortfall.model.SettledRange;
 import org.shortfall.model.Subject;
+import org.shortfall.model.Timing;
 import org.shortfall.protocol.service.Gate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,13 +32,11 @@ final class Dispatcher {
     private static final long IDLE_AFTER_NS = MILLISECONDS.toNanos(250);
     private static final long SETTLE_EVERY_NS = SECONDS.toNanos(1);
 
-    /**
-     * Packets are dear, so inputs are held this long after a send for each shard that it went to. It is less than a
-     * commit between sites takes, so a caller that waits for each acknowledgement is not held.
-     */
-    private static final long INPUT_SPACING_NS = MICROSECONDS.toNanos(Long.getLong("shortfall.inputSpacingUs", 500));
+    private static final long INPUT_SPACING_NS =
+            MICROSECONDS.toNanos(Long.getLong("shortfall.inputSpacingUs", Timing.SPACING_NS / 1000));
 
-    private static final int MOST_SPACINGS = 4;
+    /** Inputs are held after a send for one spacing for each shard that it went to, up to this many. */
+    private static final int MOST_SPACINGS = 2;
 
     /**
      * With this many readers in the last send, the next is held back about as long as for inputs. Fewer readers mean a

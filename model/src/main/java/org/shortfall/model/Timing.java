@@ -9,6 +9,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 public final class Timing {
     public static final long FRESH_NS = MILLISECONDS.toNanos(Limits.FRESH_MS);
 
+    /**
+     * Packets and wake-ups cost more than bytes, so inputs that come closer together than this are sent together. It is
+     * less than a commit between sites takes, so a caller that waits for each acknowledgement is not held.
+     */
+    public static final long SPACING_NS = share(256);
+
     /** How often a process repeats what others must know promptly. */
     public static final long BEAT_NS = share(32);
 

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.consensus.Sequencer;
 import org.shortfall.model.Clock;
 import org.shortfall.model.Spacing;
+import org.shortfall.model.Timing;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.Activation;
 import org.shortfall.protocol.EntryTime;
@@ -21,7 +22,7 @@ import org.shortfall.protocol.InputBatch;
 final class Intake {
     private static final int ENTRY_BYTES = 256 << 10;
     // Each entry costs about ten packets and three fsyncs, whatever its size.
-    private static final long ENTRY_SPACING_NS = 750_000;
+    private static final long ENTRY_SPACING_NS = 3 * Timing.SPACING_NS / 2;
     /** A backlog gets one byte for this many of live inputs. With none, a late site would wait out any overload. */
     private static final int LIVE_BYTES_PER_BACKLOG_BYTE = 15;
 

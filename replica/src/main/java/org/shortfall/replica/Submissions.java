@@ -23,8 +23,6 @@ import org.shortfall.protocol.service.ShardService;
  */
 final class Submissions {
     static final long MOST_PENDING_BYTES = 32 << 20;
-    /** Bodies that arrive closer together than this share their packets to the leader. */
-    private static final long FORWARD_SPACING_NS = 500_000;
     // Added to each body's size, so that the bound on pending bytes also bounds the memory that many tiny bodies take.
     private static final int OVERHEAD_BYTES = 256;
 
@@ -60,7 +58,7 @@ final class Submissions {
         this.environment = environment;
         forwarding = new Spacing(clock, environment::after, () -> {
             sendNow();
-            return FORWARD_SPACING_NS;
+            return Timing.SPACING_NS;
         });
     }
 
