@@ -119,7 +119,7 @@ public final class Audit {
         return between(account, from, to, found -> new Attribution(account, found)::finish);
     }
 
-    /** The same for the first {@code limit} of its fills and cash movements. */
+    /** The same for the latest {@code limit} of its fills and cash movements. */
     public @Nullable Activity activity(String account, long from, long to, int limit) {
         return between(account, from, to, found -> {
             Tag start = found.state().tag();

@@ -1,10 +1,11 @@
 package org.shortfall.audit;
 
 import java.math.BigDecimal;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.shortfall.ledger.state.ShardState;
@@ -16,14 +17,14 @@ import org.shortfall.model.Instrument;
 import org.shortfall.model.Multiplier;
 import org.shortfall.model.Tag;
 
-/** What a replay books to its one account, under the names of the time. It keeps the first items, and sums of all. */
+/** What a replay books to its one account, under the names of the time. It keeps the latest items, and sums of all. */
 final class BookingLog {
     /** What an instrument's fills and expiry have added to cash. */
     record Proceeds(int currency, BigDecimal amount) {}
 
     private final ShardState state;
     private final int limit;
-    private final List<Activity.Item> items = new ArrayList<>();
+    private final Queue<Activity.Item> items = new ArrayDeque<>();
     private final Map<String, Proceeds> proceeds = new HashMap<>();
     private long total;
 
@@ -42,30 +43,33 @@ final class BookingLog {
                 name,
                 new Proceeds(currency, amount),
                 (sum, one) -> new Proceeds(one.currency, sum.amount.add(one.amount)));
-        if (total++ < limit) {
-            items.add(new Activity.Item(
-                    state.tag(),
-                    type,
-                    state.names().books().name(book),
-                    name,
-                    Decimals.shortest(quantity),
-                    Decimals.shortest(each),
-                    Decimals.shortest(amount),
-                    currency(currency)));
-        }
+        add(new Activity.Item(
+                state.tag(),
+                type,
+                state.names().books().name(book),
+                name,
+                Decimals.shortest(quantity),
+                Decimals.shortest(each),
+                Decimals.shortest(amount),
+                currency(currency)));
     }
 
     void paid(int currency, BigDecimal amount) {
-        if (total++ < limit) {
-            items.add(new Activity.Item(
-                    state.tag(),
-                    Activity.Type.CASH,
-                    null,
-                    null,
-                    null,
-                    null,
-                    Decimals.shortest(amount),
-                    currency(currency)));
+        add(new Activity.Item(
+                state.tag(),
+                Activity.Type.CASH,
+                null,
+                null,
+                null,
+                null,
+                Decimals.shortest(amount),
+                currency(currency)));
+    }
+
+    private void add(Activity.Item item) {
+        items.add(item);
+        if (++total > limit) {
+            items.remove();
         }
     }
 
@@ -74,7 +78,8 @@ final class BookingLog {
     }
 
     Activity activity(String account, Tag from, Map<Integer, BigDecimal> cashBefore, Holdings closing) {
-        return new Activity(account, from, state.tag(), total, items, named(cashBefore), named(closing.cash()));
+        return new Activity(
+                account, from, state.tag(), total, List.copyOf(items), named(cashBefore), named(closing.cash()));
     }
 
     private SortedMap<String, BigDecimal> named(Map<Integer, BigDecimal> cash) {

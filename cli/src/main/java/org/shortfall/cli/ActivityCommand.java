@@ -52,7 +52,8 @@ final class ActivityCommand extends Subcommand {
                     item.currency());
         }
         table.print(out());
-        out().println(activity.items().size() + " of " + activity.total() + ". "
+        out().println((activity.items().size() < activity.total() ? "The latest " : "")
+                + activity.items().size() + " of " + activity.total() + ". "
                 + AnswerText.span(activity.from(), activity.to()));
     }
 }

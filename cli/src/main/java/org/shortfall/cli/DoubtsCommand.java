@@ -2,6 +2,7 @@ package org.shortfall.cli;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.client.FirmDoubts;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.commands.Subcommand;
 import org.shortfall.gateway.JsonViews;
@@ -35,47 +36,58 @@ final class DoubtsCommand extends Subcommand {
     protected void run() {
         int named = holders != null ? holders : json ? 1000 : 5;
         try (ShortfallClient cluster = client.connect()) {
-            List<DoubtList> shards =
-                    cluster.doubts(limit, named, stale.consistency()).join().value();
+            FirmDoubts firm = FirmDoubts.merge(
+                    cluster.doubts(limit, named, stale.consistency()).join().value(), named);
             if (json) {
-                printJson(JsonViews.doubts(shards));
+                printJson(JsonViews.doubts(firm));
+            } else if (firm.total() == 0) {
+                out().println("No doubt is open.");
             } else {
-                print(shards);
+                print(firm);
             }
         }
     }
 
-    private void print(List<DoubtList> shards) {
-        TextTable table = new TextTable().add("SHARD", "POSITION", "FLAG", "REASON", "ACCOUNTS", "WHAT");
-        int shown = 0;
-        for (DoubtList shard : shards) {
-            for (DoubtList.Item item : shard.items()) {
-                Reason reason = item.reason();
-                table.add(
-                        shard.tag().shard(),
-                        item.position() == 0 ? "" : item.position(),
-                        reason.flag().label(),
-                        reason.cause().label(),
-                        holders(item),
-                        reason.message());
-                shown++;
+    private void print(FirmDoubts firm) {
+        TextTable table = new TextTable().add("SHARD", "POSITION", "FLAG", "REASON", "AT STAKE", "ACCOUNTS", "WHAT");
+        TextTable ifTrusted = new TextTable().add("INSTRUMENT", "TRUSTED PRICE", "HOLDERS SHORT AT THE TRUSTED PRICES");
+        boolean isAnyShort = false;
+        for (FirmDoubts.Doubt doubt : firm.doubts()) {
+            DoubtList.Item item = doubt.item();
+            Reason reason = item.reason();
+            DoubtList.Stake stake = item.stake();
+            table.add(
+                    doubt.shard(),
+                    item.position() == 0 ? "" : item.position(),
+                    reason.flag().label(),
+                    reason.cause().label(),
+                    stake == null ? "" : stake.amount(),
+                    some(item.holders(), item.holderCount()),
+                    reason.message());
+            if (stake != null && stake.shortCount() > 0) {
+                isAnyShort = true;
+                List<String> worst = stake.shortAccounts().stream()
+                        .map(each -> each.account() + " by " + TextTable.text(each.shortfall()))
+                        .toList();
+                ifTrusted.add(
+                        reason.instrument(),
+                        new TextTable.Plain(stake.trustedPrice()),
+                        some(worst, stake.shortCount()));
             }
         }
-        int total = shards.stream().mapToInt(DoubtList::total).sum();
-        if (shown > 0) {
-            table.print(out());
+        table.print(out());
+        out().println(firm.total() + " open" + (firm.doubts().size() < firm.total() ? "; --limit shows more." : "."));
+        if (isAnyShort) {
+            out().println();
+            ifTrusted.print(out());
         }
-        out().println(
-                        total == 0
-                                ? "No doubt is open."
-                                : total + " open" + (shown < total ? "; --limit shows more." : "."));
     }
 
-    private static String holders(DoubtList.Item item) {
-        int more = item.holderCount() - item.holders().size();
-        if (item.holders().isEmpty()) {
+    private static String some(List<String> named, int count) {
+        int more = count - named.size();
+        if (named.isEmpty()) {
             return more == 0 ? "none" : more + " in all";
         }
-        return String.join(", ", item.holders()) + (more == 0 ? "" : " and " + more + " more");
+        return String.join(", ", named) + (more == 0 ? "" : " and " + more + " more");
     }
 }

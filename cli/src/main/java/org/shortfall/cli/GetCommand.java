@@ -1,13 +1,17 @@
 package org.shortfall.cli;
 
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.client.Seen;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.commands.Subcommand;
 import org.shortfall.gateway.JsonViews;
 import org.shortfall.model.Answer;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Margin;
 import org.shortfall.model.Moment;
+import org.shortfall.model.Reason;
 import org.shortfall.protocol.service.AccountDetail;
 import org.shortfall.protocol.service.Query;
 import picocli.CommandLine.Command;
@@ -39,9 +43,10 @@ final class GetCommand extends Subcommand {
     protected void run() {
         Moment moment = at.moment();
         if (moment != null) {
-            print(client.askPast(stale.consistency(), past -> past.read(account, moment)));
+            print(client.askPast(stale.consistency(), past -> past.read(account, moment)), null);
         } else if (json) {
-            print(read());
+            Seen<Answer> seen = read();
+            print(seen, seen.value().margin().incomplete() ? readDetail().value() : null);
         } else {
             printWithCharges();
         }
@@ -49,11 +54,10 @@ final class GetCommand extends Subcommand {
 
     /** Breaking a large account down takes longer than its answer stays fresh, so that is then read again. */
     private void printWithCharges() {
-        Seen<AccountDetail> detail =
-                client.askAbout(account, new Query.Detail(account, CHARGES_SHOWN), stale.consistency());
+        Seen<AccountDetail> detail = readDetail();
         Answer ofCharges = detail.value().answer();
         Seen<Answer> shown = ofCharges.stale() ? read() : detail.map(AccountDetail::answer);
-        print(shown);
+        print(shown, detail.value());
         AccountDetail.ManualPrice manual = detail.value().oldestManualPrice();
         if (manual != null) {
             out().println(AnswerText.oldestManualPrice(manual));
@@ -64,16 +68,27 @@ final class GetCommand extends Subcommand {
         }
     }
 
+    private Seen<AccountDetail> readDetail() {
+        return client.askAbout(account, new Query.Detail(account, CHARGES_SHOWN), stale.consistency());
+    }
+
     private Seen<Answer> read() {
         try (ShortfallClient cluster = client.connect()) {
             return cluster.read(account, stale.consistency()).join().map(found -> found.orElseThrow(this::unknown));
         }
     }
 
-    private void print(Seen<Answer> seen) {
+    /** Only the detail knows the suspect marks' sizes, and an answer's few reasons may leave the largest out. */
+    private void print(Seen<Answer> seen, @Nullable AccountDetail detail) {
         Answer answer = seen.value();
+        List<AccountDetail.Stake> stakes = detail == null ? List.of() : detail.stakes();
+        Margin ifTrusted = detail == null ? null : detail.ifTrusted();
         if (json) {
             Map<String, Object> fields = JsonViews.answer(answer);
+            if (ifTrusted != null) {
+                fields.put("stakes", stakes);
+                fields.put("if_trusted", ifTrusted);
+            }
             fields.put("token", seen.token());
             printJson(fields);
             return;
@@ -81,7 +96,20 @@ final class GetCommand extends Subcommand {
         out().println(AnswerText.title(answer));
         AnswerText.figures(new TextTable(), answer.margin()).print(out());
         out().println(AnswerText.tagAndAge(answer));
-        AnswerText.printReasons(answer.reasons(), out());
+        stakes.forEach(stake -> out().println(TextTable.printable(
+                "  INCOMPLETE: " + TextTable.text(stake.atStake()) + " at stake. " + stake.message())));
+        AnswerText.printReasons(
+                answer.reasons().stream()
+                        .filter(reason -> stakes.isEmpty() || reason.cause() != Reason.Cause.SUSPECT_MARK)
+                        .toList(),
+                out());
+        if (ifTrusted != null) {
+            out().println("At the trusted prices "
+                    + (ifTrusted.inShortfall()
+                            ? "it would be short by " + TextTable.text(ifTrusted.shortfall())
+                            : "its excess would be " + TextTable.text(ifTrusted.excess()))
+                    + ".");
+        }
     }
 
     private InvalidInputException unknown() {

@@ -1,6 +1,7 @@
 package org.shortfall.cli;
 
-import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
 import org.shortfall.model.Moment;
 import picocli.CommandLine.Option;
 
@@ -14,10 +15,10 @@ final class SpanOptions {
     private String to = "now";
 
     Moment from() {
-        return Moment.parse("--from", from, Instant.now());
+        return Moment.parse("--from", from, ZonedDateTime.now(ZoneId.systemDefault()));
     }
 
     Moment to() {
-        return Moment.parse("--to", to, Instant.now());
+        return Moment.parse("--to", to, ZonedDateTime.now(ZoneId.systemDefault()));
     }
 }

@@ -53,7 +53,7 @@ final class TextTable {
         return "%" + (numeric ? "" : "-") + width + "s";
     }
 
-    private static String text(Object cell) {
+    static String text(Object cell) {
         return cell instanceof BigDecimal money
                 ? String.format(Locale.ROOT, "%,.2f", money.setScale(2, RoundingMode.UP))
                 : printable(cell.toString());

@@ -38,6 +38,10 @@ public final class Consistency {
         return new Consistency(session, after, true);
     }
 
+    boolean isStaleOk() {
+        return staleOk;
+    }
+
     boolean isSession() {
         return session;
     }

@@ -42,7 +42,7 @@ public final class Past {
         return askBetween(account, from, to, (first, last) -> new Query.Why(account, first, last));
     }
 
-    /** The first {@code limit} fills and cash movements that were journaled after one moment and up to the other. */
+    /** The latest {@code limit} fills and cash movements that were journaled after one moment and up to the other. */
     public CompletableFuture<Seen<Activity>> activity(String account, Moment from, Moment to, int limit) {
         return askBetween(account, from, to, (first, last) -> new Query.ActivityOf(account, first, last, limit));
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Clock;
@@ -16,8 +17,10 @@ import org.shortfall.model.Tick;
 import org.shortfall.model.Token;
 import org.shortfall.protocol.FeedOutcome;
 import org.shortfall.protocol.service.DoubtList;
+import org.shortfall.protocol.service.HolderList;
 import org.shortfall.protocol.service.Listing;
 import org.shortfall.protocol.service.Query;
+import org.shortfall.protocol.service.Stress;
 
 /**
  * A connection to a cluster. It uses its home site while that is well and another while it is not, and sends again
@@ -86,7 +89,8 @@ public interface ShortfallClient extends AutoCloseable {
     /** The same, with the accounts whose excess is under this share of their requirement, such as 0.05. */
     default CompletableFuture<Seen<ShortfallPage>> shortfallsWithin(
             BigDecimal share, int offset, int limit, Consistency consistency) {
-        return queryEveryShard(ShortfallPage.query(Decimals.of("within", share), offset, limit), consistency)
+        return queryEveryShard(
+                        ShortfallPage.query(Decimals.of("within", share), offset, limit), consistency, none -> none)
                 .thenApply(seen -> seen.map(listings -> ShortfallPage.merge(listings, offset, limit)));
     }
 
@@ -95,13 +99,19 @@ public interface ShortfallClient extends AutoCloseable {
             BigDecimal move, Map<String, BigDecimal> prices, int limit, Consistency consistency) {
         Map<String, Long> marks = new HashMap<>();
         prices.forEach((instrument, price) -> marks.put(instrument, Decimals.of("price", price)));
-        return queryEveryShard(new Query.Shock(Decimals.of("the move", move), marks, limit), consistency)
+        return queryEveryShard(
+                        new Query.Shock(Decimals.of("the move", move), marks, limit),
+                        consistency,
+                        none -> new Stress(List.of(), none, 0, BigDecimal.ZERO))
                 .thenApply(seen -> seen.map(shards -> FirmStress.merge(shards, limit)));
     }
 
     /** Who holds an instrument, or options on it. It lists the largest. */
     default CompletableFuture<Seen<FirmExposure>> exposure(String instrument, int limit, Consistency consistency) {
-        return queryEveryShard(new Query.HoldersOf(instrument, limit), consistency)
+        return queryEveryShard(
+                        new Query.HoldersOf(instrument, limit),
+                        consistency,
+                        none -> new HolderList(List.of(), none, HolderList.Sum.NONE, HolderList.Sum.NONE))
                 .thenApply(seen -> seen.map(shards -> FirmExposure.merge(shards, limit)));
     }
 
@@ -110,9 +120,9 @@ public interface ShortfallClient extends AutoCloseable {
         return new Past(this, consistency);
     }
 
-    /** Each shard's first {@code limit} open doubts, each with up to {@code holders} of the accounts that it flags. */
+    /** Each shard's {@code limit} largest doubts, each with up to {@code holders} of the accounts that it flags. {@link FirmDoubts} joins them. */
     default CompletableFuture<Seen<List<DoubtList>>> doubts(int limit, int holders, Consistency consistency) {
-        return queryEveryShard(new Query.Doubts(limit, holders, null), consistency);
+        return queryEveryShard(new Query.Doubts(limit, holders, null), consistency, DoubtList::ofMissing);
     }
 
     /** Follows the accounts that enter and leave shortfall, starting with each shard's list. */
@@ -158,6 +168,15 @@ public interface ShortfallClient extends AutoCloseable {
     /** Asks every shard. The results are in the order of the shards. */
     default <R> CompletableFuture<Seen<List<R>>> queryEveryShard(Query<R> query, Consistency consistency) {
         return Gathered.fromEveryShard(cluster(), shard -> query(shard, query, consistency));
+    }
+
+    /**
+     * The same, but if a stale answer will do, shards that don't answer are left out, so long as one does. The result of each
+     * is then what {@code standIn} makes of an empty listing, which is stale and names the shard.
+     */
+    default <R> CompletableFuture<Seen<List<R>>> queryEveryShard(
+            Query<R> query, Consistency consistency, Function<Listing, R> standIn) {
+        return FirmQuery.ask(this, query, consistency, standIn);
     }
 
     /** Asks one node, once, and fails soon if it is down. This is how an operator's command is sent. */

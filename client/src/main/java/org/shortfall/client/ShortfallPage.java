@@ -15,7 +15,7 @@ import org.shortfall.protocol.service.Query;
  * A run of the accounts in shortfall, worst first and then by name.
  *
  * @param total how many accounts are in shortfall, on this page or not
- * @param tags the tag of each shard's part
+ * @param tags the tag of each shard's part, unless that is missing
  * @param priceAgeMs the worst of all shards', which also says how far an account's absence can be trusted
  * @param reasons some of the reasons of all accounts, on this page or not
  * @param doubtful the same run of the accounts that are flagged and not in shortfall, least excess first. A doubt can hide
@@ -73,7 +73,10 @@ public record ShortfallPage(
         return new ShortfallPage(
                 page.apply(shards.stream().flatMap(listing -> listing.answers().stream())),
                 shards.stream().mapToInt(Listing::total).sum(),
-                shards.stream().map(Listing::tag).toList(),
+                shards.stream()
+                        .filter(part -> !FirmQuery.isMissing(part.reasons().stream()))
+                        .map(Listing::tag)
+                        .toList(),
                 shards.stream().mapToInt(Listing::priceAgeMs).max().orElseThrow(),
                 shards.stream().anyMatch(Listing::stale),
                 Reason.summary(shards.stream().flatMap(listing -> listing.reasons().stream())),

@@ -1,9 +1,9 @@
 package org.shortfall.gateway;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.shortfall.client.FirmDoubts;
 import org.shortfall.client.NodeReport;
 import org.shortfall.client.ShortfallPage;
 import org.shortfall.cluster.ClusterConfig;
@@ -141,22 +141,20 @@ public final class JsonViews {
         return fields;
     }
 
-    public static Map<String, Object> doubts(List<DoubtList> shards) {
-        List<Map<String, Object>> doubts = new ArrayList<>();
-        shards.forEach(shard ->
-                shard.items().forEach(item -> doubts.add(doubt(shard.tag().shard(), item))));
+    public static Map<String, Object> doubts(FirmDoubts firm) {
         return Json.object(
                 "doubts",
-                doubts,
+                firm.doubts().stream().map(JsonViews::doubt).toList(),
                 "total",
-                shards.stream().mapToInt(DoubtList::total).sum(),
+                firm.total(),
                 "tags",
-                shards.stream().map(DoubtList::tag).toList());
+                firm.tags());
     }
 
-    private static Map<String, Object> doubt(int shard, DoubtList.Item item) {
+    private static Map<String, Object> doubt(FirmDoubts.Doubt doubt) {
+        DoubtList.Item item = doubt.item();
         Map<String, Object> fields = reason(item.reason());
-        fields.put("shard", shard);
+        fields.put("shard", doubt.shard());
         if (item.position() > 0) {
             fields.put("position", item.position());
         }
@@ -165,6 +163,13 @@ public final class JsonViews {
         }
         fields.put("holders", item.holders());
         fields.put("holder_count", item.holderCount());
+        DoubtList.Stake stake = item.stake();
+        if (stake != null) {
+            fields.put("at_stake", stake.amount());
+            fields.put("trusted_price", stake.trustedPrice());
+            fields.put("short_if_trusted", stake.shortAccounts());
+            fields.put("short_if_trusted_count", stake.shortCount());
+        }
         return fields;
     }
 

@@ -13,12 +13,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.shortfall.client.FirmDoubts;
 import org.shortfall.client.Seen;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.client.ShortfallPage;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Reason;
 import org.shortfall.model.Token;
 import org.shortfall.protocol.service.Forecast;
 import org.shortfall.protocol.service.NameSearch;
@@ -66,9 +68,16 @@ final class ReadEndpoints {
 
     private CompletableFuture<HttpReply> accountNames(HttpCall call) {
         Query.AccountNames query = new Query.AccountNames(search(call), call.whole("limit", DEFAULT_LIMIT, MAX_LIMIT));
-        return client.queryEveryShard(query, call.consistency())
-                .thenApply(seen -> HttpReply.ok(
-                        withToken(Json.fieldsOf(query.search().merge(seen.value(), query.limit())), seen.token())));
+        List<Reason> missing = new ArrayList<>();
+        return client.queryEveryShard(query, call.consistency(), none -> {
+                    missing.addAll(none.reasons());
+                    return new NameSearch.Found(List.of(), 0);
+                })
+                .thenApply(seen -> {
+                    Map<String, Object> fields = Json.fieldsOf(query.search().merge(seen.value(), query.limit()));
+                    fields.put("reasons", JsonViews.reasons(missing));
+                    return HttpReply.ok(withToken(fields, seen.token()));
+                });
     }
 
     private static NameSearch search(HttpCall call) {
@@ -206,11 +215,10 @@ final class ReadEndpoints {
     }
 
     private CompletableFuture<HttpReply> doubts(HttpCall call) {
-        return client.doubts(
-                        call.whole("limit", DEFAULT_LIMIT, MAX_LIMIT),
-                        call.whole("holders", DEFAULT_LIMIT, MAX_LIMIT),
-                        call.consistency())
-                .thenApply(seen -> HttpReply.ok(withToken(JsonViews.doubts(seen.value()), seen.token())));
+        int holders = call.whole("holders", DEFAULT_LIMIT, MAX_LIMIT);
+        return client.doubts(call.whole("limit", DEFAULT_LIMIT, MAX_LIMIT), holders, call.consistency())
+                .thenApply(seen -> HttpReply.ok(
+                        withToken(JsonViews.doubts(FirmDoubts.merge(seen.value(), holders)), seen.token())));
     }
 
     private CompletableFuture<HttpReply> actions(HttpCall call) {

@@ -124,7 +124,7 @@ class ConsoleTest {
         browser.sees("#books tbody tr", "Cash, USD −15,000.00", "Book long 1 40,000.00", "Book short 1 −24,000.00");
 
         tab("what-if");
-        browser.type("#what-if [name=fills]", "ACME -100 @ $38");
+        browser.type("#what-if [name=fills]", "acme -100 @ $38");
         browser.type("#what-if [name=deposit]", ".5");
         browser.type("#what-if [name=withdrawal]", "$1,001");
         browser.submit("#what-if [name=move]", "-2.5%");
@@ -139,6 +139,8 @@ class ConsoleTest {
         browser.sees("#what-if table");
         browser.submit("#what-if [name=withdrawal]", "10%");
         browser.seesPart("#what-if .error", "'10%' is not a number");
+        browser.submit("#what-if [name=move]", "-150");
+        browser.seesPart("#what-if .error", "The move must be from −100% to 1,000%");
 
         post(
                 "instruments",
@@ -161,7 +163,7 @@ class ConsoleTest {
         watch("");
         tab("near");
         browser.await("#near tbody tr", rows -> rows.contains("desk-near 50.00 4.00% 1,250.00"));
-        browser.type("#near input", "3%");
+        browser.type("#near [name=within]", "3%");
         browser.seesPart("#near-note", " of ");
         browser.await("#near a", names -> names.doesNotContain("desk-near"));
 
@@ -172,7 +174,7 @@ class ConsoleTest {
         browser.await("#stress a", names -> names.doesNotContain("desk-short-seller"));
 
         tab("exposure");
-        browser.submit("#exposure input", " desk ");
+        browser.submit("#exposure [name=instrument]", " desk ");
         browser.sees(
                 "#exposure tbody tr",
                 "Long 100 5,000.00",
@@ -232,8 +234,8 @@ class ConsoleTest {
                 const days = (typed) => Math.round((Date.parse(parseMoment("9:05")) - Date.parse(parseMoment(typed))) / 864e5);
                 const attempt = (typed) => { try { return parseMoment(typed); } catch { return "refused"; } };
                 return [clockTime(parseMoment("9:05")), clockTime(parseMoment("2020-03-19 14:32")), days("yesterday 9:05"),
-                    ...["2 h ago", "1,042", "2027-02-30 10:00", "24:00", "3pm"].map(attempt)].join("|");""");
-        assertThat(read).isEqualTo("09:05:00|2020-03-19 14:32:00|1|2h|1042|refused|refused|refused");
+                    ...["2 h ago", "5 Min", "3 months", "1,042", "2027-02-30 10:00", "24:00", "3pm"].map(attempt)].join("|");""");
+        assertThat(read).isEqualTo("09:05:00|2020-03-19 14:32:00|1|2h|5m|refused|1042|refused|refused|refused");
     }
 
     @Test
@@ -285,6 +287,16 @@ class ConsoleTest {
 
         feed.tick("LIFTED", "4000");
         try {
+            browser.sees(
+                    "#doubts tbody tr",
+                    "2 LIFTED: the mark has moved too far to be trusted (from 40 to 4000) 792,000.00");
+            browser.find("#doubts button").sendKeys(Keys.ENTER);
+            browser.seesPart("#doubt .result", "If the move is real: shortfall confirm LIFTED --reason");
+            browser.sees("#doubt tbody tr", "lifted-short 1,000.00", "lifted-short", "lifted-sound");
+            browser.driver.switchTo().activeElement().sendKeys(Keys.TAB);
+            browser.driver.switchTo().activeElement().sendKeys(Keys.ENTER);
+            browser.await("#account-reasons li", lines -> lines.startsWith("At the trusted prices: short by 1,000.00"));
+            tab("list");
             // The first pass hears of the doubt by leave and flag events, and the second from a new page's list.
             for (int pass = 0; pass < 2; pass++) {
                 browser.sees(
@@ -440,6 +452,20 @@ class ConsoleTest {
         browser.seesPart("#shortfalls-title", "At least ");
         browser.sees("#list-gaps", "Partial list: it lacks every account of shard 2.");
         browser.sees("#other-nodes a");
+        String lacks = "every account of shard 2 is left out";
+        browser.seesPart("#doubts tbody tr:first-child", lacks);
+        browser.type(SEARCH, "many-");
+        browser.seesPart("#found-count", lacks);
+        browser.await("#found button", names -> names.isNotEmpty());
+        tab("near");
+        browser.seesPart("#near-note", lacks);
+        tab("stress");
+        browser.submit("#stress [name=rows]", "300");
+        browser.seesPart("#stress .about", lacks);
+        browser.await("#stress tbody tr", rows -> rows.hasSize(300));
+        assertThat(cluster.get("a1", "/v1/doubts").status())
+                .as("a caller that has not asked for stale answers")
+                .isEqualTo(503);
 
         stop("c1", "b1");
         browser.sees("#health", "STALE: SITE CUT OFF");
@@ -495,6 +521,24 @@ class ConsoleTest {
         browser.sees("#health, #page-flags .stale, #other-nodes a", "Live", "SOME ACCOUNTS STALE");
         feed.tick("MUTE", "10");
         browser.sees(".flag.stale");
+    }
+
+    @Test
+    void focusFollowsAnAccountToItsNewRowAndLeavesOneThatHasGone() {
+        watch("");
+        Object focused = browser.driver.executeScript("""
+                const { element, fillTable } = await import("./dom.js");
+                const { accountCell } = await import("./account-cell.js");
+                const table = element("table", {}, element("thead", {}, element("tr", {}, element("th"))));
+                document.body.append(table);
+                const show = (...names) => {
+                    fillTable(table, names.map((account) => [accountCell({ account, reasons: [] })]));
+                    return document.activeElement.dataset.key ?? "none";
+                };
+                show("a", "b");
+                table.querySelector("a").focus();
+                return [show("b", "a"), show("b", "c")].join();""");
+        assertThat(focused).isEqualTo("a,none");
     }
 
     @Test

@@ -178,9 +178,9 @@ class DeskQuestionsTest {
                         .asInt())
                 .isEqualTo(2);
         assertThat(get("accounts/SAFE/activity?from=1h&limit=1").get("items"))
-                .as("from before the cluster began")
+                .as("the latest, from before the cluster began")
                 .map(item -> fields(item, "amount"))
-                .containsExactly("-50000");
+                .containsExactly("19000");
 
         cluster.get("a1", "/v1/accounts/SAFE?at=5m").isError(404, "no account");
         cluster.get("a1", "/v1/accounts/SAFE?at=2199-01-01T00:00:00Z").isError(400, "in the future");

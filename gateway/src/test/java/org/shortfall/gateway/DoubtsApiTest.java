@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -86,6 +88,63 @@ class DoubtsApiTest {
     }
 
     @Test
+    void theLargestDoubtComesFirstOnceForAllShardsWithWhoWouldBeShort() throws Exception {
+        post("instruments", rows(10, "{'instrument':'TINY%d','kind':'stock','price':'8','feed':'manual'}"));
+        post(
+                "instruments",
+                "{'instrument':'WHALE','kind':'stock','price':'100','feed':'manual'},"
+                        + "{'instrument':'ALONE','kind':'stock','price':'100','feed':'manual'},"
+                        + "{'instrument':'CHF','kind':'fx','price':'1.25','feed':'manual'},"
+                        + "{'instrument':'PUT','kind':'put','price':'2','underlying':'WHALE','strike':'50',"
+                        + "'expiry':'2099-12-18','feed':'manual'}");
+        // Each pod has 10,000 of the stock against a debit of 8,000 and a charge of 2,500, so it is 500 short.
+        post("accounts", rows(6, "{'account':'POD%d','cash':'-8000'}") + ",{'account':'BEAR','cash':'20000'}");
+        post("accounts", "{'account':'PUTS','cash':'0'},{'account':'SWISS','cash':'0'}");
+        post("cash", "{'source':'bank','sequence':1,'account':'SWISS','amount':'400','currency':'CHF'}");
+        post(
+                "positions",
+                rows(6, "{'account':'POD%d','instrument':'WHALE','quantity':100}") + ","
+                        + rows(10, "{'account':'BEAR','instrument':'TINY%d','quantity':1}")
+                        + ",{'account':'BEAR','instrument':'WHALE','quantity':-100}"
+                        + ",{'account':'PUTS','instrument':'PUT','quantity':1}");
+        assertThat(IntStream.range(0, 6).map(pod -> cluster.folder.config().shardOf("POD" + pod)))
+                .contains(1, 2);
+        post(
+                "marks",
+                rows(10, "{'instrument':'TINY%d','price':'13'}")
+                        + ",{'instrument':'WHALE','price':'1000'},{'instrument':'ALONE','price':'1000'}"
+                        + ",{'instrument':'CHF','price':'0.8'},{'instrument':'PUT','price':'200'}");
+
+        List<JsonNode> doubts = get("doubts?holders=2")
+                .get("doubts")
+                .valueStream()
+                .filter(doubt -> doubt.get("reason").asText().equals("suspect_mark"))
+                .toList();
+        assertThat(doubts)
+                .map(doubt -> doubt.get("instrument").asText() + " "
+                        + doubt.path("at_stake").asText())
+                .hasSize(14)
+                .startsWith("WHALE 630000.00", "PUT 15000.00", "CHF 180.00", "TINY0 5.00")
+                .endsWith("ALONE ");
+        JsonNode whale = doubts.getFirst();
+        assertThat(whale.get("trusted_price").asText()).isEqualTo("100");
+        assertThat(whale.get("holder_count").asInt()).isEqualTo(8);
+        assertThat(whale.get("short_if_trusted_count").asInt()).isEqualTo(6);
+        assertThat(whale.get("short_if_trusted").valueStream())
+                .map(each -> each.get("account").asText() + " "
+                        + each.get("shortfall").asText())
+                .containsExactly("POD0 500.00", "POD1 500.00");
+
+        // The answer's own ten reasons are all of small doubts.
+        JsonNode bear = get("accounts/BEAR/detail");
+        assertThat(bear.at("/stakes/0/instrument").asText()).isEqualTo("WHALE");
+        assertThat(bear.at("/stakes/0/at_stake").asText()).isEqualTo("90000.00");
+        assertThat(bear.at("/if_trusted/equity").asText()).isEqualTo("10080.00");
+        assertThat(get("accounts/SWISS/detail").at("/if_trusted/equity").asText())
+                .isEqualTo("500.00");
+    }
+
+    @Test
     void aSubscriberHearsOfAFlagThatChangesOnOneSideOfZero() throws Exception {
         post("accounts", "{'account':'WATCHED','cash':'100'}");
         BlockingQueue<StreamEvent> events = new LinkedBlockingQueue<>();
@@ -129,6 +188,10 @@ class DoubtsApiTest {
                 .filter(row -> row.path("account").asText().equals(account))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    private static String rows(int count, String row) {
+        return IntStream.range(0, count).mapToObj(row::formatted).collect(Collectors.joining(","));
     }
 
     private static JsonNode get(String path) throws Exception {

@@ -3,19 +3,21 @@ package org.shortfall.ledger;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.doubts.AccountDoubts;
 import org.shortfall.ledger.doubts.InstrumentDoubts;
 import org.shortfall.ledger.state.Names;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.ledger.state.Suspended;
+import org.shortfall.margin.Book;
 import org.shortfall.margin.HolderListener;
 import org.shortfall.model.Input;
 import org.shortfall.model.Reason;
@@ -28,11 +30,6 @@ import org.shortfall.protocol.service.Query;
  * lists them.
  */
 public final class OpenDoubts {
-    private static final Comparator<DoubtList.Item> WIDEST_FIRST = Comparator.comparingInt(DoubtList.Item::holderCount)
-            .reversed()
-            .thenComparingLong(DoubtList.Item::position)
-            .thenComparing(DoubtList.Item::reason);
-
     private final Query.Doubts query;
     private final Tag tag;
     private final Names accounts;
@@ -45,21 +42,32 @@ public final class OpenDoubts {
     /** How many of those in suspense or on accounts were not copied. */
     private final int leftOut;
 
-    private final List<Share> shares = new ArrayList<>();
+    private final Queue<Share> shares = new ConcurrentLinkedQueue<>();
+    private final BitSet suspect = new BitSet();
+
+    /** Null if no mark is suspect. */
+    private final @Nullable Stakes stakes;
 
     /** What one partition found. */
     private final class Share implements HolderListener {
         final Map<Integer, Holders> byInstrument = new HashMap<>();
         final Map<Integer, Holders> byFeed = new HashMap<>();
         private final Partition partition;
+        private final Book book;
+        private final BitSet copied = new BitSet();
 
-        Share(Partition partition) {
+        Share(Partition partition, Book book) {
             this.partition = partition;
+            this.book = book;
         }
 
         @Override
         public void usesMark(int account, int instrument) {
             add(byInstrument, instrument, account);
+            if (stakes != null && suspect.get(instrument) && !copied.get(account)) {
+                copied.set(account);
+                stakes.add(accounts.name(partition.accountId(account)), book, account);
+            }
         }
 
         @Override
@@ -107,6 +115,10 @@ public final class OpenDoubts {
         }
         onAccounts = own.stream().limit(query.limit()).toList();
         leftOut = waiting - suspended.size() + own.size() - onAccounts.size();
+        onInstruments.stream()
+                .filter(doubt -> doubt.reason().cause() == Reason.Cause.SUSPECT_MARK)
+                .forEach(doubt -> suspect.set(doubt.instrument()));
+        stakes = suspect.isEmpty() ? null : new Stakes(state.doubts.frozenMarket());
     }
 
     void findHolders(Partitions partitions, long lateFeeds, Consumer<OpenDoubts> done) {
@@ -114,21 +126,19 @@ public final class OpenDoubts {
             done.accept(this);
             return;
         }
-        partitions.all().forEach(partition -> shares.add(new Share(partition)));
-        AtomicInteger missing = new AtomicInteger(shares.size());
-        Runnable arrive = () -> {
-            if (missing.decrementAndGet() == 0) {
-                done.accept(this);
-            }
-        };
-        for (Share share : shares) {
-            share.partition.submit(
-                    tag, tag, false, book -> share.partition.value(book.findHolders(lateFeeds, share), arrive));
+        Runnable arrive = Partitions.afterAll(partitions.all().size(), () -> done.accept(this));
+        for (Partition partition : partitions.all()) {
+            partition.submit(tag, tag, false, book -> {
+                Share share = new Share(partition, book);
+                shares.add(share);
+                partition.value(book.findHolders(lateFeeds, share), arrive);
+            });
         }
     }
 
-    /** Adds {@code ofNode}, which flag every account. */
+    /** Adds {@code ofNode}, which flag every account. Call it once. */
     public DoubtList list(List<Reason> ofNode) {
+        Map<Integer, DoubtList.Stake> sizes = stakes == null ? Map.of() : stakes.take(query.holders());
         List<DoubtList.Item> items = new ArrayList<>();
         for (Suspended waiting : suspended) {
             items.add(
@@ -140,7 +150,9 @@ public final class OpenDoubts {
                 doubt -> items.add(onAccount(doubt.reason(), doubt.position(), accounts.name(doubt.account()))));
         for (InstrumentDoubts.Open doubt : onInstruments) {
             Stream<Map<Integer, Holders>> found = shares.stream().map(share -> share.byInstrument);
-            DoubtList.Item item = held(doubt.reason(), doubt.position(), doubt.instrument(), found);
+            DoubtList.Stake stake =
+                    doubt.reason().cause() == Reason.Cause.SUSPECT_MARK ? sizes.get(doubt.instrument()) : null;
+            DoubtList.Item item = held(doubt.reason(), doubt.position(), doubt.instrument(), found, stake);
             if (item.holderCount() > 0
                     || !InstrumentDoubts.isRoutine(doubt.reason().cause())) {
                 items.add(item);
@@ -153,12 +165,18 @@ public final class OpenDoubts {
                         Reason.of(Reason.Cause.LATE_FEED).withFeed(feeds.name(feed)),
                         0,
                         feed,
-                        shares.stream().map(share -> share.byFeed))));
+                        shares.stream().map(share -> share.byFeed),
+                        null)));
         if (query.account() == null) {
             ofNode.forEach(reason -> items.add(new DoubtList.Item(reason, 0, null, List.of(), accountCount)));
         }
         return new DoubtList(
-                tag, items.stream().sorted(WIDEST_FIRST).limit(query.limit()).toList(), items.size() + leftOut);
+                tag,
+                items.stream()
+                        .sorted(DoubtList.LARGEST_FIRST)
+                        .limit(query.limit())
+                        .toList(),
+                items.size() + leftOut);
     }
 
     private DoubtList.Item onAccount(Reason reason, long position, String account) {
@@ -167,7 +185,12 @@ public final class OpenDoubts {
                 reason, position, account, count == 0 || query.holders() == 0 ? List.of() : List.of(account), count);
     }
 
-    private DoubtList.Item held(Reason reason, long position, int key, Stream<Map<Integer, Holders>> found) {
+    private DoubtList.Item held(
+            Reason reason,
+            long position,
+            int key,
+            Stream<Map<Integer, Holders>> found,
+            DoubtList.@Nullable Stake stake) {
         List<Holders> parts =
                 found.flatMap(index -> Stream.ofNullable(index.get(key))).toList();
         List<String> names = parts.stream()
@@ -177,6 +200,6 @@ public final class OpenDoubts {
                 .limit(query.holders())
                 .toList();
         int count = parts.stream().mapToInt(part -> part.count).sum();
-        return new DoubtList.Item(reason, position, null, names, count);
+        return new DoubtList.Item(reason, position, null, names, count, stake);
     }
 }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What was booked to an account after one tag and up to another, in the journal's order.
  *
- * @param items the first of {@code total}
+ * @param items the latest of {@code total}
  * @param cashBefore by currency. Corporate actions that are not among the items change it too
  */
 public record Activity(
@@ -49,7 +49,9 @@ public record Activity(
                 from,
                 next.to,
                 total + next.total,
-                Stream.concat(items.stream(), next.items.stream()).limit(limit).toList(),
+                Stream.concat(items.stream(), next.items.stream())
+                        .skip(Math.max(0, items.size() + next.items.size() - limit))
+                        .toList(),
                 cashBefore,
                 next.cashAfter);
     }

@@ -63,7 +63,7 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
         UNSETTLED_EXPIRY(Flag.INCOMPLETE, false, "the instrument is past its expiry date and not settled"),
         LATE_DIVIDEND(
                 Flag.INCOMPLETE, false, "a dividend came too late to tell who held the instrument at its ex time"),
-        SHARD_SILENT(Flag.STALE, false, "the subscriber hears no heartbeat from a shard"),
+        SHARD_SILENT(Flag.STALE, false, "a shard is silent"),
         CHANGED_TERMS(Flag.INCOMPLETE, true, "the account traded it under another kind, multiplier or currency"),
         NO_MODEL_PRICE(
                 Flag.INCOMPLETE,

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.AccountCopy;
 import org.shortfall.ledger.TaggedValuation;
+import org.shortfall.ledger.TrustedMarket;
 import org.shortfall.ledger.state.FrozenMarket;
 import org.shortfall.ledger.state.ListedInstrument;
 import org.shortfall.ledger.state.NameTables;
@@ -24,6 +25,8 @@ import org.shortfall.margin.Reference;
 import org.shortfall.margin.Terms;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Decimals;
+import org.shortfall.model.Margin;
+import org.shortfall.model.Reason;
 import org.shortfall.model.Times;
 import org.shortfall.protocol.service.AccountDetail;
 import org.shortfall.protocol.service.NameSearch;
@@ -69,6 +72,10 @@ final class AccountDetails {
         List<AccountDetail.Position> positionsShown = page(positions, query);
         List<AccountDetail.Charge> chargesShown =
                 page(charges, query).stream().map(Supplier::get).toList();
+        TrustedMarket trusted = new TrustedMarket(copy.market());
+        List<AccountDetail.Stake> stakes = stakes(trusted);
+        Margin ifTrusted =
+                stakes.isEmpty() ? null : Reference.value(holdings, trusted).margin();
         return new AccountDetail(
                 aging.apply(TaggedValuation.of(query.account(), breakdown.valuation(), copy.tag())),
                 holdings.method(),
@@ -79,7 +86,22 @@ final class AccountDetails {
                 positionsShown,
                 charges.size(),
                 chargesShown,
-                oldestManualPrice());
+                oldestManualPrice(),
+                stakes.stream().limit(Math.max(0, query.limit())).toList(),
+                ifTrusted);
+    }
+
+    private List<AccountDetail.Stake> stakes(TrustedMarket trusted) {
+        List<AccountDetail.Stake> stakes = new ArrayList<>();
+        trusted.stakesOf(holdings)
+                .forEach((instrument, amount) -> copy.market().doubts(instrument).stream()
+                        .filter(reason -> reason.cause() == Reason.Cause.SUSPECT_MARK)
+                        .forEach(reason -> stakes.add(new AccountDetail.Stake(
+                                reason.instrument(), reason.message(), trusted.price(instrument), amount))));
+        stakes.sort(Comparator.comparing(AccountDetail.Stake::atStake)
+                .reversed()
+                .thenComparing(AccountDetail.Stake::instrument));
+        return stakes;
     }
 
     private AccountDetail.@Nullable ManualPrice oldestManualPrice() {

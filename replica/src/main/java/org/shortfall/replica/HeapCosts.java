@@ -49,7 +49,8 @@ final class HeapCosts {
                 ofRows(list.items().size())
                         + BYTES_PER_NAME
                                 * list.items().stream()
-                                        .mapToLong(item -> item.holders().size())
+                                        .mapToLong(item -> (item.stake() == null ? 1L : 3L)
+                                                * item.holders().size())
                                         .sum();
             case Inventory all ->
                 BYTES_PER_NAME

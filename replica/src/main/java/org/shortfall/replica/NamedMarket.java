@@ -1,9 +1,11 @@
 package org.shortfall.replica;
 
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import org.shortfall.ledger.state.FrozenMarket;
 import org.shortfall.ledger.state.NameTables;
+import org.shortfall.ledger.state.Names;
 import org.shortfall.margin.Market;
 import org.shortfall.margin.ShockedMarket;
 import org.shortfall.margin.Terms;
@@ -20,7 +22,7 @@ record NamedMarket(FrozenMarket market, NameTables names) {
     }
 
     int currency(String code) {
-        if (code.equals(Instrument.BASE_CURRENCY)) {
+        if (code.equalsIgnoreCase(Instrument.BASE_CURRENCY)) {
             return Terms.USD;
         } else if (terms(listed(code)).kind() != Kind.FX) {
             throw new InvalidInputException(code + " is not a currency");
@@ -36,8 +38,14 @@ record NamedMarket(FrozenMarket market, NameTables names) {
         return price;
     }
 
+    /** Symbols are nearly always in capitals, and are seldom typed so. A name that is known as it was typed wins. */
+    static int idOf(String typed, NameTables names) {
+        int id = names.instruments().id(typed);
+        return id == Names.UNKNOWN ? names.instruments().id(typed.toUpperCase(Locale.ROOT)) : id;
+    }
+
     int listed(String name) {
-        int id = names.instruments().id(name);
+        int id = idOf(name, names);
         if (!market.isListed(id)) {
             throw new InvalidInputException("there is no instrument " + name);
         } else if (!canValue(id)) {
@@ -47,12 +55,7 @@ record NamedMarket(FrozenMarket market, NameTables names) {
     }
 
     boolean canValue(int instrument) {
-        if (!market.isListed(instrument)) {
-            return false;
-        }
-        Terms terms = terms(instrument);
-        return (!terms.kind().isOption() || market.isListed(terms.underlying()))
-                && (terms.currency() == Terms.USD || market.isListed(terms.currency()));
+        return market.canValue(instrument);
     }
 
     Terms terms(int instrument) {

@@ -136,7 +136,7 @@ final class Queries {
                 call.afterLateTicks(() -> ledger.copyEveryone(call.then(copies -> stress(shock, copies, call))));
             case Query.HoldersOf holders ->
                 call.afterLateTicks(() -> {
-                    int instrument = ledger.names().instruments().id(holders.instrument());
+                    int instrument = NamedMarket.idOf(holders.instrument(), ledger.names());
                     ledger.copyHolders(instrument, call.then(copies -> holders(holders, instrument, copies, call)));
                 });
             case Query.Actions _ -> ledger.actions(call.then(list -> list));
@@ -308,6 +308,7 @@ final class Queries {
         return switch (query) {
             case Query.Detail detail -> detail.account();
             case Query.WhatIf whatIf -> whatIf.account();
+            case Query.Doubts doubts when doubts.account() != null -> doubts.account();
             default -> query.getClass().getName();
         };
     }

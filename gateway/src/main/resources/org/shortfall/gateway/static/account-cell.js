@@ -10,6 +10,7 @@ export function accountCell(answer) {
     if (!cell.firstChild) cell.append(element("a"), " ", element("span", { className: "flags" }));
     const [link, flags] = cell.children;
     setText(link, answer.account);
+    link.dataset.key = answer.account;
     link.href = `#${new URLSearchParams({ account: answer.account })}`;
     showFlags(flags, { ...answer, stale });
     cell.parentElement.classList.toggle("is-stale", stale);

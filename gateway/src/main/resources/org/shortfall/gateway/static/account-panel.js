@@ -10,6 +10,7 @@ import { every, Poll } from "./poll.js";
 import { Question } from "./question.js";
 import { Tabs } from "./tabs.js";
 import { duration } from "./time.js";
+import { isShort } from "./watchlist.js";
 import { askWhatIf } from "./what-if.js";
 
 const REREAD_MS = 1000;
@@ -47,7 +48,7 @@ export class AccountPanel {
     setText(byId("account-problem"), answer ? "" : (problem ?? ""));
     setText(byId("account-tag"), answer ? describeTag(answer) : "");
     showFlags(byId("account-flags"), answer ?? {});
-    const reasons = (answer?.reasons ?? []).map(({ message }) => message);
+    const reasons = answer ? describeReasons(answer, this.#breakdown.detail) : [];
     fill(byId("account-reasons"), reasons, () => element("li"), setText);
     byId("account-body").hidden = !answer && Boolean(problem);
     drawFigures(answer);
@@ -68,6 +69,20 @@ export class AccountPanel {
     this.#watchlist.update(answer, answer.askedAt);
     return answer;
   }
+}
+
+/** Only the breakdown knows the suspect marks' sizes, and an answer's few reasons may leave the largest out. */
+function describeReasons({ reasons, incomplete }, detail) {
+  const stakes = (incomplete && detail?.stakes) || [];
+  if (stakes.length === 0) return reasons.map(({ message }) => message);
+  const { excess, shortfall } = detail.if_trusted;
+  const isSized = ({ reason, instrument }) =>
+    reason === "suspect_mark" && stakes.some((stake) => stake.instrument === instrument);
+  return [
+    `At the trusted prices: ${isShort(detail.if_trusted) ? `short by ${money(shortfall)}` : `excess ${money(excess)}`}`,
+    ...stakes.map(({ message, at_stake: atStake }) => `${money(atStake)} at stake. ${message}`),
+    ...reasons.filter((reason) => !isSized(reason)).map(({ message }) => message),
+  ];
 }
 
 function describeTag({ time, shard, position, price_age_ms: ageMs }) {

@@ -1,6 +1,7 @@
 // Calls to the node that served this page.
 
 import { timed } from "./flags.js";
+import { zonedTime } from "./moment.js";
 import { now } from "./time.js";
 
 const CALL_TIMEOUT_MS = 10_000;
@@ -48,7 +49,7 @@ export class Api {
     return JSON.parse(await response.text(), keepLongIntegers);
   }
 
-  /** Throws an Error in the node's own words, with the HTTP status if there was one. */
+  /** Throws an Error with the node's reason, with the HTTP status if there was one. */
   async open(url, options) {
     const response = await fetch(url, { ...options, headers: { ...this.#headers, ...options.headers } }).catch(() => {
       throw new Error("the node does not answer");
@@ -56,12 +57,23 @@ export class Api {
     if (response.ok) return response;
     const { error } = await response.json();
     if (response.status === 401 || response.status === 403) this.#onRefused(error);
-    throw Object.assign(new Error(error), { status: response.status });
+    throw Object.assign(new Error(inDeskWords(error)), { status: response.status });
   }
 }
 
 export function accountPath(account) {
   return `v1/accounts/${encodeURIComponent(account)}`;
+}
+
+/** The node words its errors for programs and operators. */
+function inDeskWords(error) {
+  return error
+    .replace(/^(shard \d+) did not answer.*/s, "No node of $1 answers, so its accounts can't be read")
+    .replace(/^row \d+: /, "")
+    .replace(/^from is after to$|^position \d+ is after position \d+$/, "The start is after the end")
+    .replace(/^there is no account (.*) at position \d+$/s, "The account $1 did not exist yet at that time")
+    .replace(/already working on .*/, "busy with other questions. Ask again in a moment")
+    .replace(/\d{4}-\d\d-\d\dT[\d:.]+Z/g, zonedTime);
 }
 
 function keepLongIntegers(_name, value, context) {

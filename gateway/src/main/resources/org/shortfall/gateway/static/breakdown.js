@@ -36,6 +36,10 @@ export class Breakdown {
     this.#turnTo(0);
   }
 
+  get detail() {
+    return this.#poll?.value;
+  }
+
   firstPage() {
     if (this.#offset > 0) this.#turnTo(0);
   }

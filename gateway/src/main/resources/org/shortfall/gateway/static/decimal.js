@@ -2,6 +2,7 @@
 
 const DECIMAL = /^([+-]?)(\d*)(?:\.(\d*))?$/;
 const TYPED = /^[+-]?((\d+|[1-9]\d{0,2}(,\d{3})+)(\.\d*)?|\.\d+)$/;
+const MOST_ROWS = 50_000;
 
 /** Rounded half away from zero. */
 export function toCents(decimal) {
@@ -43,6 +44,13 @@ export function fromTyped(what, typed, unit = "") {
   return text.replace(/[+,]|\.$/g, "").replace(/^(-?)\./, (_, sign) => `${sign}0.`);
 }
 
+export function parseRows(typed) {
+  const rows = Number(fromTyped("The number of rows", typed));
+  if (!Number.isInteger(rows) || rows < 1 || rows > MOST_ROWS)
+    throw new Error(`Ask for 1 to ${grouped(MOST_ROWS)} rows`);
+  return rows;
+}
+
 export function sum(decimals) {
   const parts = decimals.map((decimal) => DECIMAL.exec(decimal));
   const scale = Math.max(0, ...parts.map(([, , , fraction = ""]) => fraction.length));
@@ -61,7 +69,12 @@ export function negated(decimal) {
   return decimal.startsWith("-") ? decimal.slice(1) : `-${decimal}`;
 }
 
-export function percentAsShare(decimal) {
+/** Gives a share. The node would refuse one out of range too, but as a share and by its name in the API. */
+export function parsePercent(what, typed, least) {
+  const decimal = fromTyped(what, typed, "%");
+  if (Number(decimal) < least || Number(decimal) > 1000 || /\.\d{5}/.test(decimal)) {
+    throw new Error(`${what} must be from ${grouped(least)}% to 1,000%, with at most four decimals`);
+  }
   const [, sign, whole, fraction = ""] = DECIMAL.exec(decimal);
   const digits = whole.padStart(3, "0");
   return `${sign}${digits.slice(0, -2)}.${digits.slice(-2)}${fraction}`;

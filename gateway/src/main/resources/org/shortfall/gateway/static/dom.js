@@ -47,7 +47,13 @@ export function fillTable(table, rows) {
     node.title = title;
   };
   const fillRow = (node, cells) => fill(node, cells, () => element("td"), fillCell);
+  const key = table.contains(document.activeElement) && document.activeElement.dataset.key;
   fill(table.tBodies[0] ?? table.createTBody(), rows, () => element("tr"), fillRow);
+  if (key && key !== document.activeElement.dataset.key) {
+    // The focus follows its subject to another row. If that has gone, Enter must not open whatever took its place.
+    table.tabIndex = -1;
+    (table.querySelector(`[data-key="${CSS.escape(key)}"]`) ?? table).focus({ preventScroll: true });
+  }
 }
 
 /** A table cell that calls for attention, by its shape as well as its colour. */

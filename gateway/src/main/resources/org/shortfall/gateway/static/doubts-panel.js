@@ -1,61 +1,60 @@
-// The open doubts, and the accounts that each one flags.
+// The open doubts, the largest first. Each row opens its doubt in the tab beside the list.
 
-import { grouped } from "./decimal.js";
-import { byId, fillTable } from "./dom.js";
+import { grouped, money } from "./decimal.js";
+import { byId, element, fillTable, setText } from "./dom.js";
+import { askDoubt, keyOf, readDoubts } from "./doubt-question.js";
 import { showFlags } from "./flags.js";
-import { Poll } from "./poll.js";
+import { afterSweep, Poll } from "./poll.js";
+import { Question } from "./question.js";
 
-const REREAD_MS = 2000;
-/** Finding the holders costs the node more as more accounts are flagged, so a slow call earns a long rest. */
-const REST_PER_CALL = 20;
-const MOST_DOUBTS = 50;
-const MOST_HOLDERS = 5;
+const MOST_HOLDERS = 3;
 
 export class DoubtsPanel {
-  #doubts;
+  #poll;
 
-  constructor(api, selection) {
-    const read = () => api.read("v1/doubts", { limit: MOST_DOUBTS, holders: MOST_HOLDERS });
-    this.#doubts = new Poll((tookMs) => Math.min(5 * REREAD_MS, Math.max(REREAD_MS, REST_PER_CALL * tookMs)), read);
-    byId("doubts").addEventListener("mousedown", ({ target }) => {
-      const holder = this.#items[target.closest("tbody tr")?.sectionRowIndex]?.holders[0];
-      if (holder !== undefined) selection.open(holder);
+  constructor(api) {
+    this.#poll = new Poll(afterSweep, () => readDoubts(api, MOST_HOLDERS));
+    new Question(byId("doubt"), api, askDoubt);
+    byId("doubts").addEventListener("click", ({ target }) => {
+      const button = target.closest("tbody tr")?.querySelector("button");
+      if (!button) return;
+      byId("doubt").elements.key.value = button.dataset.key;
+      byId("firm-tabs").elements.tab.value = "doubt";
+      byId("firm-tabs").dispatchEvent(new Event("input"));
+      byId("doubt").querySelector("button").focus();
     });
+    byId("firm-tabs").addEventListener("input", () => byId("doubt").hidden || byId("doubt").requestSubmit());
   }
 
   /** Such as "3 doubts" or "50+ doubts", and empty if there are none. The top bar and the panel both show it. */
   get count() {
-    const { length } = this.#items;
-    const more = this.#doubts.value?.total > this.#doubts.value?.doubts.length ? "+" : "";
-    return length === 0 ? "" : `${length}${more} ${length === 1 && !more ? "doubt" : "doubts"}`;
-  }
-
-  /** Every shard reports a doubt about an instrument or a feed, and it is still one doubt. */
-  get #items() {
-    const key = ({ account, shard, position, message }) =>
-      account === undefined ? message : `${shard} ${position} ${message}`;
-    return [...Map.groupBy(this.#doubts.value?.doubts ?? [], key).values()].map((copies) => ({
-      message: copies[0].message,
-      places: copies.map(({ shard, position }) => `Shard ${shard}${position ? `, position ${position}` : ""}`),
-      holders: copies.flatMap(({ holders }) => holders).slice(0, MOST_HOLDERS),
-      count: copies.reduce((sum, copy) => sum + copy.holder_count, 0),
-    }));
+    const { doubts = [], total } = this.#poll.value ?? {};
+    const more = total > doubts.length ? "+" : "";
+    return doubts.length === 0 ? "" : `${doubts.length}${more} ${total === 1 ? "doubt" : "doubts"}`;
   }
 
   /** The reply has no age of its own, and a site that is cut off still gives one, so it is as fresh as the page. */
   draw(connected) {
-    const stale = !connected || Boolean(this.#doubts.error);
-    const items = this.#items;
+    const stale = !connected || Boolean(this.#poll.error);
+    const doubts = this.#poll.value?.doubts ?? [];
     showFlags(byId("doubts-flags"), { stale, incomplete: this.count });
-    fillTable(byId("doubts"), items.map(doubtRow));
-    byId("doubts").hidden = items.length === 0;
+    fillTable(byId("doubts"), doubts.map(doubtRow));
+    byId("doubts").hidden = doubts.length === 0;
     byId("doubts").classList.toggle("is-stale", stale);
-    byId("doubts-empty").hidden = stale || items.length > 0 || !this.#doubts.value;
+    byId("doubts-empty").hidden = stale || doubts.length > 0 || !this.#poll.value;
   }
 }
 
-function doubtRow({ places, message, holders, count }) {
-  const names = holders.join(", ");
-  const accounts = count > 1 ? `${grouped(count)}${names && `: ${names}`}` : names;
-  return [accounts || "none", { text: message, title: [...places, message].join("\n") }];
+function doubtRow(doubt) {
+  const { holders, holder_count: count, at_stake: atStake } = doubt;
+  const why = (cell) => {
+    if (!cell.firstChild) cell.append(element("button", { type: "button", className: "link" }));
+    setText(cell.firstChild, doubt.message);
+    cell.firstChild.dataset.key = keyOf(doubt);
+  };
+  return [
+    { text: count > 1 ? grouped(count) : (holders[0] ?? ""), title: holders.join("\n") },
+    why,
+    { text: atStake ? money(atStake) : "", look: "strong" },
+  ];
 }

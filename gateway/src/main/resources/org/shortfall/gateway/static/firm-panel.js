@@ -16,7 +16,7 @@ export class FirmPanel {
     this.#near = new NearShortfall(api, watchlist);
   }
 
-  draw(connected) {
-    this.#near.draw(connected);
+  draw(health) {
+    this.#near.draw(health);
   }
 }

@@ -31,6 +31,12 @@ export function asShown(answer, connected) {
   return outdated ? { ...answer, stale: true, price_age_ms: answer.price_age_ms + shownMs } : answer;
 }
 
+/** A sentence, with a space before it, for each shard that a list lacks. */
+export function gaps({ reasons }) {
+  const missing = reasons.filter(({ reason }) => reason === "shard_silent");
+  return missing.map(({ message }) => ` Partial: ${message}.`).join("");
+}
+
 /** Shows a badge for each flag that is set. A flag that is a string gives its badge's words. */
 export function showFlags(parent, flags) {
   const kinds = Object.keys(MEANINGS).filter((kind) => flags[kind]);

@@ -29,13 +29,14 @@ const list = new ListPanel(api, watchlist, selection, draw);
 const firm = new FirmPanel(api, watchlist, draw);
 const account = new AccountPanel(api, watchlist, selection, draw);
 const cluster = new ClusterPanel(api);
-const doubts = new DoubtsPanel(api, selection);
+const doubts = new DoubtsPanel(api);
 
 function draw() {
   const health = diagnose(stream, cluster);
   drawTopBar(health, cluster, watchlist, doubts.count);
   list.draw(health);
-  for (const panel of [firm, account, cluster, doubts]) panel.draw(health.state !== "lost");
+  firm.draw(health);
+  for (const panel of [account, cluster, doubts]) panel.draw(health.state !== "lost");
 }
 
 resumeWork(handedOverWork());

@@ -2,15 +2,16 @@
 
 import { fromTyped, grouped } from "./decimal.js";
 
-const AGO = /^(\d+) ?([smhd])(?: ago)?$/;
+const AGO = /^(\d+) ?(?=(.))(?:s|secs?|seconds?|m|mins?|minutes?|h|hrs?|hours?|d|days?)(?: ago)?$/i;
 const ZONED = /^\d{4}-\d\d-\d\dT.*(Z|[+-]\d\d:\d\d)$/i;
 const LOCAL = /^(?:(yesterday|\d{4}-\d\d-\d\d)[ T]+)?(\d\d?):(\d\d)(?::(\d\d)(\.\d{1,3})?)?(?: +(yesterday))?$/i;
 
 /** Gives what the node takes: a position, an age such as 5m, or an RFC 3339 time. */
 export function parseMoment(typed) {
   const text = typed.trim();
+  if (text.toLowerCase() === "now") return "now";
   if (/^[\d,]+$/.test(text)) return fromTyped("The position", text);
-  if (AGO.test(text)) return text.replace(AGO, "$1$2");
+  if (AGO.test(text)) return text.replace(AGO, "$1$2").toLowerCase();
   if (ZONED.test(text)) return text;
   const time = localTime(LOCAL.exec(text));
   if (!time) throw new Error(`'${typed}' is not a time such as 5m, 14:32, yesterday 14:32 or 2027-03-19 14:32`);
@@ -19,7 +20,7 @@ export function parseMoment(typed) {
 
 /** The end is now unless one is typed. */
 export function parseSpan({ from, to }) {
-  return { from: parseMoment(from), ...(to.trim() && to.trim() !== "now" && { to: parseMoment(to) }) };
+  return { from: parseMoment(from), to: parseMoment(to.trim() || "now") };
 }
 
 /** Such as 14:32:05, with its date unless that is today. */

@@ -1,15 +1,14 @@
 // The accounts that are not in shortfall, but whose excess is a small share of their requirement.
 
 import { accountCell } from "./account-cell.js";
-import { fromTyped, grouped, money, percentAsShare, percentOf } from "./decimal.js";
+import { grouped, money, parsePercent, parseRows, percentOf } from "./decimal.js";
 import { byId, fillTable, setText } from "./dom.js";
-import { isOutdated, showFlags } from "./flags.js";
+import { gaps, isOutdated, showFlags } from "./flags.js";
 import { zonedTime } from "./moment.js";
 import { afterCostlyCall, afterSweep, Poll } from "./poll.js";
 import { now, secondsSince } from "./time.js";
 import { isShort } from "./watchlist.js";
 
-const MOST_SHOWN = 200;
 /** How far the node's count of accounts in shortfall may be from the stream's, as they are of different moments. */
 const SLACK = 200;
 
@@ -18,6 +17,7 @@ export class NearShortfall {
   #watchlist;
   #poll;
   #drawn;
+  #downShards = [];
 
   constructor(api, watchlist) {
     this.#api = api;
@@ -35,13 +35,14 @@ export class NearShortfall {
     });
   }
 
-  draw(connected) {
+  draw({ state, downShards }) {
+    this.#downShards = downShards;
     const { value: near, error } = this.#poll;
-    const failed = !connected || Boolean(error);
+    const failed = state === "lost" || Boolean(error);
     const old = near && isOutdated(near.askedAt) && `Stale: read ${secondsSince(near.askedAt)} ago`;
-    setText(byId("near-count"), near && !failed ? grouped(near.count) : "?");
+    setText(byId("near-count"), near && !failed ? grouped(near.count) + (gaps(near) && "+") : "?");
     setText(byId("near-error"), error?.message ?? "");
-    setText(byId("near-note"), near ? describe(near) : "");
+    setText(byId("near-note"), near ? describe(near) + gaps(near) : "");
     showFlags(byId("near-flags"), { stale: near && (old || failed || near.stale), reasons: near?.reasons });
     byId("near-accounts").classList.toggle("is-stale", failed);
     if (near !== this.#drawn) fillTable(byId("near-accounts"), near?.accounts.map(row) ?? []);
@@ -50,16 +51,18 @@ export class NearShortfall {
 
   /** The node lists them after the accounts in shortfall, so the page that is asked for starts just before those end. */
   async #read() {
-    const within = percentAsShare(fromTyped("The share", byId("near").elements.within.value, "%"));
-    const offset = Math.max(0, this.#watchlist.shortCount - SLACK);
+    const fields = byId("near").elements;
+    const within = parsePercent("The share", fields.within.value, 0);
+    const rows = parseRows(fields.rows.value);
+    const offset = Math.max(0, this.#watchlist.shortCountWithout(this.#downShards) - SLACK);
     const askedAt = now();
-    const page = await this.#api.read("v1/shortfalls", { within, offset, limit: 2 * SLACK + MOST_SHOWN });
+    const page = await this.#api.read("v1/shortfalls", { within, offset, limit: 2 * SLACK + rows });
     const near = page.accounts.filter((answer) => !isShort(answer));
     const short = page.accounts.length - near.length;
     if ((short === 0 && offset > 0) || (near.length === 0 && page.next_offset)) {
       throw new Error("Many accounts are crossing. Reading again.");
     }
-    return { ...page, accounts: near.slice(0, MOST_SHOWN), count: page.total - offset - short, askedAt };
+    return { ...page, accounts: near.slice(0, rows), count: page.total - offset - short, askedAt };
   }
 }
 

@@ -253,6 +253,7 @@ paths:
                 required: [names, total, token]
                 properties:
                   names: {type: array, items: {$ref: "#/components/schemas/Name"}}
+                  reasons: {type: array, items: {$ref: "#/components/schemas/Reason"}, description: "With stale=ok, one for each shard that was left out"}
                   total: {type: integer, format: int64}
                   token: {type: string}
         default: {$ref: "#/components/responses/Error"}
@@ -683,7 +684,7 @@ paths:
   /v1/doubts:
     get:
       operationId: listDoubts
-      summary: "Open doubts and the accounts that they flag, with this site's own (role read)"
+      summary: "Open doubts, the largest first, and the accounts that they flag, with this site's own (role read)"
       parameters:
         - {name: limit, in: query, description: "For each shard", schema: {type: integer, minimum: 0, maximum: 100000, default: 100}}
         - {name: holders, in: query, description: "How many accounts to name for each doubt", schema: {type: integer, minimum: 0, maximum: 100000, default: 100}}
@@ -1364,11 +1365,23 @@ components:
             allOf: [{$ref: "#/components/schemas/Reason"}]
             required: [shard, holders, holder_count]
             properties:
-              shard: {type: integer, format: int64}
+              shard: {type: integer, format: int64, description: "For a doubt on an instrument or a feed, which is listed once, the first shard that has it"}
               position: {type: integer, format: int64, description: "Where it was raised, as a dismissal names it. Absent for a site's own doubt."}
               account: {type: string, description: For a doubt on an account. Empty for a report that named none.}
               holders: {type: array, items: {$ref: "#/components/schemas/Name"}}
               holder_count: {type: integer, format: int64}
+              at_stake: {$ref: "#/components/schemas/Decimal", description: "For a suspect mark: how far its holders' equity would move at the trusted price, in USD"}
+              trusted_price: {$ref: "#/components/schemas/Decimal"}
+              short_if_trusted:
+                type: array
+                description: The holders that would be short with every suspect mark at its trusted price, worst first
+                items:
+                  type: object
+                  required: [account, shortfall]
+                  properties:
+                    account: {$ref: "#/components/schemas/Name"}
+                    shortfall: {$ref: "#/components/schemas/Decimal"}
+              short_if_trusted_count: {type: integer, format: int64}
         total: {type: integer, format: int64}
         tags: {type: array, items: {$ref: "#/components/schemas/Tag"}}
         token: {type: string}
@@ -1420,6 +1433,18 @@ components:
         position_count: {type: integer, format: int64}
         positions: {type: array, items: {$ref: "#/components/schemas/Holding"}}
         charges: {type: array, items: {$ref: "#/components/schemas/Charge"}}
+        stakes:
+          type: array
+          description: The suspect marks that it uses, the largest first
+          items:
+            type: object
+            required: [instrument, message, trusted_price, at_stake]
+            properties:
+              instrument: {$ref: "#/components/schemas/Name"}
+              message: {type: string}
+              trusted_price: {$ref: "#/components/schemas/Decimal"}
+              at_stake: {$ref: "#/components/schemas/Decimal"}
+        if_trusted: {description: Its figures with those marks at their trusted prices, oneOf: [{$ref: "#/components/schemas/Margin"}, {type: "null"}]}
         oldest_manual_price:
           type: [object, "null"]
           description: Of the prices set by hand that the answer uses, if there are any. One that is still the opening price has no time.

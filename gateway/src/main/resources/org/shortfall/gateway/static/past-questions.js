@@ -45,7 +45,10 @@ export async function askActivity(api, account, fields) {
   const { items, total, cash_before: before, cash_after: after } = activity;
   const currencies = Object.keys({ ...before, ...after });
   const balance = (currency) => [currency, money(before[currency] ?? "0"), money(after[currency] ?? "0")];
-  const cut = items.length < total ? `Only ${items.length} of ${grouped(total)} are shown: choose a shorter time.` : "";
+  const cut =
+    items.length < total
+      ? `The latest ${items.length} of ${grouped(total)}. For earlier ones, give an earlier To.`
+      : "";
   return {
     summary: total === 0 ? "No fill or cash in this time." : cut,
     tables: [

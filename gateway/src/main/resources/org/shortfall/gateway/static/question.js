@@ -8,7 +8,7 @@ export class Question {
   #result = element("div", { className: "result", ariaLive: "polite" });
   #asking = new AbortController();
 
-  /** `ask` takes the API and the form's fields, and resolves with {summary, tables, flags, note}. */
+  /** `ask` takes the API and the form's fields, and resolves with {summary, paragraphs, tables, flags, note}. */
   constructor(form, api, ask) {
     this.#form = form;
     form.append(this.#result);
@@ -33,7 +33,7 @@ export class Question {
     this.#show({});
   }
 
-  #show({ summary = "", tables = [], flags = {}, note = "", error = "" }) {
+  #show({ summary = "", paragraphs = [], tables = [], flags = {}, note = "", error = "" }) {
     const badges = element("span", { className: "flags" });
     showFlags(badges, flags);
     const about = [
@@ -46,6 +46,7 @@ export class Question {
     this.#result.replaceChildren(
       element("p", { className: "error", textContent: error }),
       element("p", { className: "about" }, ...about.flatMap((part) => [part, " "])),
+      ...paragraphs.map((text) => element("p", { className: "about prose" }, text)),
       ...tables.filter(({ rows }) => rows.length > 0).map((table) => createTable(table, stale)),
     );
   }

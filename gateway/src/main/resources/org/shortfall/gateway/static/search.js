@@ -2,6 +2,7 @@
 
 import { grouped } from "./decimal.js";
 import { byId, element, fill, setText } from "./dom.js";
+import { gaps } from "./flags.js";
 
 const MOST_OFFERED = 8;
 const PAUSE_IN_TYPING_MS = 150;
@@ -70,8 +71,9 @@ function drawFound(found) {
   if (found) setText(byId("found-count"), describe(found));
 }
 
-function describe({ names, total, problem }) {
+function describe({ names, total, problem, reasons }) {
   if (!names) return `Could not search all accounts: ${problem}.`;
+  if (reasons.length > 0) return `${gaps({ reasons })} ${total === 0 ? "No other account matches." : "Of the others:"}`;
   if (total === 0) return "No account's name has this in it.";
   return total > names.length ? `Of all accounts, ${names.length} of ${grouped(total)}:` : "Of all accounts:";
 }

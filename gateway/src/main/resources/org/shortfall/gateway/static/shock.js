@@ -1,6 +1,6 @@
 // Reads a move of the market and particular prices, as they are typed.
 
-import { fromTyped, percentAsShare } from "./decimal.js";
+import { fromTyped, parsePercent } from "./decimal.js";
 
 /** The instrument's name may hold spaces and digits, so the line is read from its end. */
 const PRICE = /^(.+?)(?:\s*[=@]\s*|\s+)([^\s=@]+)$/;
@@ -13,7 +13,7 @@ export function linesOf(text) {
 }
 
 export function parseMove(percent) {
-  return percentAsShare(fromTyped("The move", percent.trim() || "0", "%"));
+  return parsePercent("The move", percent.trim() || "0", -100);
 }
 
 export function parsePrices(text) {

@@ -32,6 +32,10 @@ export class Watchlist {
     return this.#short.size;
   }
 
+  shortCountWithout(shards) {
+    return [...this.#short].filter((account) => !shards.includes(this.#entries.get(account).answer.shard)).length;
+  }
+
   /** The accounts that are not in shortfall by their figures, which are in doubt. */
   get doubtfulCount() {
     return this.#entries.size - this.#short.size;

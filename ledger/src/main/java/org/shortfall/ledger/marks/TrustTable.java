@@ -1,5 +1,8 @@
 package org.shortfall.ledger.marks;
 
+import java.util.BitSet;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.LongRows;
@@ -20,6 +23,12 @@ public final class TrustTable implements Section {
     private static final long SUSPECT = -1;
 
     private final LongRows rows = new LongRows(WIDTH);
+    private final BitSet suspect = new BitSet();
+
+    /** A copy of each suspect mark's reference, by instrument. */
+    public Map<Integer, Long> referencesOfSuspects() {
+        return suspect.stream().boxed().collect(Collectors.toMap(id -> id, id -> rows.get(id, REFERENCE)));
+    }
 
     /** Whether a mark in this period is trusted and changes nothing here. */
     public boolean isOrdinary(int id, long mark, long period) {
@@ -40,6 +49,7 @@ public final class TrustTable implements Section {
     }
 
     public void set(int id, @Nullable TrustedMark trust) {
+        suspect.set(id, trust instanceof TrustedMark.Suspect);
         switch (trust) {
             case null -> rows.clear(id);
             case TrustedMark.Trusted it -> write(id, it.period(), it.reference(), it.tolerance(), it.nextReference());
@@ -61,6 +71,7 @@ public final class TrustTable implements Section {
 
     @Override
     public void restore(ByteReader item) {
-        var _ = rows.restore(item);
+        int id = rows.restore(item);
+        suspect.set(id, rows.get(id, PERIOD) == SUSPECT);
     }
 }

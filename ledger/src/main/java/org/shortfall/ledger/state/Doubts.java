@@ -2,6 +2,7 @@ package org.shortfall.ledger.state;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -94,6 +95,15 @@ public final class Doubts {
                 .limit(Reason.MOST_PER_FLAG)
                 .distinct()
                 .toList();
+    }
+
+    /** The market as it stands, with the doubts on its marks and the prices that are trusted in place of suspect ones. */
+    public FrozenMarket frozenMarket() {
+        Map<Integer, List<Reason>> reasons = onInstruments.frozen();
+        return state.instruments
+                .frozenMarket()
+                .withDoubts(id -> reasons.getOrDefault(id, List.of()))
+                .withTrustedPrices(state.prices.suspectMarks.table.referencesOfSuspects());
     }
 
     /** How many doubts are open that make a value incomplete, or would. */

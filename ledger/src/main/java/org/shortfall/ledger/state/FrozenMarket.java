@@ -1,6 +1,8 @@
 package org.shortfall.ledger.state;
 
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,6 +29,7 @@ public final class FrozenMarket implements Market {
     private final Version version;
     private final int today;
     private final IntFunction<List<Reason>> doubts;
+    private final Map<Integer, Long> trustedPrices;
 
     FrozenMarket(
             @Nullable Definition[] definitions,
@@ -37,7 +40,7 @@ public final class FrozenMarket implements Market {
             Names feeds,
             Version version,
             int today) {
-        this(definitions, ticks, anchors, groups, names, feeds, version, today, _ -> List.of());
+        this(definitions, ticks, anchors, groups, names, feeds, version, today, _ -> List.of(), Map.of());
     }
 
     private FrozenMarket(
@@ -49,7 +52,9 @@ public final class FrozenMarket implements Market {
             Names feeds,
             Version version,
             int today,
-            IntFunction<List<Reason>> doubts) {
+            IntFunction<List<Reason>> doubts,
+            Map<Integer, Long> trustedPrices) {
+        this.trustedPrices = trustedPrices;
         this.doubts = doubts;
         this.version = version;
         this.today = today;
@@ -63,12 +68,49 @@ public final class FrozenMarket implements Market {
 
     /** The same with further doubts, by instrument. */
     public FrozenMarket withDoubts(IntFunction<List<Reason>> more) {
-        return new FrozenMarket(definitions, ticks, anchors, groups, names, feeds, version, today, id -> {
-            List<Reason> before = doubts.apply(id);
-            return before.isEmpty()
-                    ? more.apply(id)
-                    : Stream.concat(before.stream(), more.apply(id).stream()).toList();
-        });
+        return new FrozenMarket(
+                definitions,
+                ticks,
+                anchors,
+                groups,
+                names,
+                feeds,
+                version,
+                today,
+                id -> {
+                    List<Reason> before = doubts.apply(id);
+                    return before.isEmpty()
+                            ? more.apply(id)
+                            : Stream.concat(before.stream(), more.apply(id).stream())
+                                    .toList();
+                },
+                trustedPrices);
+    }
+
+    FrozenMarket withTrustedPrices(Map<Integer, Long> prices) {
+        return new FrozenMarket(definitions, ticks, anchors, groups, names, feeds, version, today, doubts, prices);
+    }
+
+    /** The price from which a suspect mark jumped, or else the mark. */
+    public long trustedPrice(int instrument) {
+        return trustedPrices.getOrDefault(instrument, listing(instrument).mark());
+    }
+
+    /** Whether the instrument is listed, and so are its underlying and its currency. */
+    public boolean canValue(int instrument) {
+        if (!isListed(instrument)) {
+            return false;
+        }
+        Terms terms = definition(instrument).terms();
+        return (!terms.kind().isOption() || isListed(terms.underlying()))
+                && (terms.currency() == Terms.USD || isListed(terms.currency()));
+    }
+
+    /** Every instrument that can be valued. */
+    public BitSet valuable() {
+        return IntStream.range(0, definitions.length)
+                .filter(this::canValue)
+                .collect(BitSet::new, BitSet::set, BitSet::or);
     }
 
     @Override

@@ -81,8 +81,7 @@ public final class ShardState {
     }
 
     public FrozenMarket frozenMarket() {
-        Map<Integer, List<Reason>> doubts = sections.doubts.onInstruments.frozen();
-        return sections.instruments.frozenMarket().withDoubts(id -> doubts.getOrDefault(id, List.of()));
+        return sections.doubts.frozenMarket();
     }
 
     /** An account's own reasons to be incomplete, by its id. */

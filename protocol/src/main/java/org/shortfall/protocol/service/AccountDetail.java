@@ -8,6 +8,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Kind;
+import org.shortfall.model.Margin;
 import org.shortfall.model.Method;
 import org.shortfall.model.Tag;
 
@@ -18,6 +19,8 @@ import org.shortfall.model.Tag;
  * @param positions the same, of {@code positionCount}
  * @param charges the same, of {@code chargeCount}
  * @param oldestManualPrice null if the answer uses no price of the feed {@code manual}
+ * @param stakes the largest of the suspect marks that it uses, as many as a page has
+ * @param ifTrusted its figures with those marks at their trusted prices; null if it uses none
  */
 public record AccountDetail(
         Answer answer,
@@ -29,7 +32,9 @@ public record AccountDetail(
         List<Position> positions,
         int chargeCount,
         List<Charge> charges,
-        @Nullable ManualPrice oldestManualPrice)
+        @Nullable ManualPrice oldestManualPrice,
+        List<Stake> stakes,
+        @Nullable Margin ifTrusted)
         implements Valued {
     @Override
     public Tag tag() {
@@ -48,11 +53,16 @@ public record AccountDetail(
                 positions,
                 chargeCount,
                 charges,
-                oldestManualPrice);
+                oldestManualPrice,
+                stakes,
+                ifTrusted);
     }
 
     /** When a price was set by hand. An opening price has no time. */
     public record ManualPrice(String instrument, @Nullable Instant time) {}
+
+    /** How far the account's equity would move, in USD, at a suspect mark's trusted price. */
+    public record Stake(String instrument, String message, BigDecimal trustedPrice, BigDecimal atStake) {}
 
     /** A book's count of positions, and their value in USD. */
     public record BookTotal(String book, int positions, BigDecimal value) {}

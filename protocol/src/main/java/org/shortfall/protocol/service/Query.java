@@ -129,7 +129,7 @@ public sealed interface Query<R> {
         }
     }
 
-    /** The first {@code limit} of an account's fills and cash between two positions of its shard. */
+    /** The latest {@code limit} of an account's fills and cash between two positions of its shard. */
     record ActivityOf(String account, long from, long to, int limit) implements Heavy<Activity> {
         public ActivityOf {
             Limits.whole("limit", limit, 0, Integer.MAX_VALUE);
@@ -189,7 +189,7 @@ public sealed interface Query<R> {
      * @param holders how many of each doubt's holders to name
      * @param account only this account's own doubts; empty for the reports that named none
      */
-    record Doubts(int limit, int holders, @Nullable String account) implements Query<DoubtList> {
+    record Doubts(int limit, int holders, @Nullable String account) implements Heavy<DoubtList> {
         public Doubts {
             Limits.whole("limit", limit, 0, 1_000_000);
             Limits.whole("holders", holders, 0, 1_000_000);
