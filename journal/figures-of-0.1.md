@@ -198,7 +198,7 @@ With the other cores busier, three earlier runs gave 2.3 to 2.4 million HTTP fil
 ## Parts
 
 One run each at `aff7b48`, on 16 cores of the one machine, which other jobs shared but hardly used then. The named classes are in their
-modules' tests, or in `org.shortfall.harness.micro`.
+modules' tests.
 
 | Part | Result | Method |
 |---|---|---|
