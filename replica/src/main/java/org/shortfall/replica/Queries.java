@@ -47,7 +47,7 @@ import org.shortfall.protocol.service.TokenList;
 import org.shortfall.replica.room.HeapRoom;
 
 /**
- * Answers the rare calls. Light ones share an executor. Heavy ones take turns on two others, one for stresses and
+ * Answers the rare calls. Light ones share an executor. Heavy ones take turns on two others, one for stresses, doubts and
  * those that may read the files, so that they hold up no list. A query that fails, or has no room, fails alone.
  */
 final class Queries {
@@ -300,6 +300,7 @@ final class Queries {
                     Query.Holdings _,
                     Query.Shock _ -> true;
             case Query.WhatIf whatIf -> whatIf.position() != null;
+            case Query.Doubts doubts -> doubts.account() == null;
             default -> false;
         };
     }

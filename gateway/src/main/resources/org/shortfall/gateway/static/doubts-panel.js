@@ -8,12 +8,14 @@ import { afterSweep, Poll } from "./poll.js";
 import { Question } from "./question.js";
 
 const MOST_HOLDERS = 3;
+/** Sizing a large book takes seconds, and the node finishes a call that was given up, so asking again would only pile them up. */
+const PATIENCE_MS = 60_000;
 
 export class DoubtsPanel {
   #poll;
 
   constructor(api) {
-    this.#poll = new Poll(afterSweep, () => readDoubts(api, MOST_HOLDERS));
+    this.#poll = new Poll(afterSweep, () => readDoubts(api.until(AbortSignal.timeout(PATIENCE_MS)), MOST_HOLDERS));
     new Question(byId("doubt"), api, askDoubt);
     byId("doubts").addEventListener("click", ({ target }) => {
       const button = target.closest("tbody tr")?.querySelector("button");
