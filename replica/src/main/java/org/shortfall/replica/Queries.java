@@ -234,7 +234,7 @@ final class Queries {
         requireHeap(HeapCosts.ofRows(names.size()));
         return new Catalogue(
                 market.catalogue().stream()
-                        .filter(listing -> names.survivor(listing.id()) == listing.id())
+                        .filter(listing -> names.survives(listing.id()))
                         .map(ListedInstrument::terms)
                         .toList(),
                 names.aliases());
