@@ -175,11 +175,24 @@ public final class PlainShard {
     }
 
     private Outcome opening(OpeningPosition o) {
-        List<String> holding = List.of(o.account(), o.book(), o.instrument());
+        if (pricesAnOption(o)) {
+            return REFUSED;
+        }
+        List<String> holding = holdingOf(o);
         boolean followsWaitingFill = waiting.stream()
                 .anyMatch(input -> input instanceof Fill f && holdingOf(f).equals(holding));
         if (accounts.containsKey(o.account()) && admits(o.instrument(), 0) && !followsWaitingFill) {
             judgePrice(o);
+            // Only a row that gave an option a price can still be waiting, and this one corrects it.
+            if (waiting.removeIf(input ->
+                    input instanceof OpeningPosition old && holdingOf(old).equals(holding))) {
+                openings.remove(holding);
+            }
+        }
+        // A waiting row with no price gives way to the same row with one, as its instrument may be a future.
+        OpeningPosition unpriced = new OpeningPosition(o.account(), o.book(), o.instrument(), o.exactQuantity(), null);
+        if (o.price() != null && waiting.remove(unpriced)) {
+            return save(o);
         }
         if (openings.containsKey(holding)) {
             return openings.get(holding).equals(o.exactQuantity()) ? DUPLICATE : CONFLICT;
@@ -188,6 +201,11 @@ public final class PlainShard {
         }
         openings.put(holding, o.exactQuantity());
         return save(o);
+    }
+
+    private boolean pricesAnOption(OpeningPosition o) {
+        Instrument terms = instruments.get(o.instrument());
+        return o.price() != null && terms != null && terms.kind().isOption();
     }
 
     /** A price is judged also if its row turns out to be a repeat or a conflict. */
@@ -201,6 +219,10 @@ public final class PlainShard {
                 suspicions.booked(o.account(), row, instruments.get(o.instrument()), o.price(), mark);
             }
         }
+    }
+
+    private static List<String> holdingOf(OpeningPosition o) {
+        return List.of(o.account(), o.book(), o.instrument());
     }
 
     private static List<String> holdingOf(Fill f) {
@@ -274,7 +296,7 @@ public final class PlainShard {
                         (_, held) -> held.withFill(0, id, listing(id).terms(), f.exactQuantity(), f.price()));
             }
             case OpeningPosition o
-            when accounts.containsKey(o.account()) && admits(o.instrument(), 0) -> {
+            when accounts.containsKey(o.account()) && admits(o.instrument(), 0) && !pricesAnOption(o) -> {
                 int id = INSTRUMENTS.indexOf(o.instrument());
                 cashAlone.remove(o.account());
                 long cost = o.instrument().equals("OIL") ? o.price() : 0;
@@ -360,6 +382,9 @@ public final class PlainShard {
     private String waitsFor(Input.ForAccount input) {
         if (!accounts.containsKey(input.account())) {
             return "account " + input.account();
+        }
+        if (input instanceof OpeningPosition o && pricesAnOption(o)) {
+            return "the same row, with a price only if instrument " + o.instrument() + " is a future";
         }
         String instrument = switch (input) {
             case Fill fill -> fill.instrument();

@@ -125,7 +125,8 @@ public final class RandomJournal {
         Quantity quantity = random.nextBoolean() ? Quantity.of(10) : quantity();
         Long price = price();
         boolean isOption = instrument.equals("CALL") || instrument.equals("PUT");
-        return new OpeningPosition(account, book, instrument, quantity, isOption ? null : price);
+        return new OpeningPosition(
+                account, book, instrument, quantity, isOption && random.nextInt(3) > 0 ? null : price);
     }
 
     private Epoch epoch() {

@@ -80,6 +80,7 @@ class SuspectPricesTest {
         "FUTURE, 0.5, -1.5, false",
         "FUTURE, 18, -37.63, true",
         "FUTURE, -30, -39, false",
+        "FUTURE, -30, -39.01, true",
         "FUTURE, -30, 30, true"
     })
     void aMarkIsJudgedByItsKind(Kind kind, String opening, String mark, boolean suspect) {
@@ -213,6 +214,22 @@ class SuspectPricesTest {
         assertThat(causes("A")).isEmpty();
         desk.send(withMaxMove("0.1"));
         assertThat(causes("A")).containsExactly(SUSPECT_MARK);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "150, 1000, false",
+        "150.00000001, 1000.01, true",
+        "50, 10, false",
+        "49.99, 9.99, true",
+    })
+    void versionTwoKeepsItsLimitsOnBothSides(String mark, String fillPrice, boolean suspect) {
+        desk = new Desk(
+                Version.V2, stock("X", 100), account("A", 0), account("B", 0), new OpeningPosition("A", "", "X", 10));
+        desk.send(fill(1, fillPrice));
+        assertThat(causes("B")).isEqualTo(suspect ? List.of(SUSPECT_FILL) : List.of());
+        mark(mark, 1, true);
+        assertThat(causes("A")).isEqualTo(suspect ? List.of(SUSPECT_MARK) : List.of());
     }
 
     @Test

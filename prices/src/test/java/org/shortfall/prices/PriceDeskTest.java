@@ -276,6 +276,9 @@ class PriceDeskTest {
         shard.commitsStalled = true;
         shard.time.runMs(5_000);
         assertThat(shard.uncommittedCount()).isLessThan(30);
+        int uncommitted = shard.uncommittedCount();
+        shard.time.runMs(55_000);
+        assertThat(shard.uncommittedCount()).isBetween(uncommitted, 40);
     }
 
     /** Ticks for S2 and on, in parts. */
