@@ -52,6 +52,11 @@ final class JvmHeap implements Heap {
         return freeBytes() >= bytes || (bytes < sizeBytes && collectUntilFree(bytes));
     }
 
+    @Override
+    public void collectSoon() {
+        Thread.ofPlatform().daemon().start(System::gc);
+    }
+
     /**
      * A full collection would pause all three replicas at once, so a node runs with {@code ExplicitGCInvokesConcurrent}.
      * The call then only marks the garbage, and the young collections that clear it must be brought on by allocating.

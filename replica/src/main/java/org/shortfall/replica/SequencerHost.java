@@ -59,6 +59,8 @@ abstract class SequencerHost implements Host {
                 if (intact) {
                     journal.markGap(snapshot.index());
                     onSnapshotReceived(snapshot);
+                    // Else the heap would grow to hold the old ledger beside the new, in pauses of up to a second.
+                    stages.applyThread().execute(environment.heap()::collectSoon);
                     sequencer().onSnapshotInstalled(snapshot);
                 } else {
                     sequencer().onSnapshotRejected(snapshot);

@@ -129,6 +129,7 @@ final class Refill {
         if (gaps.isEmpty()) {
             dropIncoming();
             refusals.clear();
+            timers++;
             running = false;
             host.log("has a whole fill index again");
         } else if (host.isCaughtUp()) {

@@ -27,4 +27,7 @@ public interface Heap {
 
     /** Whether this much is free without the garbage. If that is in doubt, it blocks while garbage is collected. */
     boolean canFree(long bytes);
+
+    /** Much has just become garbage, and its room is about to be needed. Returns at once. */
+    default void collectSoon() {}
 }
