@@ -152,6 +152,11 @@ public final class Ledger {
         return provisional;
     }
 
+    /** Call it before any body is applied. */
+    public void setSkipMarkers(List<String> markers) {
+        applyThread.execute(() -> state.setSkipMarkers(markers));
+    }
+
     /** From now on the originals that leave the ledger's memory go to the sink. Call it after any restore. */
     public void passOriginalsTo(OriginalSink sink) {
         applyThread.execute(() -> state.sections.identities.passOriginalsTo(sink));

@@ -63,6 +63,7 @@ final class Ledgers {
                 stages.partitions(),
                 connections,
                 new ScratchSpill(folder::scratch, stages.history()));
+        ledger.setSkipMarkers(folder.skipMarkers());
         Runnable announce = () -> {
             ledger.passOriginalsTo(index);
             lateTicks.follow(ledger);

@@ -1,5 +1,6 @@
 package org.shortfall.storage;
 
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -93,6 +94,10 @@ public final class DataFolder implements AutoCloseable {
     /** The folder of the fill index, which is emptied whenever this one starts afresh. */
     public Disk fillIndex() {
         return disk.subfolder(FILL_INDEX);
+    }
+
+    public List<String> skipMarkers() {
+        return SkipMarkers.in(disk);
     }
 
     public ForkFiles forkFiles() {
