@@ -20,20 +20,14 @@ import picocli.CommandLine.Option;
         description = "List each shard's standing overrides, splits, dividends, aliases and expiries.")
 final class ActionsCommand extends Subcommand {
     @Mixin
-    private ClientOption client = new ClientOption();
-
-    @Mixin
-    private StaleOption stale = new StaleOption();
+    private ReadOptions reads = new ReadOptions();
 
     @Option(names = "--json", description = "Print JSON.")
     private boolean json;
 
     @Override
     protected void run() {
-        try (ShortfallClient cluster = client.connect()) {
-            List<ActionList> shards = cluster.queryEveryShard(new Query.Actions(), stale.consistency())
-                    .join()
-                    .value();
+            List<ActionList> shards = reads.askEveryShard(new Query.Actions());
             if (json) {
                 printJson(ActionViews.of(shards));
             } else {
@@ -41,7 +35,6 @@ final class ActionsCommand extends Subcommand {
                 shards.forEach(list -> addRows(list, table));
                 table.print(out());
             }
-        }
     }
 
     private static void addRows(ActionList list, TextTable table) {

@@ -23,15 +23,11 @@ final class ActivityCommand extends Subcommand {
     private ListOptions list;
 
     @Mixin
-    private ClientOption client;
-
-    @Mixin
-    private StaleOption stale;
+    private ReadOptions reads;
 
     @Override
     protected void run() {
-        Activity activity = client.askPast(
-                        stale.consistency(), past -> past.activity(account, span.from(), span.to(), list.limit()))
+        Activity activity = reads.askPast(past -> past.activity(account, span.from(), span.to(), list.limit()))
                 .value();
         if (list.isJson()) {
             printJson(JsonViews.activity(activity));

@@ -29,7 +29,7 @@ final class AttestCommand extends Subcommand {
     @Override
     protected void run() {
         Query.Attest attest = new Query.Attest(signature.operator(), signature.reason());
-        try (ShortfallClient client = ShortfallClient.open(ClientOption.defaultsFor(cluster.open(), null))) {
+        try (ShortfallClient client = ClientOption.connect(cluster.open())) {
             NodeStatus status = client.queryNode(name, attest).join();
             out().println("Attested " + name + ". It reports: " + status.explanation());
         }

@@ -30,8 +30,11 @@ final class ClientOption {
             description = "How long to wait for each reply. Default: ${DEFAULT-VALUE}.")
     private int timeoutS = (int) ClientOptions.DEFAULT_TIMEOUT.toSeconds();
 
-    /** A command's own client for a cluster, with the token from the environment or else the folder's. */
-    static ClientOptions defaultsFor(ClusterFolder folder, @Nullable String site) {
+    /** For a command that has none of these options. */
+static ShortfallClient connect(ClusterFolder folder) { return ShortfallClient.open(defaultsFor(folder, null)); }
+
+/** The token is from the environment, or else the folder's. */
+private static ClientOptions defaultsFor(ClusterFolder folder, @Nullable String site) {
         String token = System.getenv("SHORTFALL_TOKEN");
         return ClientOptions.of(
                 folder,
@@ -48,18 +51,5 @@ final class ClientOption {
         return ShortfallClient.open(site == null ? options : options.pinnedToSite());
     }
 
-    /** Connects, and asks the account's shard one question. */
-    <R> Seen<R> askAbout(String account, Query<R> query, Consistency consistency) {
-        try (ShortfallClient client = connect()) {
-            int shard = client.cluster().shardOf(Limits.name("the account", account));
-            return client.query(shard, query, consistency).join();
-        }
-    }
 
-    /** Connects, and asks one question about the past. */
-    <R> Seen<R> askPast(Consistency consistency, Function<Past, CompletableFuture<Seen<R>>> question) {
-        try (ShortfallClient client = connect()) {
-            return question.apply(client.past(consistency)).join();
-        }
-    }
 }

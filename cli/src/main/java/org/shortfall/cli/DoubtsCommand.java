@@ -15,10 +15,7 @@ import picocli.CommandLine.Option;
 @Command(name = "doubts", description = "List why answers are stale or incomplete, and the accounts concerned.")
 final class DoubtsCommand extends Subcommand {
     @Mixin
-    private ClientOption client = new ClientOption();
-
-    @Mixin
-    private StaleOption stale = new StaleOption();
+    private ReadOptions reads = new ReadOptions();
 
     @Option(names = "--limit", paramLabel = "N", description = "How many for each shard. Default: ${DEFAULT-VALUE}.")
     private int limit = 1000;
@@ -35,9 +32,8 @@ final class DoubtsCommand extends Subcommand {
     @Override
     protected void run() {
         int named = holders != null ? holders : json ? 1000 : 5;
-        try (ShortfallClient cluster = client.connect()) {
             FirmDoubts firm = FirmDoubts.merge(
-                    cluster.doubts(limit, named, stale.consistency()).join().value(), named);
+                    reads.ask((cluster, consistency) -> cluster.doubts(limit, named, consistency)).value(), named);
             if (json) {
                 printJson(JsonViews.doubts(firm));
             } else if (firm.total() == 0) {
@@ -45,7 +41,6 @@ final class DoubtsCommand extends Subcommand {
             } else {
                 print(firm);
             }
-        }
     }
 
     private void print(FirmDoubts firm) {

@@ -25,10 +25,7 @@ import picocli.CommandLine.Option;
         description = "Print every account's answer, positions or cash as CSV, each shard's at one position.")
 final class ExportCommand extends Subcommand {
     @Mixin
-    private ClientOption client = new ClientOption();
-
-    @Mixin
-    private StaleOption stale = new StaleOption();
+    private ReadOptions reads = new ReadOptions();
 
     @Mixin
     private AtOption at = new AtOption();
@@ -56,14 +53,10 @@ final class ExportCommand extends Subcommand {
     }
 
     private void write(List<String> columns, Function<AccountStatement, Stream<List<@Nullable Object>>> rows) {
-        try (ShortfallClient cluster = client.connect()) {
-            List<Inventory> shards = cluster.queryEveryShard(new Query.Holdings(null, cutOffNs()), stale.consistency())
-                    .join()
-                    .value();
+            List<Inventory> shards = reads.askEveryShard(new Query.Holdings(null, cutOffNs()));
             try (TableWriter table = new TableWriter(out(), columns)) {
                 StatementViews.accounts(shards).flatMap(rows).forEachOrdered(table::write);
             }
-        }
     }
 
     /** Holdings go by the times of their trades, as a statement's do. */
@@ -75,14 +68,9 @@ final class ExportCommand extends Subcommand {
     }
 
     private void writeAnswers() {
-        try (ShortfallClient cluster = client.connect()) {
             Moment moment = at.moment();
-            List<Listing> shards = (moment == null
-                            ? cluster.export(stale.consistency())
-                            : cluster.past(stale.consistency()).export(moment))
-                    .join()
+            List<Listing> shards = (moment == null ? reads.ask(ShortfallClient::export) : reads.askPast(past -> past.export(moment)))
                     .value();
             AnswerCsv.writeWithAges(out(), shards.stream().flatMap(shard -> shard.answers().stream()));
-        }
     }
 }

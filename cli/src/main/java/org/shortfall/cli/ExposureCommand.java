@@ -21,22 +21,16 @@ final class ExposureCommand extends Subcommand {
     private ListOptions list;
 
     @Mixin
-    private ClientOption client;
-
-    @Mixin
-    private StaleOption stale;
+    private ReadOptions reads;
 
     @Override
     protected void run() {
-        try (ShortfallClient cluster = client.connect()) {
-            Seen<FirmExposure> seen = cluster.exposure(instrument, list.limit(), stale.consistency())
-                    .join();
+            Seen<FirmExposure> seen = reads.ask((cluster, consistency) -> cluster.exposure(instrument, list.limit(), consistency));
             if (list.isJson()) {
                 printJson(FirmViews.exposure(instrument, seen, 0));
             } else {
                 print(seen.value());
             }
-        }
     }
 
     private void print(FirmExposure exposure) {

@@ -28,10 +28,7 @@ final class GetCommand extends Subcommand {
     private String account;
 
     @Mixin
-    private ClientOption client;
-
-    @Mixin
-    private StaleOption stale;
+    private ReadOptions reads;
 
     @Mixin
     private AtOption at;
@@ -43,7 +40,7 @@ final class GetCommand extends Subcommand {
     protected void run() {
         Moment moment = at.moment();
         if (moment != null) {
-            print(client.askPast(stale.consistency(), past -> past.read(account, moment)), null);
+            print(reads.askPast(past -> past.read(account, moment)), null);
         } else if (json) {
             Seen<Answer> seen = read();
             print(seen, seen.value().margin().incomplete() ? readDetail().value() : null);
@@ -69,13 +66,11 @@ final class GetCommand extends Subcommand {
     }
 
     private Seen<AccountDetail> readDetail() {
-        return client.askAbout(account, new Query.Detail(account, CHARGES_SHOWN), stale.consistency());
+        return reads.askAbout(account, new Query.Detail(account, CHARGES_SHOWN));
     }
 
     private Seen<Answer> read() {
-        try (ShortfallClient cluster = client.connect()) {
-            return cluster.read(account, stale.consistency()).join().map(found -> found.orElseThrow(this::unknown));
-        }
+            return reads.ask((cluster, consistency) -> cluster.read(account, consistency)).map(found -> found.orElseThrow(this::unknown));
     }
 
     /** Only the detail knows the suspect marks' sizes, and an answer's few reasons may leave the largest out. */

@@ -68,7 +68,7 @@ final class PrepareCommand extends Subcommand {
     }
 
     private static String positionOf(ClusterFolder cluster) {
-        try (ShortfallClient client = ShortfallClient.open(ClientOption.defaultsFor(cluster, null))) {
+        try (ShortfallClient client = ClientOption.connect(cluster)) {
             return Long.toString(client.query(1, new Query.Status(), Consistency.CONFIRMED)
                     .join()
                     .value()

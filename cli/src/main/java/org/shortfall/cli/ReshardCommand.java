@@ -82,7 +82,7 @@ final class ReshardCommand extends Subcommand {
     }
 
     private static List<NodeConfig> runningNodes(ClusterFolder folder) {
-        try (ShortfallClient client = ShortfallClient.open(ClientOption.defaultsFor(folder, null))) {
+        try (ShortfallClient client = ClientOption.connect(folder)) {
             return client.status().join().stream()
                     .filter(NodeReport::isServing)
                     .map(NodeReport::node)
@@ -93,7 +93,7 @@ final class ReshardCommand extends Subcommand {
     /** Until a node has switched it turns this client away, and {@code up} would take it to be down. */
     private static void awaitSwitch(ClusterFolder folder, List<NodeConfig> nodes) throws InterruptedException {
         Instant deadline = Instant.now().plus(SWITCH_PATIENCE);
-        try (ShortfallClient client = ShortfallClient.open(ClientOption.defaultsFor(folder, null))) {
+        try (ShortfallClient client = ClientOption.connect(folder)) {
             for (NodeConfig node : nodes) {
                 while (Instant.now().isBefore(deadline)
                         && !client.queryNode(node.name(), new Query.Status())

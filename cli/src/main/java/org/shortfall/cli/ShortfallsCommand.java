@@ -19,10 +19,7 @@ import picocli.CommandLine.Option;
 @Command(name = "shortfalls", description = "List the accounts in shortfall, worst first.")
 final class ShortfallsCommand extends Subcommand {
     @Mixin
-    private ClientOption client = new ClientOption();
-
-    @Mixin
-    private StaleOption stale = new StaleOption();
+    private ReadOptions reads = new ReadOptions();
 
     @Mixin
     private ListOptions list = new ListOptions();
@@ -35,10 +32,8 @@ final class ShortfallsCommand extends Subcommand {
 
     @Override
     protected void run() {
-        try (ShortfallClient cluster = client.connect()) {
             BigDecimal share = Decimals.parseNumber("--within", within);
-            Seen<ShortfallPage> seen = cluster.shortfallsWithin(share, 0, list.limit(), stale.consistency())
-                    .join();
+            Seen<ShortfallPage> seen = reads.ask((cluster, consistency) -> cluster.shortfallsWithin(share, 0, list.limit(), consistency));
             ShortfallPage page = seen.value();
             if (list.isJson()) {
                 Map<String, Object> fields = JsonViews.shortfalls(page, 0);
@@ -57,7 +52,6 @@ final class ShortfallsCommand extends Subcommand {
                 out().println(page.doubtfulTotal()
                         + " more in doubt, which can hide a shortfall. See 'shortfall doubts'.");
             }
-        }
     }
 
     private void print(String heading, Function<Margin, BigDecimal> figure, List<Answer> answers) {

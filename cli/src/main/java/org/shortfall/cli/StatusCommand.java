@@ -25,7 +25,7 @@ final class StatusCommand extends Subcommand {
 
     @Override
     protected void run() {
-        try (ShortfallClient client = ShortfallClient.open(ClientOption.defaultsFor(cluster.open(), null))) {
+        try (ShortfallClient client = ClientOption.connect(cluster.open())) {
             List<NodeReport> reports = client.status().join();
             if (json) {
                 printJson(JsonViews.status(client.cluster(), reports));

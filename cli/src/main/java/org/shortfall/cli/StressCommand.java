@@ -21,22 +21,16 @@ final class StressCommand extends Subcommand {
     private ListOptions list;
 
     @Mixin
-    private ClientOption client;
-
-    @Mixin
-    private StaleOption stale;
+    private ReadOptions reads;
 
     @Override
     protected void run() {
-        try (ShortfallClient cluster = client.connect()) {
-            Seen<FirmStress> seen = cluster.stress(shock.move(), shock.prices(), list.limit(), stale.consistency())
-                    .join();
+            Seen<FirmStress> seen = reads.ask((cluster, consistency) -> cluster.stress(shock.move(), shock.prices(), list.limit(), consistency));
             if (list.isJson()) {
                 printJson(FirmViews.stress(seen, 0));
             } else {
                 print(seen.value());
             }
-        }
     }
 
     private void print(FirmStress stress) {

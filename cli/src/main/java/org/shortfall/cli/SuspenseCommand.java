@@ -14,10 +14,7 @@ import picocli.CommandLine.Option;
 @Command(name = "suspense", description = "List the saved inputs that wait for a name to be defined, oldest first.")
 final class SuspenseCommand extends Subcommand {
     @Mixin
-    private ClientOption client = new ClientOption();
-
-    @Mixin
-    private StaleOption stale = new StaleOption();
+    private ReadOptions reads = new ReadOptions();
 
     @Option(names = "--limit", paramLabel = "N", description = "How many for each shard. Default: ${DEFAULT-VALUE}.")
     private int limit = 20;
@@ -25,10 +22,7 @@ final class SuspenseCommand extends Subcommand {
     @Override
     protected void run() {
         Limits.whole("--limit", limit, 1, Integer.MAX_VALUE);
-        try (ShortfallClient cluster = client.connect()) {
-            List<SuspenseList> shards = cluster.queryEveryShard(new Query.Suspense(limit), stale.consistency())
-                    .join()
-                    .value();
+            List<SuspenseList> shards = reads.askEveryShard(new Query.Suspense(limit));
             TextTable table = new TextTable().add("SHARD", "POSITION", "INPUT", "ACCOUNT", "WAITS FOR");
             for (int shard = 1; shard <= shards.size(); shard++) {
                 for (SuspenseList.Item item : shards.get(shard - 1).items()) {
@@ -38,6 +32,5 @@ final class SuspenseCommand extends Subcommand {
                 }
             }
             table.print(out());
-        }
     }
 }

@@ -31,7 +31,7 @@ final class UpCommand extends Subcommand {
     protected void run() throws IOException, InterruptedException {
         ClusterFolder folder = cluster.open();
         folder.config().nodes().forEach(UpCommand::requireLocal);
-        try (ShortfallClient client = ShortfallClient.open(ClientOption.defaultsFor(folder, null))) {
+        try (ShortfallClient client = ClientOption.connect(folder)) {
             startAll(folder, downAmong(client.status().join()));
             awaitReady(client);
         }

@@ -46,10 +46,7 @@ final class WhatIfCommand extends Subcommand {
     private AtOption at;
 
     @Mixin
-    private ClientOption client;
-
-    @Mixin
-    private StaleOption stale;
+    private ReadOptions reads;
 
     @Option(names = "--json", description = "Print JSON.")
     private boolean json;
@@ -58,8 +55,8 @@ final class WhatIfCommand extends Subcommand {
     protected void run() {
         Moment moment = at.moment();
         Forecast forecast = (moment == null
-                        ? client.askAbout(account, new Query.WhatIf(account, null, supposition()), stale.consistency())
-                        : client.askPast(stale.consistency(), past -> past.whatIf(account, moment, supposition())))
+                        ? reads.askAbout(account, new Query.WhatIf(account, null, supposition()))
+                        : reads.askPast(past -> past.whatIf(account, moment, supposition())))
                 .value();
         if (json) {
             printJson(forecast);

@@ -27,17 +27,14 @@ final class WhyCommand extends Subcommand {
     private SpanOptions span;
 
     @Mixin
-    private ClientOption client;
-
-    @Mixin
-    private StaleOption stale;
+    private ReadOptions reads;
 
     @Option(names = "--json", description = "Print JSON.")
     private boolean json;
 
     @Override
     protected void run() {
-        Movement movement = client.askPast(stale.consistency(), past -> past.why(account, span.from(), span.to()))
+        Movement movement = reads.askPast(past -> past.why(account, span.from(), span.to()))
                 .value();
         if (json) {
             printJson(JsonViews.movement(movement));
