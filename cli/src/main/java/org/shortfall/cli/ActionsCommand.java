@@ -1,7 +1,6 @@
 package org.shortfall.cli;
 
 import java.util.List;
-import org.shortfall.client.ShortfallClient;
 import org.shortfall.commands.Subcommand;
 import org.shortfall.gateway.ActionViews;
 import org.shortfall.model.ActionList;
@@ -27,14 +26,14 @@ final class ActionsCommand extends Subcommand {
 
     @Override
     protected void run() {
-            List<ActionList> shards = reads.askEveryShard(new Query.Actions());
-            if (json) {
-                printJson(ActionViews.of(shards));
-            } else {
-                TextTable table = new TextTable().add("SHARD", "ACTION", "INSTRUMENT", "DETAILS");
-                shards.forEach(list -> addRows(list, table));
-                table.print(out());
-            }
+        List<ActionList> shards = reads.askEveryShard(new Query.Actions());
+        if (json) {
+            printJson(ActionViews.of(shards));
+        } else {
+            TextTable table = new TextTable().add("SHARD", "ACTION", "INSTRUMENT", "DETAILS");
+            shards.forEach(list -> addRows(list, table));
+            table.print(out());
+        }
     }
 
     private static void addRows(ActionList list, TextTable table) {

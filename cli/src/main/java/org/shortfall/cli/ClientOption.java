@@ -1,18 +1,11 @@
 package org.shortfall.cli;
 
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.client.ClientOptions;
-import org.shortfall.client.Consistency;
-import org.shortfall.client.Past;
-import org.shortfall.client.Seen;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.commands.ClusterOption;
-import org.shortfall.model.Limits;
-import org.shortfall.protocol.service.Query;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -31,10 +24,12 @@ final class ClientOption {
     private int timeoutS = (int) ClientOptions.DEFAULT_TIMEOUT.toSeconds();
 
     /** For a command that has none of these options. */
-static ShortfallClient connect(ClusterFolder folder) { return ShortfallClient.open(defaultsFor(folder, null)); }
+    static ShortfallClient connect(ClusterFolder folder) {
+        return ShortfallClient.open(defaultsFor(folder, null));
+    }
 
-/** The token is from the environment, or else the folder's. */
-private static ClientOptions defaultsFor(ClusterFolder folder, @Nullable String site) {
+    /** The token is from the environment, or else the folder's. */
+    private static ClientOptions defaultsFor(ClusterFolder folder, @Nullable String site) {
         String token = System.getenv("SHORTFALL_TOKEN");
         return ClientOptions.of(
                 folder,
@@ -50,6 +45,4 @@ private static ClientOptions defaultsFor(ClusterFolder folder, @Nullable String 
         ClientOptions options = defaultsFor(cluster.open(), site).withTimeout(Duration.ofSeconds(timeoutS));
         return ShortfallClient.open(site == null ? options : options.pinnedToSite());
     }
-
-
 }

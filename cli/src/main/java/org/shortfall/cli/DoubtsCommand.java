@@ -3,7 +3,6 @@ package org.shortfall.cli;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.client.FirmDoubts;
-import org.shortfall.client.ShortfallClient;
 import org.shortfall.commands.Subcommand;
 import org.shortfall.gateway.JsonViews;
 import org.shortfall.model.Reason;
@@ -32,15 +31,17 @@ final class DoubtsCommand extends Subcommand {
     @Override
     protected void run() {
         int named = holders != null ? holders : json ? 1000 : 5;
-            FirmDoubts firm = FirmDoubts.merge(
-                    reads.ask((cluster, consistency) -> cluster.doubts(limit, named, consistency)).value(), named);
-            if (json) {
-                printJson(JsonViews.doubts(firm));
-            } else if (firm.total() == 0) {
-                out().println("No doubt is open.");
-            } else {
-                print(firm);
-            }
+        FirmDoubts firm = FirmDoubts.merge(
+                reads.ask((cluster, consistency) -> cluster.doubts(limit, named, consistency))
+                        .value(),
+                named);
+        if (json) {
+            printJson(JsonViews.doubts(firm));
+        } else if (firm.total() == 0) {
+            out().println("No doubt is open.");
+        } else {
+            print(firm);
+        }
     }
 
     private void print(FirmDoubts firm) {

@@ -53,10 +53,10 @@ final class ExportCommand extends Subcommand {
     }
 
     private void write(List<String> columns, Function<AccountStatement, Stream<List<@Nullable Object>>> rows) {
-            List<Inventory> shards = reads.askEveryShard(new Query.Holdings(null, cutOffNs()));
-            try (TableWriter table = new TableWriter(out(), columns)) {
-                StatementViews.accounts(shards).flatMap(rows).forEachOrdered(table::write);
-            }
+        List<Inventory> shards = reads.askEveryShard(new Query.Holdings(null, cutOffNs()));
+        try (TableWriter table = new TableWriter(out(), columns)) {
+            StatementViews.accounts(shards).flatMap(rows).forEachOrdered(table::write);
+        }
     }
 
     /** Holdings go by the times of their trades, as a statement's do. */
@@ -68,9 +68,11 @@ final class ExportCommand extends Subcommand {
     }
 
     private void writeAnswers() {
-            Moment moment = at.moment();
-            List<Listing> shards = (moment == null ? reads.ask(ShortfallClient::export) : reads.askPast(past -> past.export(moment)))
-                    .value();
-            AnswerCsv.writeWithAges(out(), shards.stream().flatMap(shard -> shard.answers().stream()));
+        Moment moment = at.moment();
+        List<Listing> shards = (moment == null
+                        ? reads.ask(ShortfallClient::export)
+                        : reads.askPast(past -> past.export(moment)))
+                .value();
+        AnswerCsv.writeWithAges(out(), shards.stream().flatMap(shard -> shard.answers().stream()));
     }
 }

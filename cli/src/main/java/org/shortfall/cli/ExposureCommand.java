@@ -2,7 +2,6 @@ package org.shortfall.cli;
 
 import org.shortfall.client.FirmExposure;
 import org.shortfall.client.Seen;
-import org.shortfall.client.ShortfallClient;
 import org.shortfall.commands.Subcommand;
 import org.shortfall.gateway.FirmViews;
 import org.shortfall.model.Answer;
@@ -25,12 +24,13 @@ final class ExposureCommand extends Subcommand {
 
     @Override
     protected void run() {
-            Seen<FirmExposure> seen = reads.ask((cluster, consistency) -> cluster.exposure(instrument, list.limit(), consistency));
-            if (list.isJson()) {
-                printJson(FirmViews.exposure(instrument, seen, 0));
-            } else {
-                print(seen.value());
-            }
+        Seen<FirmExposure> seen =
+                reads.ask((cluster, consistency) -> cluster.exposure(instrument, list.limit(), consistency));
+        if (list.isJson()) {
+            printJson(FirmViews.exposure(instrument, seen, 0));
+        } else {
+            print(seen.value());
+        }
     }
 
     private void print(FirmExposure exposure) {

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.client.Seen;
-import org.shortfall.client.ShortfallClient;
 import org.shortfall.commands.Subcommand;
 import org.shortfall.gateway.JsonViews;
 import org.shortfall.model.Answer;
@@ -70,7 +69,8 @@ final class GetCommand extends Subcommand {
     }
 
     private Seen<Answer> read() {
-            return reads.ask((cluster, consistency) -> cluster.read(account, consistency)).map(found -> found.orElseThrow(this::unknown));
+        return reads.ask((cluster, consistency) -> cluster.read(account, consistency))
+                .map(found -> found.orElseThrow(this::unknown));
     }
 
     /** Only the detail knows the suspect marks' sizes, and an answer's few reasons may leave the largest out. */

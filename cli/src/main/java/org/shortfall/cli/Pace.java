@@ -33,10 +33,6 @@ final class Pace {
         return batchRows;
     }
 
-    void awaitRoom() {
-        awaitRoom(1);
-    }
-
     /** A batch that takes several round trips is in a journal's queue for only one of them, so as many more may fly. */
     synchronized void awaitRoom(int roundTrips) {
         awaitUntil(() -> hasRoom() || (yields && inFlight + 1 <= window * roundTrips));

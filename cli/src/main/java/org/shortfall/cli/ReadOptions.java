@@ -1,6 +1,6 @@
 package org.shortfall.cli;
-import java.util.List;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -23,16 +23,19 @@ final class ReadOptions {
 
     <R> Seen<R> ask(BiFunction<ShortfallClient, Consistency, CompletableFuture<Seen<R>>> question) {
         try (ShortfallClient cluster = client.connect()) {
-            return question.apply(cluster, staleOk ? Consistency.STALE_OK : Consistency.CONFIRMED).join();
+            return question.apply(cluster, staleOk ? Consistency.STALE_OK : Consistency.CONFIRMED)
+                    .join();
         }
     }
 
     <R> List<R> askEveryShard(Query<R> query) {
-        return ask((cluster, consistency) -> cluster.queryEveryShard(query, consistency)).value();
+        return ask((cluster, consistency) -> cluster.queryEveryShard(query, consistency))
+                .value();
     }
 
     <R> Seen<R> askAbout(String account, Query<R> query) {
-        return ask((cluster, consistency) -> cluster.query(cluster.cluster().shardOf(Limits.name("the account", account)), query, consistency));
+        return ask((cluster, consistency) ->
+                cluster.query(cluster.cluster().shardOf(Limits.name("the account", account)), query, consistency));
     }
 
     <R> Seen<R> askPast(Function<Past, CompletableFuture<Seen<R>>> question) {

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.shortfall.client.Seen;
-import org.shortfall.client.ShortfallClient;
 import org.shortfall.client.ShortfallPage;
 import org.shortfall.commands.Subcommand;
 import org.shortfall.gateway.JsonViews;
@@ -32,26 +31,26 @@ final class ShortfallsCommand extends Subcommand {
 
     @Override
     protected void run() {
-            BigDecimal share = Decimals.parseNumber("--within", within);
-            Seen<ShortfallPage> seen = reads.ask((cluster, consistency) -> cluster.shortfallsWithin(share, 0, list.limit(), consistency));
-            ShortfallPage page = seen.value();
-            if (list.isJson()) {
-                Map<String, Object> fields = JsonViews.shortfalls(page, 0);
-                fields.put("token", seen.token());
-                printJson(fields);
-                return;
-            }
-            boolean withNear = share.signum() > 0;
-            print(withNear ? "EXCESS" : "SHORTFALL", withNear ? Margin::excess : Margin::shortfall, page.accounts());
-            out().println(page.total() + " in shortfall" + (withNear ? " or within " + within + " of one" : "")
-                    + (page.stale() ? ", by STALE prices." : "."));
-            AnswerText.printReasons(page.reasons(), out());
-            if (page.doubtfulTotal() > 0) {
-                out().println();
-                print("EXCESS", Margin::excess, page.doubtful());
-                out().println(page.doubtfulTotal()
-                        + " more in doubt, which can hide a shortfall. See 'shortfall doubts'.");
-            }
+        BigDecimal share = Decimals.parseNumber("--within", within);
+        Seen<ShortfallPage> seen =
+                reads.ask((cluster, consistency) -> cluster.shortfallsWithin(share, 0, list.limit(), consistency));
+        ShortfallPage page = seen.value();
+        if (list.isJson()) {
+            Map<String, Object> fields = JsonViews.shortfalls(page, 0);
+            fields.put("token", seen.token());
+            printJson(fields);
+            return;
+        }
+        boolean withNear = share.signum() > 0;
+        print(withNear ? "EXCESS" : "SHORTFALL", withNear ? Margin::excess : Margin::shortfall, page.accounts());
+        out().println(page.total() + " in shortfall" + (withNear ? " or within " + within + " of one" : "")
+                + (page.stale() ? ", by STALE prices." : "."));
+        AnswerText.printReasons(page.reasons(), out());
+        if (page.doubtfulTotal() > 0) {
+            out().println();
+            print("EXCESS", Margin::excess, page.doubtful());
+            out().println(page.doubtfulTotal() + " more in doubt, which can hide a shortfall. See 'shortfall doubts'.");
+        }
     }
 
     private void print(String heading, Function<Margin, BigDecimal> figure, List<Answer> answers) {

@@ -3,7 +3,6 @@ package org.shortfall.cli;
 import java.util.Locale;
 import org.shortfall.client.FirmStress;
 import org.shortfall.client.Seen;
-import org.shortfall.client.ShortfallClient;
 import org.shortfall.commands.Subcommand;
 import org.shortfall.gateway.FirmViews;
 import org.shortfall.model.Margin;
@@ -25,12 +24,13 @@ final class StressCommand extends Subcommand {
 
     @Override
     protected void run() {
-            Seen<FirmStress> seen = reads.ask((cluster, consistency) -> cluster.stress(shock.move(), shock.prices(), list.limit(), consistency));
-            if (list.isJson()) {
-                printJson(FirmViews.stress(seen, 0));
-            } else {
-                print(seen.value());
-            }
+        Seen<FirmStress> seen = reads.ask(
+                (cluster, consistency) -> cluster.stress(shock.move(), shock.prices(), list.limit(), consistency));
+        if (list.isJson()) {
+            printJson(FirmViews.stress(seen, 0));
+        } else {
+            print(seen.value());
+        }
     }
 
     private void print(FirmStress stress) {

@@ -1,7 +1,6 @@
 package org.shortfall.cli;
 
 import java.util.List;
-import org.shortfall.client.ShortfallClient;
 import org.shortfall.commands.Subcommand;
 import org.shortfall.model.Input;
 import org.shortfall.model.Limits;
@@ -22,15 +21,14 @@ final class SuspenseCommand extends Subcommand {
     @Override
     protected void run() {
         Limits.whole("--limit", limit, 1, Integer.MAX_VALUE);
-            List<SuspenseList> shards = reads.askEveryShard(new Query.Suspense(limit));
-            TextTable table = new TextTable().add("SHARD", "POSITION", "INPUT", "ACCOUNT", "WAITS FOR");
-            for (int shard = 1; shard <= shards.size(); shard++) {
-                for (SuspenseList.Item item : shards.get(shard - 1).items()) {
-                    String account = item.input() instanceof Input.ForAccount input ? input.account() : "";
-                    table.add(
-                            shard, item.position(), item.input().getClass().getSimpleName(), account, item.waitsFor());
-                }
+        List<SuspenseList> shards = reads.askEveryShard(new Query.Suspense(limit));
+        TextTable table = new TextTable().add("SHARD", "POSITION", "INPUT", "ACCOUNT", "WAITS FOR");
+        for (int shard = 1; shard <= shards.size(); shard++) {
+            for (SuspenseList.Item item : shards.get(shard - 1).items()) {
+                String account = item.input() instanceof Input.ForAccount input ? input.account() : "";
+                table.add(shard, item.position(), item.input().getClass().getSimpleName(), account, item.waitsFor());
             }
-            table.print(out());
+        }
+        table.print(out());
     }
 }

@@ -34,8 +34,8 @@ final class WhyCommand extends Subcommand {
 
     @Override
     protected void run() {
-        Movement movement = reads.askPast(past -> past.why(account, span.from(), span.to()))
-                .value();
+        Movement movement =
+                reads.askPast(past -> past.why(account, span.from(), span.to())).value();
         if (json) {
             printJson(JsonViews.movement(movement));
             return;

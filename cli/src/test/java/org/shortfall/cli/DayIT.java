@@ -29,6 +29,7 @@ import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.fix.Counterparty;
 import org.shortfall.fix.Messages;
+import org.shortfall.harness.wan.WanProfile;
 import org.shortfall.harness.wan.WanProxy;
 import org.shortfall.model.Answer;
 import quickfix.Message;
@@ -109,7 +110,7 @@ class DayIT {
                     "--fix-version",
                     session.fixVersion());
         }
-        wan = closedAtTheEnd(WanProxy.start(ClusterFolder.open(cluster.path)));
+        wan = closedAtTheEnd(WanProxy.start(ClusterFolder.open(cluster.path), WanProfile.KESTREL));
         cluster.up();
         cluster.load(
                 "instruments",

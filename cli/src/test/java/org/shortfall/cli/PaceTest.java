@@ -24,7 +24,7 @@ class PaceTest {
         int sent = 0;
         for (int round = 0; round < rounds; round++) {
             for (sent = 0; pace.hasRoom(); sent++) {
-                pace.awaitRoom();
+                pace.awaitRoom(1);
             }
             for (int batch = 0; batch < sent; batch++) {
                 pace.batchEnded(Duration.ofMillis(roundTripMs).toNanos());

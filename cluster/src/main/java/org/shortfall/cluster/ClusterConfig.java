@@ -133,11 +133,6 @@ public record ClusterConfig(
                 fixSessions);
     }
 
-    public ClusterConfig withArchive(Archive newArchive) {
-        return new ClusterConfig(
-                id, tls, sites, nodes, routes, historyMib, feedClockErrorMs, newArchive, slots, fixSessions);
-    }
-
     public ClusterConfig withFixSession(FixSession session) {
         List<FixSession> more =
                 Stream.concat(fixSessions.stream(), Stream.of(session)).toList();

@@ -56,11 +56,6 @@ public final class LogFold {
         }
     }
 
-    /** The last entry handed on, or the snapshot's index. */
-    public long commitIndex() {
-        return commitIndex;
-    }
-
     /** Whether the latest records could not be used, because entries between them and the snapshot are missing. */
     public boolean hasGap() {
         return fit == Fit.GAP;

@@ -17,7 +17,7 @@ public record Status(
         int partner,
         boolean verified,
         boolean damaged,
-        boolean caughtUp,
+
         long lastIndex,
         long durableIndex,
         long commitIndex,
@@ -39,5 +39,5 @@ public record Status(
      * @param silentNs time since it was last heard, or -1 if it has not been since this node started
      * @param durableIndex known only to a leader; otherwise 0
      */
-    public record Peer(int id, long silentNs, boolean verified, long durableIndex) {}
+    public record Peer(int id, long silentNs, long durableIndex) {}
 }

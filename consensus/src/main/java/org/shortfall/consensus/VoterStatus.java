@@ -23,7 +23,6 @@ record VoterStatus(Voter voter, Roles roles, SnapshotServer snapshots, SnapshotF
                         && standing.repairIsDurable()
                         && !voter.disk().stalled(),
                 standing.trust() == Trust.DAMAGED,
-                caughtUp(),
                 voter.log().lastIndex(),
                 voter.disk().durableIndex(),
                 voter.log().commitIndex(),
@@ -49,7 +48,6 @@ record VoterStatus(Voter voter, Roles roles, SnapshotServer snapshots, SnapshotF
         return new Status.Peer(
                 link.peer(),
                 link.everHeard() ? link.silentNs() : -1,
-                link.peerTrust() == Trust.VERIFIED,
                 leadership == null ? 0 : leadership.follower(link.peer()).durableIndex());
     }
 

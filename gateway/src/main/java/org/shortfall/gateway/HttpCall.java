@@ -96,12 +96,16 @@ final class HttpCall {
         return values == null ? null : values.getFirst();
     }
 
-    long whole(String name, long most) {
+    private String required(String name) {
         String text = parameter(name);
         if (text == null) {
             throw new InvalidInputException("the call needs the parameter " + name);
         }
-        return Limits.whole(name, JsonRow.parseWhole(name, text), 0, most);
+        return text;
+    }
+
+    long whole(String name, long most) {
+        return Limits.whole(name, JsonRow.parseWhole(name, required(name)), 0, most);
     }
 
     int whole(String name, int otherwise, int most) {
@@ -109,11 +113,7 @@ final class HttpCall {
     }
 
     Moment moment(String name) {
-        String text = parameter(name);
-        if (text == null) {
-            throw new InvalidInputException("the call needs the parameter " + name);
-        }
-        return Moment.parse(name, text, Instant.now());
+        return Moment.parse(name, required(name), Instant.now());
     }
 
     Moment momentOrNow(String name) {

@@ -12,9 +12,6 @@ import org.shortfall.model.Tag;
  * @param staleReasons the doubts about the age of its marks, which are no part of the value
  */
 public record TaggedValuation(String account, Margin margin, long feeds, Tag tag, List<Reason> staleReasons) {
-    public TaggedValuation(String account, Margin margin, long feeds, Tag tag) {
-        this(account, margin, feeds, tag, List.of());
-    }
 
     public static TaggedValuation of(String account, org.shortfall.margin.Valuation value, Tag tag) {
         return new TaggedValuation(account, value.margin(), value.feedMask(), tag, value.staleReasons());

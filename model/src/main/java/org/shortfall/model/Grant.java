@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
  * @param roles none if the token is unknown or revoked
  */
 public record Grant(Set<Role> roles, Knowledge knowledge) {
-    public static final Grant UNDECIDED = new Grant(Set.of(), Knowledge.BEHIND);
 
     public static final Grant REVOKED = new Grant(Set.of(), Knowledge.REVOKED);
 

@@ -42,10 +42,6 @@ final class EpochPacer {
         return roundNs;
     }
 
-    boolean isFirstOfTerm() {
-        return firstOfTerm;
-    }
-
     /** Into how many epochs a round should be divided. A new leader's prices are already old, so none waits its turn. */
     int wantedTurns() {
         return firstOfTerm ? 1 : (int) Math.max(1, Math.ceilDiv(roundWorkNs, TURN_WORK_NS));

@@ -26,7 +26,6 @@ public final class Journal implements AutoCloseable {
     private DiskFile file;
     private long plannedBytes;
     private int place;
-    private long diskBytes;
     private boolean nextRequested;
     private volatile boolean nextReady;
     private volatile boolean closed;
@@ -81,11 +80,6 @@ public final class Journal implements AutoCloseable {
         }
     }
 
-    /** The disk space taken since the journal was opened. A small group still takes a whole 4 KiB block. */
-    public long diskBytes() {
-        return diskBytes;
-    }
-
     /** Syncs, then adds an empty group: with that after it, damage to the last records can't pass for a torn write. */
     @Override
     public void close() {
@@ -115,7 +109,6 @@ public final class Journal implements AutoCloseable {
             writeDurably(pages.flip());
             hasUnsynced = false;
             place += blocks;
-            diskBytes += Block.offsetOf(blocks);
             if (endsSegment) {
                 roll();
             } else if (!nextRequested && endBytes >= plannedBytes / 4) {

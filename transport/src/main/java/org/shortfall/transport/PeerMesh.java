@@ -101,10 +101,6 @@ public final class PeerMesh implements AutoCloseable {
                 .orElseThrow();
     }
 
-    public boolean isConnected(int member) {
-        return link(member).isConnected();
-    }
-
     @Override
     public void close() {
         loop.await(() -> {

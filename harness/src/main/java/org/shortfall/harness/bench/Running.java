@@ -2,8 +2,6 @@ package org.shortfall.harness.bench;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.shortfall.client.ClientOptions;
-import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.harness.drive.RunClock;
 import org.shortfall.harness.drive.Stage;
@@ -22,7 +20,6 @@ public final class Running {
     /** Time to open connections and prepare the streams. */
     private static final long LEAD_MS = 1_500;
 
-    private final Run run;
     private final RunClock clock;
     private final List<Traffic> traffic;
 
@@ -33,7 +30,7 @@ public final class Running {
             RunClock clock,
             List<TrafficShare> parts,
             @Nullable ClusterFolder floor) {
-        this.run = run;
+
         this.clock = clock;
         new RunLog(folder).note(run);
         traffic = parts.stream()
@@ -47,7 +44,7 @@ public final class Running {
         List<TrafficShare> parts = folder.config().sites().stream()
                 .map(site -> new TrafficShare(site.name(), 1, 1))
                 .toList();
-        long offsetNs = clockOffsetNs(folder, parts.getFirst().site());
+        long offsetNs = RunClock.offsetToSlowestNodeNs(folder, parts.getFirst().site());
         DaySetUp.prepare(folder, workload, schedule, Long.MAX_VALUE, parts.getFirst(), offsetNs);
         long startMs = (Clock.SYSTEM.wallNs() + offsetNs) / 1_000_000
                 + LEAD_MS
@@ -59,7 +56,7 @@ public final class Running {
     /** One part, at a start that the other load processes have been given too. Refuses a start that has passed. */
     public static Running onePart(
             ClusterFolder folder, Workload workload, Run run, TrafficShare part, @Nullable ClusterFolder floor) {
-        long offsetNs = clockOffsetNs(folder, part.site());
+        long offsetNs = RunClock.offsetToSlowestNodeNs(folder, part.site());
         RunClock clock = new RunClock(run.startMs(), offsetNs);
         if (clock.nowNs() > 0) {
             throw new InvalidInputException("the start was " + clock.nowNs() / 1_000_000
@@ -67,16 +64,6 @@ public final class Running {
         }
         DaySetUp.prepare(folder, workload, run.schedule(), run.startMs(), part, offsetNs);
         return new Running(folder, workload, run, clock, List.of(part), floor);
-    }
-
-    private static long clockOffsetNs(ClusterFolder folder, String site) {
-        try (ShortfallClient client = ShortfallClient.open(ClientOptions.of(folder, site, folder.adminToken()))) {
-            return RunClock.offsetToSlowestNodeNs(client);
-        }
-    }
-
-    public Run run() {
-        return run;
     }
 
     public RunClock clock() {

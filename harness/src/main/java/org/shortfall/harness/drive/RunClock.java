@@ -2,8 +2,10 @@ package org.shortfall.harness.drive;
 
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
+import org.shortfall.client.ClientOptions;
 import org.shortfall.client.NodeReport;
 import org.shortfall.client.ShortfallClient;
+import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.model.Clock;
 import org.shortfall.model.InvalidInputException;
@@ -47,12 +49,14 @@ public final class RunClock implements Clock {
      * How far the slowest node's clock is ahead of this host's. Load hosts that all go by that clock send the same tick
      * at the same moment, and no node finds it dated in the future.
      */
-    public static long offsetToSlowestNodeNs(ShortfallClient client) {
-        return client.status().join().stream()
-                .filter(NodeReport::isUp)
-                .mapToLong(report -> offsetNs(client, report.node()))
-                .min()
-                .orElseThrow(() -> new InvalidInputException("no node of the cluster answers"));
+    public static long offsetToSlowestNodeNs(ClusterFolder folder, String site) {
+        try (ShortfallClient client = ShortfallClient.open(ClientOptions.of(folder, site, folder.adminToken()))) {
+            return client.status().join().stream()
+                    .filter(NodeReport::isUp)
+                    .mapToLong(report -> offsetNs(client, report.node()))
+                    .min()
+                    .orElseThrow(() -> new InvalidInputException("no node of the cluster answers"));
+        }
     }
 
     /** The quickest round trip leaves the least doubt about when the node read its clock. */

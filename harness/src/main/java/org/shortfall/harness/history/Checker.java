@@ -8,8 +8,6 @@ import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.shortfall.client.ClientOptions;
-import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.harness.drive.RunClock;
@@ -53,7 +51,8 @@ public final class Checker implements AutoCloseable {
 
     private Checker(ClusterFolder folder, Options options, Consumer<String> progress) {
         this.options = options;
-        long offsetNs = clockOffsetNs(folder);
+        long offsetNs = RunClock.offsetToSlowestNodeNs(
+                folder, folder.config().sites().getFirst().name());
         long startMs = (Clock.SYSTEM.wallNs() + offsetNs) / MS;
         TickScript market = new TickScript(
                 "check-" + Long.toString(startMs, Character.MAX_RADIX) + "-", options.seed(), startMs * MS);
@@ -137,12 +136,5 @@ public final class Checker implements AutoCloseable {
             scene.sleep(POLL_NS);
         }
         return true;
-    }
-
-    private static long clockOffsetNs(ClusterFolder folder) {
-        String site = folder.config().sites().getFirst().name();
-        try (ShortfallClient client = ShortfallClient.open(ClientOptions.of(folder, site, folder.adminToken()))) {
-            return RunClock.offsetToSlowestNodeNs(client);
-        }
     }
 }

@@ -11,8 +11,6 @@ public interface WanProfile {
             ? new Delay(Duration.ofMillis(2), Duration.ofNanos(500_000))
             : new Delay(Duration.ofMillis(35), Duration.ofMillis(3));
 
-    WanProfile NO_DELAY = (_, _) -> new Delay(Duration.ZERO, Duration.ZERO);
-
     /**
      * Half of each figure applies in each direction.
      *

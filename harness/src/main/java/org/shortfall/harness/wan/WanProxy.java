@@ -59,10 +59,6 @@ public final class WanProxy implements AutoCloseable {
         routed = ClusterFolder.save(folder.path(), config.withRoutes(routes));
     }
 
-    public static WanProxy start(ClusterFolder folder) {
-        return start(folder, WanProfile.KESTREL);
-    }
-
     public static WanProxy start(ClusterFolder folder, WanProfile profile) {
         if (!folder.config().nodes().getFirst().peerAddress().isLoopback()) {
             throw new InvalidInputException(

@@ -68,7 +68,8 @@ class WanProxyTest {
 
     @BeforeEach
     void link() throws InterruptedException {
-        proxy = WanProxy.start(Provisioner.create(temp, Topologies.local(1, Topologies.freeBasePort(), true)));
+        proxy = WanProxy.start(
+                Provisioner.create(temp, Topologies.local(1, Topologies.freeBasePort(), true)), WanProfile.KESTREL);
         a = new Member("a1", 2);
         c = new Member("c1", 0);
         assertThat(a.events.take()).isEqualTo("writable");

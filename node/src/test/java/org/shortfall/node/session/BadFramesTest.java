@@ -118,7 +118,7 @@ class BadFramesTest extends WithCluster implements Connection.Listener {
     @Test
     void aVanishedClientsSubscriptionIsCancelled() throws Exception {
         greet();
-        connection.send(RequestCodec.encode(new Request.Subscribe(1, Gate.CONFIRMED, OptionalLong.empty())));
+        connection.send(RequestCodec.encode(new Request.Subscribe(1, Gate.CONFIRMED, OptionalLong.empty(), 0)));
         FakeNode.Follower follower = cluster.node("a1").followers.take();
         connection.close();
         assertThat(follower.cancelled().join()).isTrue();

@@ -161,7 +161,7 @@ final class SessionBench {
             Arrays.fill(outcomes, Outcome.SAVED);
             position += outcomes.length;
             AnswerRows answers = withAnswers ? answers(outcomes.length) : null;
-            reply.succeed(new Receipt(position, outcomes, Map.of(), answers, System.nanoTime()));
+            reply.succeed(new Receipt(position, outcomes, Map.of(), answers, System.nanoTime(), 0));
         }
 
         @Override

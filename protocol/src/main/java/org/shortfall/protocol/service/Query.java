@@ -1,6 +1,6 @@
 package org.shortfall.protocol.service;
-import com.fasterxml.jackson.databind.type.TypeFactory;
 
+import com.fasterxml.jackson.databind.type.TypeFactory;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
@@ -32,12 +32,10 @@ public sealed interface Query<R> {
     sealed interface Command<R> extends Query<R> {}
 
     /** The node's own state. */
-    record Status() implements Query<NodeStatus> {
-    }
+    record Status() implements Query<NodeStatus> {}
 
     /** Every account of the shard, at one position. */
-    record Export() implements Heavy<Listing> {
-    }
+    record Export() implements Heavy<Listing> {}
 
     /**
      * Accounts' positions and cash, at one position, without whatever is dated after a cut-off.
@@ -65,8 +63,7 @@ public sealed interface Query<R> {
     }
 
     /** The names of the shard's accounts that a search finds, the best {@code limit}. */
-    record AccountNames(NameSearch search, int limit) implements Query<NameSearch.Found> {
-    }
+    record AccountNames(NameSearch search, int limit) implements Query<NameSearch.Found> {}
 
     /** A page each of one account's positions, charges and books: of those that the search finds, the largest first. */
     record Detail(String account, NameSearch search, int offset, int limit) implements Heavy<AccountDetail> {
@@ -77,20 +74,16 @@ public sealed interface Query<R> {
     }
 
     /** Answers as of earlier positions, in the order asked, recomputed in one pass over the node's files. */
-    record AsOf(List<AccountAt> wanted) implements Heavy<Listing> {
-    }
+    record AsOf(List<AccountAt> wanted) implements Heavy<Listing> {}
 
     /** Why an account's margin moved between two positions of its shard. */
-    record Why(String account, long from, long to) implements Heavy<Movement> {
-    }
+    record Why(String account, long from, long to) implements Heavy<Movement> {}
 
     /** The last position that was journaled by this time. */
-    record PositionAt(long timeNs) implements Heavy<Tag> {
-    }
+    record PositionAt(long timeNs) implements Heavy<Tag> {}
 
     /** Every account that the shard had at an earlier position, recomputed from the node's files. */
-    record ExportAt(long position) implements Heavy<Listing> {
-    }
+    record ExportAt(long position) implements Heavy<Listing> {}
 
     /** The latest {@code limit} of an account's fills and cash between two positions of its shard. */
     record ActivityOf(String account, long from, long to, int limit) implements Heavy<Activity> {
@@ -100,8 +93,7 @@ public sealed interface Query<R> {
     }
 
     /** An account's margin if something were to happen, now or at an earlier position. It changes nothing. */
-    record WhatIf(String account, @Nullable Long position, Supposition supposition) implements Heavy<Forecast> {
-    }
+    record WhatIf(String account, @Nullable Long position, Supposition supposition) implements Heavy<Forecast> {}
 
     /** The {@code limit} worst of all the shard's accounts, if prices were to move as in a {@link Supposition}. */
     record Shock(long stockMove, Map<String, Long> prices, int limit) implements Heavy<Stress> {
@@ -120,8 +112,7 @@ public sealed interface Query<R> {
     }
 
     /** The oldest {@code limit} inputs in suspense. */
-    record Suspense(int limit) implements Query<SuspenseList> {
-    }
+    record Suspense(int limit) implements Query<SuspenseList> {}
 
     /**
      * The shard's open doubts, with the answering node's own.
@@ -137,8 +128,7 @@ public sealed interface Query<R> {
     }
 
     /** The shard's splits, expiries and standing overrides. */
-    record Actions() implements Heavy<ActionList> {
-    }
+    record Actions() implements Heavy<ActionList> {}
 
     /** The saved reports with these ExecIDs, in any account. With no date, those of every date that is kept. */
     record ReportedForAnyone(String source, @Nullable LocalDate tradeDate, List<String> execIds)
@@ -149,43 +139,33 @@ public sealed interface Query<R> {
     }
 
     /** Which of these reports the shard has saved. */
-    record Reported(List<ExecutionId> ids) implements Query<SightingList> {
-    }
+    record Reported(List<ExecutionId> ids) implements Query<SightingList> {}
 
     /** The instruments' current terms. */
-    record Instruments() implements Heavy<Catalogue> {
-    }
+    record Instruments() implements Heavy<Catalogue> {}
 
     /** How far firm-wide inputs have come, and which instruments the shard's own batches after {@code after} concern. */
-    record Carriage(long after) implements Query<CarriageStatus> {
-    }
+    record Carriage(long after) implements Query<CarriageStatus> {}
 
     /** Whether the shard has revoked the API token whose secret has this hash. */
-    record Revoked(String hash) implements Command<Boolean> {
-    }
+    record Revoked(String hash) implements Command<Boolean> {}
 
     /** The API tokens that were ever issued. */
-    record Tokens() implements Command<TokenList> {
-    }
+    record Tokens() implements Command<TokenList> {}
 
     /** What the shard's own holdings and fills have against these firm-wide inputs. */
-    record Vet(List<Input> inputs) implements Query<Objections> {
-    }
+    record Vet(List<Input> inputs) implements Query<Objections> {}
 
     /** The current terms of those of these instruments that are defined, and which of the names are aliases.
      */
-    record Terms(List<String> instruments) implements Query<Catalogue> {
-    }
+    record Terms(List<String> instruments) implements Query<Catalogue> {}
 
     /** The operator vouches that this node's disk is current, so that it may vote before its peers have checked it. */
-    record Attest(String operator, String reason) implements Command<NodeStatus> {
-    }
+    record Attest(String operator, String reason) implements Command<NodeStatus> {}
 
     /** What the node keeps for the shards that this version of the slot table forks from its own. */
-    record ForkFiles(int version) implements Command<ForkFileList> {
-    }
+    record ForkFiles(int version) implements Command<ForkFileList> {}
 
     /** A piece of one of those files, which is empty at its end. */
-    record ForkFile(int version, String name, long offset) implements Command<byte[]> {
-    }
+    record ForkFile(int version, String name, long offset) implements Command<byte[]> {}
 }

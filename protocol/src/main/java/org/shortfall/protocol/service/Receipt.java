@@ -21,13 +21,4 @@ public record Receipt(
         Map<Integer, String> reasons,
         @Nullable AnswerRows answers,
         long agedAtNs,
-        long number) {
-    public Receipt(
-            long position,
-            Outcome[] outcomes,
-            Map<Integer, String> refusals,
-            @Nullable AnswerRows answers,
-            long agedAtNs) {
-        this(position, outcomes, refusals, answers, agedAtNs, 0);
-    }
-}
+        long number) {}

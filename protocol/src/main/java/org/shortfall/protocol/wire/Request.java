@@ -37,11 +37,7 @@ public sealed interface Request {
 
     record Ask(long id, Gate gate, Query<?> query) implements Request {}
 
-    record Subscribe(long id, Gate gate, OptionalLong afterEpoch, long updates) implements Request {
-        public Subscribe(long id, Gate gate, OptionalLong afterEpoch) {
-            this(id, gate, afterEpoch, 0);
-        }
-    }
+    record Subscribe(long id, Gate gate, OptionalLong afterEpoch, long updates) implements Request {}
 
     record Unsubscribe(long id) implements Request {}
 }

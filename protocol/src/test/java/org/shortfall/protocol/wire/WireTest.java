@@ -37,8 +37,8 @@ class WireTest {
                 new Request.Read(1, Gate.STALE_OK, AccountRefs.named(List.of())),
                 new Request.Ask(2, Gate.STALE_OK, new Query.Detail("A", 5)),
                 new Request.Ask(3, Gate.CONFIRMED, new Query.Status()),
-                new Request.Subscribe(4, Gate.CONFIRMED, OptionalLong.empty()),
-                new Request.Subscribe(5, Gate.CONFIRMED, OptionalLong.of(0)),
+                new Request.Subscribe(4, Gate.CONFIRMED, OptionalLong.empty(), 0),
+                new Request.Subscribe(5, Gate.CONFIRMED, OptionalLong.of(0), 0),
                 new Request.Unsubscribe(5))) {
             ByteReader in = new ByteReader(RequestCodec.encode(request));
             assertThat(RequestCodec.read(RequestCodec.readId(in), in))
@@ -64,7 +64,7 @@ class WireTest {
     @Test
     void aReceiptKeepsAllButItsAccountsNames() {
         Outcome[] outcomes = {Outcome.SAVED, Outcome.REFUSED, Outcome.CONFLICT};
-        Receipt sent = new Receipt(900, outcomes, Map.of(1, "closed"), AnswerRows.of(SMALL, null, HUGE), -7);
+        Receipt sent = new Receipt(900, outcomes, Map.of(1, "closed"), AnswerRows.of(SMALL, null, HUGE), -7, 0);
         Receipt read = ((Response.Acked) roundTrip(new Response.Acked(1, sent))).receipt();
         assertThat(read).usingRecursiveComparison().isEqualTo(sent);
 
