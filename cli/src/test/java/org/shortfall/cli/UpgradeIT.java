@@ -26,6 +26,8 @@ import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.fix.Counterparty;
 import org.shortfall.fix.Messages;
 import org.shortfall.provision.Topologies;
+import quickfix.Message;
+import quickfix.field.MsgType;
 
 /** Today's nodes on a folder that each release wrote, with no step by an operator. See the README beside it. */
 @Timeout(240)
@@ -158,10 +160,17 @@ class UpgradeIT {
             venue.awaitSaved();
             assertThat(venue.rejects()).isEmpty();
             assertThat(venue.disconnects()).isZero();
+            // The two repeats change nothing: 10,000 - 10 x 8 - 0.5 x 8 - 5 x 9 + 15.5 x 10.
+            assertFigures("DESK", "10026.00", "38.75", "");
+            assertThat(cluster.output("doubts")).doesNotContain("venue");
+
+            // The release kept no capture's ExecID, so it may have booked this trade.
+            Message capture = Messages.with(desk.fill("X7", 10, "8"), "571=R7");
+            capture.getHeader().setString(MsgType.FIELD, MsgType.TRADE_CAPTURE_REPORT);
+            venue.send(capture);
+            venue.awaitSaved();
+            assertFigures("DESK", "10026.00", "38.75", "rejected_report");
         }
-        // The two repeats change nothing: 10,000 - 10 x 8 - 0.5 x 8 - 5 x 9 + 15.5 x 10.
-        assertFigures("DESK", "10026.00", "38.75", "");
-        assertThat(cluster.output("doubts")).doesNotContain("venue");
     }
 
     private void oldTagsHaveTheirOldFigures() throws Exception {

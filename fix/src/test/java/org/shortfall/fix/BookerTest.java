@@ -229,16 +229,20 @@ class BookerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"priced one two", "one two priced", "one priced two", "priced unmarked1 unmarked2"})
+    @CsvSource({
+        "priced one two",
+        "one two priced",
+        "one priced two",
+        "priced unmarked1 unmarked2",
+        "unmarked1+unmarked2 priced"
+    })
     void aRestartBetweenTheFormsOfASpreadDoublesNothingAndFlagsUntilBothAreResent(String forms) {
-        List<String> messages =
-                Stream.of(forms.split(" ", -1)).map(this::inForm).toList();
-        for (String message : messages) {
-            book(message);
+        for (String between : forms.split(" ", -1)) {
+            book(Stream.of(between.split("[+]", -1)).map(this::inForm).toArray(String[]::new));
             restart();
         }
         assertFlagged("ACME 10", "BETA -20");
-        book(messages.toArray(String[]::new));
+        book(Stream.of(forms.split("[ +]", -1)).map(this::inForm).toArray(String[]::new));
         assertHolds("ACME 10", "BETA -20");
     }
 
@@ -427,6 +431,48 @@ class BookerTest {
         assertHolds("ACME 10");
         assertThat(book(capture("571=T2|487=1|572=T1|17=E"))).containsExactly(SAVED);
         assertHolds();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "167=CS|15=USD, STOCK, false",
+        "167=CORP, STOCK, true",
+        "167=CORP|854=0|15=USD, BOND, false",
+        "854=1, BOND, true",
+        "167=CORP|231=1000, BOND, true",
+        "231=50.0|15=USD, FUTURE, false",
+        "231=5|15=USD, FUTURE, true"
+    })
+    void aFillThatWaitsForItsInstrumentIsCheckedForItsKindAndUnits(String fields, String kind, boolean flagged) {
+        String name = "N" + account;
+        assertThat(book(report("17=1|55=" + name + "|" + fields))).containsExactly(SAVED);
+        cluster.client
+                .submit(new Instrument(
+                        name,
+                        Kind.valueOf(kind),
+                        50 * ONE,
+                        kind.equals("FUTURE") ? 50 : 1,
+                        null,
+                        0,
+                        null,
+                        kind.equals("FUTURE") ? ONE : 0,
+                        Rates.DEFAULT,
+                        0,
+                        "USD",
+                        "main"))
+                .join();
+        assertThat(positions(account)).containsExactly(name + " 10");
+        assertThat(cluster.margin(account).incomplete()).isEqualTo(flagged);
+    }
+
+    @Test
+    void aSecurityIdThatNamesAnotherInstrumentIsRejected() {
+        cluster.client
+                .submitAll(List.of(new Alias("ACME", "US0000000001"), new Alias("BETA", "US0000000002")))
+                .join();
+        assertThat(book(report("17=1|48=US0000000001"), report("17=2|48=US0000000009"), report("17=3|48=US0000000002")))
+                .containsExactly(SAVED, SAVED, REJECTED);
+        assertFlagged("ACME 20");
     }
 
     @Test

@@ -19,7 +19,7 @@ import org.shortfall.model.Method;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Side;
 import org.shortfall.model.SourceGap;
-import org.shortfall.model.StatedCurrency;
+import org.shortfall.model.StatedTerms;
 
 class DropCopyInputsTest {
     private final Desk desk = new Desk(Instrument.stock("ACME", 10 * ONE), account("A"), account("B"), account("C"));
@@ -76,13 +76,13 @@ class DropCopyInputsTest {
     @Test
     void aFillThatWaitedStaysInDoubtOnlyIfItsInstrumentHasAnotherCurrency() {
         buy(id("drop", "1", "A"), "NEW");
-        desk.send(new StatedCurrency(id("drop", "1", "A"), "NEW", "USD"));
+        desk.send(new StatedTerms(id("drop", "1", "A"), "NEW", "in USD"));
         buy(id("drop", "2", "B"), "NEW");
-        desk.send(new StatedCurrency(id("drop", "2", "B"), "NEW", "JPY"));
+        desk.send(new StatedTerms(id("drop", "2", "B"), "NEW", "in JPY"));
         buy(id("drop", "3", "C"), "NEW");
         desk.restart();
         desk.send(Instrument.stock("NEW", 10 * ONE));
-        desk.send(new StatedCurrency(id("drop", "3", "C"), "NEW", "USD"));
+        desk.send(new StatedTerms(id("drop", "3", "C"), "NEW", "in USD"));
         assertThat(flagged()).containsExactly("B");
     }
 }

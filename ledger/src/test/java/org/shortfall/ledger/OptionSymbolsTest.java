@@ -21,12 +21,15 @@ import static org.shortfall.model.Reason.Cause.UNADJUSTED_OPTION;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.model.Alias;
 import org.shortfall.model.CutOff;
 import org.shortfall.model.Execution;
+import org.shortfall.model.ExecutionCorrection;
 import org.shortfall.model.Fill;
 import org.shortfall.model.FillBust;
+import org.shortfall.model.FillCorrection;
 import org.shortfall.model.Input;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.PriceOverride;
@@ -187,6 +190,60 @@ class OptionSymbolsTest {
 
         assertThat(doubts(desk, "A")).containsExactly(UNADJUSTED_OPTION);
         assertThat(doubts(desk, "B")).containsExactly(UNADJUSTED_OPTION);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void aTradeThatWaitedForASplitIsAmendedInItsSymbolsNewOwner(boolean isText, boolean isCorrectedFirst) {
+        desk.clock(5);
+        desk.send(split(1, 2, 1, 100, 5));
+        Fill fill = new Fill("venue", 1, "A", "", C150, 4, price("10"), 101 * SECOND);
+        Input trade = isText ? new Execution(Executions.id("E1"), "", C150, 4, price("10"), 101 * SECOND) : fill;
+        desk.send(trade);
+        if (isCorrectedFirst) {
+            desk.send(
+                    isText
+                            ? new ExecutionCorrection(Executions.id("E2"), "E1", "", 3, price("10"), 102 * SECOND)
+                            : new FillCorrection("venue", 2, fill, 3, price("10")));
+        }
+        desk.clock(110);
+        restart(desk);
+        assertThat(desk.quantity("A", C150)).isEqualTo(isCorrectedFirst ? -7 : -6);
+        assertThat(desk.send(trade)).isEqualTo(DUPLICATE);
+
+        assertThat(desk.send(isText ? Executions.bust("E3", "E1") : new FillBust("venue", 3, fill)))
+                .isEqualTo(SAVED);
+
+        assertThat(desk.quantity("A", C150)).isEqualTo(-10);
+        assertThat(desk.quantity("A", C75)).isZero();
+        assertThat(desk.cash("A")).isEqualByComparingTo("100000");
+    }
+
+    @Test
+    void aFillUnderAnAliasThatWaitedForASplitStaysWithItsOption() {
+        desk.send(new Alias(C150, "DEEP"));
+        desk.clock(5);
+        desk.send(split(1, 2, 1, 100, 5));
+        desk.fill("B", "DEEP", 4, "76", 101);
+
+        desk.clock(110);
+
+        assertThat(desk.quantity("B", C75)).isEqualTo(-6);
+    }
+
+    @Test
+    void optionsThatAnUnevenSplitLeftUnderVersionTwoAreFlaggedUntilAdjusted() {
+        Desk old = new Desk(Version.V2, stock("X", 300), account("A", 100_000));
+        hold(old, "A", call("OWN", "300", "21"), -5);
+        old.send(split(1, 3, 2, 10, 10));
+
+        old.rig.apply(new Activation(Version.V3));
+        assertThat(doubts(old, "A")).containsExactly(UNADJUSTED_OPTION);
+        old.send(adjustment("OWN", null, "200", "150", 0, 20));
+
+        assertThat(terms(old, "OWN")).isEqualTo("OWN 200 x150");
+        assertThat(old.equity("A")).isEqualByComparingTo("89500");
+        assertThat(doubts(old, "A")).isEmpty();
     }
 
     @Test

@@ -154,6 +154,29 @@ class StockMergerTest {
     }
 
     @Test
+    void itIsRefusedWhileTheMarksShowThatItsRatioIsMissing() {
+        desk.send(DIVIDEND);
+        assertThat(desk.refusal(MERGER)).contains("X is marked at 84 and BUYER at 100");
+        assertThat(desk.quantity("A", "X")).isEqualTo(1000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRatioThatFollowsItDoesNotSplitTheBuyer(boolean hasPaid) {
+        if (hasPaid) {
+            desk.send(DIVIDEND);
+        }
+        desk.clock(20);
+        desk.tick("X", "97", 19);
+        assertThat(desk.send(MERGER)).isEqualTo(SAVED);
+
+        assertThat(desk.refusal(split(1, 97, 100, 20, 20))).contains("X has been merged into BUYER");
+        assertThat(desk.send(new Split("actions", 3, "BUYER", 2, 1, 20 * SECOND, 20 * SECOND)))
+                .isEqualTo(SAVED);
+        assertThat(desk.quantity("A", "BUYER")).isEqualTo(324);
+    }
+
+    @Test
     void itIsRefusedBeforeItsRatioHasTakenEffect() {
         desk.send(DIVIDEND);
         desk.send(split(1, 8381, 10_000, 100, 1));

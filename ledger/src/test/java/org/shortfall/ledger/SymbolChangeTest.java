@@ -139,7 +139,9 @@ class SymbolChangeTest {
         desk.send(new Fill("desk", 1, "A", "", "META", -2000, price("50"), 5 * SECOND));
         desk.send(RENAMED);
 
-        desk.send(new Split("actions", 1, "FB", 2, 1, 2 * SECOND, 9 * SECOND));
+        assertThat(desk.refusal(new Split("actions", 1, "FB", 2, 1, 2 * SECOND, 9 * SECOND)))
+                .contains("would split META");
+        desk.send(new Split("actions", 1, "META", 2, 1, 2 * SECOND, 9 * SECOND));
 
         assertSoldOut();
     }

@@ -10,6 +10,9 @@ public record ExecutionId(String source, LocalDate tradeDate, String execId, Str
     /** A shard keeps this many trade dates, the newest that it has seen. */
     public static final int KEPT_TRADE_DATES = 7;
 
+    /** The ExecID of a buy that a shard dates with its upgrade to version 3, if the account had reports of that date by then. */
+    public static final String UPGRADE = "reports from before version 3";
+
     /** A Friday evening's trade can be dated Tuesday. Later dates would push the current ones out of the shards. */
     public static final int MOST_DAYS_AHEAD = 4;
 

@@ -17,7 +17,7 @@ public sealed interface Input {
                     Dismissal,
                     UnbookedReport,
                     ExecutionAlias,
-                    StatedCurrency,
+                    StatedTerms,
                     OpeningPosition,
                     Report {
         String account();

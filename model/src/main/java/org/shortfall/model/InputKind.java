@@ -40,7 +40,7 @@ public enum InputKind {
     SETTLED_RANGE("SettledRange", SettledRange.class, V1, Role.FILLS),
     SOURCE_GAP("source-gap", SourceGap.class, Version.V3, Role.FILLS),
     SPLIT("Split", Split.class, V1, Role.ADMIN),
-    STATED_CURRENCY("stated-currency", StatedCurrency.class, Version.V3, Role.FILLS),
+    STATED_TERMS("stated-terms", StatedTerms.class, Version.V3, Role.FILLS),
     STATEMENT_ADJUSTMENT("StatementAdjustment", StatementAdjustment.class, V2, Role.ADMIN),
     SYMBOL_CHANGE("symbol-change", SymbolChange.class, Version.V2, Role.ADMIN),
     TERMS_DISMISSAL("TermsDismissal", TermsDismissal.class, V2, Role.ADMIN),
@@ -93,7 +93,7 @@ public enum InputKind {
             case SettledRange _ -> SETTLED_RANGE;
             case SourceGap _ -> SOURCE_GAP;
             case Split _ -> SPLIT;
-            case StatedCurrency _ -> STATED_CURRENCY;
+            case StatedTerms _ -> STATED_TERMS;
             case StatementAdjustment _ -> STATEMENT_ADJUSTMENT;
             case SymbolChange _ -> SYMBOL_CHANGE;
             case TermsDismissal _ -> TERMS_DISMISSAL;

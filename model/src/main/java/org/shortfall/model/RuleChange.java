@@ -18,6 +18,7 @@ public enum RuleChange {
     UNCHECKED_REPEATS_FLAGGED(V3, "A repeat that can't be compared with its original flags its account."),
 
     // Drop copies.
+    CAPTURES_BY_EXEC_ID(V3, "A trade capture is kept under its ExecID, and no longer under its TradeReportID."),
 
     // Openings, cut-offs and statements.
     CUT_OFF_COVERS_ACTIONS(

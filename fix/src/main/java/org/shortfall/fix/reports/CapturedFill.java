@@ -6,6 +6,7 @@ import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionAlias;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Side;
 
 /**
  * One fill in a trade capture. It is saved under its ExecID, like the same trade in any other report, and the
@@ -17,7 +18,7 @@ record CapturedFill(Notice.Capture capture, Execution fill) {
     }
 
     List<ExecutionId> toLookUp() {
-        return Stream.concat(Stream.of(fill.id(), named(capture.reportId())), earlier().stream())
+        return Stream.concat(Stream.of(fill.id(), named(capture.reportId()), upgrade()), earlier().stream())
                 .toList();
     }
 
@@ -34,6 +35,16 @@ record CapturedFill(Notice.Capture capture, Execution fill) {
                 .anyMatch(seen -> !capture.isTimed() || seen.timeNs() == fill.timeNs())) {
             throw new InvalidInputException("it may be the trade that is booked as execution " + capture.reportId());
         }
+        if (sightings.among(List.of(upgrade())).stream()
+                .anyMatch(seen -> !capture.isTimed() || fill.timeNs() <= seen.timeNs())) {
+            throw new InvalidInputException(
+                    "it is from before the upgrade, and may be booked under another " + Field.TRADE_REPORT_ID);
+        }
+    }
+
+    private ExecutionId upgrade() {
+        ExecutionId id = fill.id();
+        return new ExecutionId(id.source(), id.tradeDate(), ExecutionId.UPGRADE, id.account(), Side.BUY);
     }
 
     private List<ExecutionId> earlier() {

@@ -27,6 +27,7 @@ final class ClusterDirectory implements Directory {
     private final Clock clock;
     private final Map<String, Instrument> defined = new HashMap<>();
     private final Set<String> fetched = new HashSet<>();
+    private final Set<String> fetchedLately = new HashSet<>();
     private final Set<String> used = new HashSet<>();
     private Optional<Directory> whole = Optional.empty();
     private boolean wholeIsFresh;
@@ -43,6 +44,7 @@ final class ClusterDirectory implements Directory {
         if (clock.monotonicNs() - sinceNs > KEPT_NS) {
             sinceNs = clock.monotonicNs();
             defined.clear();
+            fetchedLately.clear();
             whole = Optional.empty();
         }
         fetched.clear();
@@ -55,6 +57,11 @@ final class ClusterDirectory implements Directory {
     public @Nullable Instrument find(String name) {
         used.add(name);
         return defined.get(name);
+    }
+
+    @Override
+    public @Nullable Instrument findLately(String name) {
+        return fetchedLately.contains(name) && !defined.containsKey(name) ? null : find(name);
     }
 
     @Override
@@ -84,6 +91,7 @@ final class ClusterDirectory implements Directory {
             Directory found = directoryOf(new Query.Terms(names));
             names.forEach(name -> defined.compute(name, (_, _) -> found.find(name)));
             fetched.addAll(names);
+            fetchedLately.addAll(names);
         } else if (needsWhole) {
             whole = Optional.of(directoryOf(new Query.Instruments()));
             wholeIsFresh = true;

@@ -9,7 +9,7 @@ import org.shortfall.model.UnbookedReport;
  *
  * @param type its MsgType
  * @param givenId its ExecID or TradeReportID as sent, or empty
- * @param currencies those that it states for instruments that are not defined
+ * @param claims what it states of instruments that are not defined
  * @param refs the names that a refused bust or correction gives its trade
  */
 record Meaning(
@@ -18,5 +18,5 @@ record Meaning(
         List<Notice> notices,
         String refusal,
         List<UnbookedReport> doubts,
-        Map<String, String> currencies,
+        Map<String, String> claims,
         List<String> refs) {}

@@ -11,7 +11,7 @@ import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Input;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Report;
-import org.shortfall.model.StatedCurrency;
+import org.shortfall.model.StatedTerms;
 
 /** Decides what to journal for each message of a batch. It waits for whatever it must ask the cluster. */
 final class Planner {
@@ -102,9 +102,9 @@ final class Planner {
                 case ExecutionCorrection correction -> correction.instrument();
                 default -> "";
             };
-            String currency = meaning.currencies().get(instrument);
-            if (currency != null) {
-                notes.add(new StatedCurrency((ExecutionId) ((Report) report).id(), instrument, currency));
+            String claims = meaning.claims().get(instrument);
+            if (claims != null) {
+                notes.add(new StatedTerms((ExecutionId) ((Report) report).id(), instrument, claims));
             }
         }
         Plan plan = new Plan(meaning, reports, notes, refusal);

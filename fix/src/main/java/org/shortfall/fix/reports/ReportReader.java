@@ -66,7 +66,7 @@ final class ReportReader {
                             .toList();
             // A name that is too long is refused here, with the rest of what can't be read.
             notices.forEach(notice -> notice.captured().forEach(CapturedFill::toLookUp));
-            return new Meaning(type, givenId, notices, "", List.of(), securities.uncheckedCurrencies(), List.of());
+            return new Meaning(type, givenId, notices, "", List.of(), securities.claims(), List.of());
         } catch (CompletionException | ShortfallException e) {
             // A look-up failed, which says nothing about the report.
             throw e;

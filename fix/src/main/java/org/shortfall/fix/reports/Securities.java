@@ -3,11 +3,13 @@ package org.shortfall.fix.reports;
 import static java.util.Objects.requireNonNullElse;
 
 import java.math.BigDecimal;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.model.Decimals;
@@ -15,6 +17,7 @@ import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Limits;
+import org.shortfall.model.naming.Claims;
 import org.shortfall.model.naming.Denomination;
 import org.shortfall.model.naming.Description;
 import org.shortfall.model.naming.Directory;
@@ -23,10 +26,21 @@ import org.shortfall.model.naming.Symbols;
 /**
  * Reads which instrument a report or a leg is in, and its price in that instrument's units.
  *
- * @param uncheckedCurrencies gathers the currencies that one message states for instruments that are not defined
+ * @param unchecked gathers the {@link Claims} that one message makes of instruments that are not defined
  */
-record Securities(FixSession session, Directory directory, Map<String, String> uncheckedCurrencies) {
+record Securities(FixSession session, Directory directory, Map<String, Set<String>> unchecked) {
     private static final Set<Kind> PRICED_PER_100 = Set.of(Kind.BOND, Kind.FUTURE);
+
+    Map<String, String> claims() {
+        return unchecked.entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey,
+                        each -> Limits.name("what it states of " + each.getKey(), String.join(" ", each.getValue()))));
+    }
+
+    private void claim(String name, String words) {
+        unchecked.computeIfAbsent(name, _ -> new LinkedHashSet<>()).add(words);
+    }
 
     boolean namesOne(Tags tags, InstrumentFields block) {
         return tags.has(nameField(block));
@@ -63,7 +77,30 @@ record Securities(FixSession session, Directory directory, Map<String, String> u
                 throw new InvalidInputException("the report names both " + found.getFirst() + " and " + other);
             }
         }
-        return found.getFirst();
+        String chosen = found.getFirst();
+        requireSameById(tags.first(block.id()), chosen);
+        Kind kind = described.kinds().iterator().next();
+        if (described.kinds().size() == 1 && !kind.isOption() && directory.find(chosen) == null) {
+            claim(chosen, Claims.of(kind));
+        }
+        return chosen;
+    }
+
+    /** A number is the venue's own code, whatever else has that name. An option's report may give its underlying's. */
+    private void requireSameById(String id, String name) {
+        boolean isComparable =
+                !id.equals(name) && !Symbols.isOsi(id) && !id.chars().allMatch(Character::isDigit);
+        Instrument byId = isComparable ? directory.findLately(id) : null;
+        if (byId == null || unpadded(name).equals(unpadded(id))) {
+            return;
+        }
+        Instrument named = directory.find(name);
+        boolean mayBeItsUnderlying = named == null
+                ? Symbols.isOsi(name) && !byId.kind().isOption()
+                : named.underlying() != null && unpadded(named.underlying()).equals(unpadded(id));
+        if (!mayBeItsUnderlying) {
+            throw new InvalidInputException("the report names both " + name + " and " + byId.instrument());
+        }
     }
 
     private String unpadded(String name) {
@@ -101,6 +138,11 @@ record Securities(FixSession session, Directory directory, Map<String, String> u
         }
         Instrument defined = directory.find(name);
         if (defined == null) {
+            if (!type.equals("0") && isStated(tags, block.multiplier())) {
+                claim(name, Claims.inContractsOf(tags.number(block.multiplier())));
+            } else if (type.equals("1")) {
+                claim(name, Claims.IN_CONTRACTS);
+            }
             return;
         }
         if (!Description.CONTRACTS.contains(defined.kind())) {
@@ -113,13 +155,7 @@ record Securities(FixSession session, Directory directory, Map<String, String> u
             return;
         }
         BigDecimal multiplier = defined.exactMultiplier().toBigDecimal();
-        // Where prices are in cents or per 100 of face, the venue's size is a hundred times the value of a point.
-        Stream<BigDecimal> sizes = Stream.of(
-                BigDecimal.ZERO,
-                multiplier,
-                multiplier.scaleByPowerOfTen(2),
-                requireNonNullElse(defined.deliverable(), defined.exactMultiplier())
-                        .toBigDecimal());
+        Stream<BigDecimal> sizes = Stream.concat(Stream.of(BigDecimal.ZERO), Claims.sizesOf(defined));
         if (tags.has(block.multiplier())
                 && sizes.noneMatch(each -> each.compareTo(tags.number(block.multiplier())) == 0)) {
             throw tags.invalid(block.multiplier(), "that of " + name + ", " + defined.exactMultiplier());
@@ -146,7 +182,7 @@ record Securities(FixSession session, Directory directory, Map<String, String> u
             Denomination stated = Denomination.of(currency);
             Instrument defined = name.isEmpty() ? null : directory.find(name);
             if (defined == null && !name.isEmpty()) {
-                uncheckedCurrencies.put(name, Limits.name(Field.CURRENCY.toString(), stated.currency()));
+                claim(name, Claims.of(stated));
             }
             if (defined == null || defined.kind() != Kind.FX) {
                 price = stated.convert(price, name, defined);

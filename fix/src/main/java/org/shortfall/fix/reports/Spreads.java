@@ -44,7 +44,7 @@ final class Spreads {
         return choice(report, order, FROM_REPORTS);
     }
 
-    /** Some venues don't mark a leg's report as one, so any fill of an order may be a leg. */
+    /** Some venues don't mark a leg's report as one, so any fill of an order may be a leg. A second instrument shows that it is. */
     Step fill(Notice.Traded traded) {
         Execution fill = traded.execution();
         if (traded.order().isEmpty() && !traded.isLeg()) {
@@ -57,8 +57,13 @@ final class Spreads {
                 return leftInDoubt(List.of(fill));
             }
             order.hasMarkedLeg |= traded.isLeg();
+            boolean isSpread = traded.isLeg()
+                    || order.hasSummary
+                    || order.anyReported()
+                            .filter(first -> !first.instrument().equals(fill.instrument()))
+                            .isPresent();
             Step step = take(order, List.of(fill), false, books);
-            return books && (traded.isLeg() || order.hasSummary) ? step.and(choose(fromReports, fill)) : step;
+            return books && isSpread ? step.and(choose(fromReports, fill)) : step;
         });
     }
 

@@ -31,9 +31,9 @@ public record Awaited(
         return new Awaited(new Name(source, "", Long.MAX_VALUE), null, null);
     }
 
-    /** The definition of an instrument as priced in this currency. */
-    public static Awaited pricedIn(String currency, String instrument) {
-        return new Awaited(new Name(currency, instrument, Long.MAX_VALUE), null, null);
+    /** The definition of an instrument with these terms. */
+    public static Awaited definedAs(String terms, String instrument) {
+        return new Awaited(new Name(terms, instrument, Long.MAX_VALUE), null, null);
     }
 
     /** The report has this name. */

@@ -20,7 +20,7 @@ public enum Wording {
     CORRECTION("corrects %s to %s at %s"),
     BUST("busts %s"),
     GAP("gap %s"),
-    STATED_CURRENCY("unless it is defined as priced in %s"),
+    STATED_TERMS("unless its definition agrees with the report: %s"),
 
     // Openings and statements.
     TERMS_MAY_HAVE_SPLIT("it is from before an opening or a statement, so check the option's terms, then confirm it"),
@@ -43,6 +43,7 @@ public enum Wording {
 
     // Corporate actions and terms.
     AFTER_SPLIT("a split of %s for %s"),
+    AFTER_UNEVEN_SPLIT("a split that was not whole"),
     AFTER_DIVIDEND("a dividend of %s"),
     AFTER_MERGER("a merger into %s"),
     OLD_SYMBOL("its symbol has the strike from before a split"),

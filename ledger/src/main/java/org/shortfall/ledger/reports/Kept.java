@@ -1,6 +1,7 @@
 package org.shortfall.ledger.reports;
 
 import org.jspecify.annotations.Nullable;
+import org.shortfall.model.ExecutionId;
 import org.shortfall.model.ReportId;
 import org.shortfall.model.Trade;
 
@@ -25,6 +26,9 @@ public sealed interface Kept {
      * @param result a fingerprint of the trade as it left it
      */
     record Link(int content, int result, ReportId root, Rank rank) implements Kept {}
+
+    /** When version 3 took effect, under {@link ExecutionId#UPGRADE} in each account and date that had reports by then. */
+    record Upgrade(long timeNs) implements Kept {}
 
     /** An amendment in suspense. */
     record Orphan(int content) implements Kept {}

@@ -21,6 +21,7 @@ final class KeptCodec {
     private static final int BUSTED = 2;
     private static final int LINK = 3;
     private static final int ORPHAN = 4;
+    private static final int UPGRADE = 5;
 
     private final NameTables names;
     private final ByteWriter out = new ByteWriter();
@@ -53,6 +54,7 @@ final class KeptCodec {
                 write(link.rank());
             }
             case Kept.Orphan orphan -> out.u8(ORPHAN).i32(orphan.content());
+            case Kept.Upgrade upgrade -> out.u8(UPGRADE).i64(upgrade.timeNs());
         }
         return out.toArray();
     }
@@ -66,6 +68,7 @@ final class KeptCodec {
             case BUSTED -> new Kept.Root(readTrade(id, in), null, Rank.ORIGINAL);
             case LINK -> new Kept.Link(in.i32(), in.i32(), readRootId(id, in), readRank(in));
             case ORPHAN -> new Kept.Orphan(in.i32());
+            case UPGRADE -> new Kept.Upgrade(in.i64());
             default -> throw new IllegalStateException(id + " is kept in the unknown form " + kind);
         };
     }

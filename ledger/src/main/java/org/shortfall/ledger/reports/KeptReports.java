@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
@@ -60,7 +61,10 @@ public final class KeptReports implements Section {
             Kept kept = isNamed ? get(id) : null;
             if (kept != null) {
                 found.add(new Sighting(
-                        id, kept instanceof Kept.Root root ? root.original().timeNs() : 0));
+                        id,
+                        kept instanceof Kept.Root root
+                                ? root.original().timeNs()
+                                : kept instanceof Kept.Upgrade(long timeNs) ? timeNs : 0));
             }
         }
         return found;
@@ -121,6 +125,25 @@ public final class KeptReports implements Section {
         byte[] key = codec.key(id);
         open(logKey(id)).put(key, codec.encode(kept));
         noteAccount(logKey(id), key);
+    }
+
+    /** Earlier versions kept a trade capture without its ExecID, so a gateway must know which trades may be among them. */
+    public void markUpgrade(long timeNs) {
+        for (long day : dates.keySet()) {
+            for (int source : new TreeSet<>(accounts.getOrDefault(day, Map.of()).keySet())) {
+                String name = names.sources().name(source);
+                for (int account : accountsOf(name, day).stream().toArray()) {
+                    put(
+                            new ExecutionId(
+                                    name,
+                                    LocalDate.ofEpochDay(day),
+                                    ExecutionId.UPGRADE,
+                                    names.accounts().name(account),
+                                    Side.BUY),
+                            new Kept.Upgrade(timeNs));
+                }
+            }
+        }
     }
 
     /** Drops the oldest trade date if there is one too many, and returns it. */

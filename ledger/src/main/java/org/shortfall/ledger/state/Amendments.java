@@ -138,7 +138,7 @@ final class Amendments {
         }
         return switch (kept.get(target)) {
             case null -> amendment instanceof Amendment.OfFill numbered ? adopt(numbered) : new Missing();
-            case Kept.Orphan _ -> new Missing();
+            case Kept.Orphan _, Kept.Upgrade _ -> new Missing();
             case Kept.Root root -> checked(amendment, bookings.fingerprint(root.original()), root, Rank.ORIGINAL);
             case Kept.Link link ->
                 kept.get(link.root()) instanceof Kept.Root root

@@ -33,6 +33,7 @@ final class Bookings {
     private final Trades trades;
     private final SuspectFills suspectFills;
     private final Repeats repeats;
+    private final OptionSymbols symbols;
     private final Effects effects;
 
     Bookings(Sections state, Effects effects) {
@@ -49,6 +50,7 @@ final class Bookings {
         undated = state.undated;
         trades = new Trades(state, effects);
         repeats = new Repeats(state);
+        symbols = new OptionSymbols(state, effects);
         this.effects = effects;
     }
 
@@ -90,7 +92,7 @@ final class Bookings {
             return Suspense.FULL;
         } else {
             Fill fill = named(source, sequence, account, book, spelling, millionths, price, timeNs);
-            suspense.add(progress.position(), inInstrument(fill, instrument), need);
+            suspense.add(progress.position(), toPlace(fill, instrument), need);
         }
         identities.save(source, sequence, fingerprint, timeNs);
         return Verdict.SAVED;
@@ -200,7 +202,12 @@ final class Bookings {
         return trades.instrumentAt(names.instruments().spellings().id(trade.instrument()), trade.timeNs());
     }
 
-    Trade inInstrument(Trade trade, int instrument) {
+    /** An option may be renamed while its trade waits, and only the name that was sent says which one it then means. */
+    Trade toPlace(Trade trade, int instrument) {
+        return symbols.canBeRenamed(instrument) ? trade : inInstrument(trade, instrument);
+    }
+
+    private Trade inInstrument(Trade trade, int instrument) {
         String symbol = names.instruments().nameAt(instrument, trade.timeNs());
         return symbol.equals(trade.instrument())
                 ? trade

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.shortfall.ledger.snapshot.Items;
@@ -171,6 +172,16 @@ public final class InstrumentNames extends Names {
     /** Whether the name was that of a stock which has been merged into its buyer. */
     boolean isOfBoughtStock(String name) {
         return !formerOwners.isEmpty() && described(spellings.id(name)) != id(name);
+    }
+
+    boolean hasChangedHands(String name) {
+        return !formerOwners.of(spellings.id(name)).isEmpty();
+    }
+
+    /** Whether the name was once defined, and now stands for a symbol that was defined as another instrument. */
+    boolean wasMergedAway(String name, IntPredicate isListed) {
+        int symbol = at(symbols, id(name));
+        return symbol != spellings.id(name) && isListed.test(spellings.id(name)) && isListed.test(symbol);
     }
 
     public int idAt(String name, long timeNs) {

@@ -8,6 +8,7 @@ import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.naming.OsiSymbol;
 
 /**
@@ -15,8 +16,11 @@ import org.shortfall.model.naming.OsiSymbol;
  * contract, so the option loses it. Any other old name stays as an alias.
  */
 record OptionSymbols(Sections state, Effects effects) {
-    boolean hasOsiName(int option) {
-        return names().namesOf(option).stream().anyMatch(name -> OsiSymbol.parse(name) != null);
+    boolean canBeRenamed(int id) {
+        return state.versions.has(RuleChange.RENAMED_BY_SPLITS)
+                && state.instruments.isListed(id)
+                && state.instruments.isOption(id)
+                && names().namesOf(id).stream().anyMatch(name -> OsiSymbol.parse(name) != null);
     }
 
     /** Each of the option's names that must change, with its successor. */

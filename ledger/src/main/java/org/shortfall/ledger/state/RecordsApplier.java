@@ -39,7 +39,7 @@ import org.shortfall.model.Scenarios;
 import org.shortfall.model.SettledRange;
 import org.shortfall.model.SourceGap;
 import org.shortfall.model.Split;
-import org.shortfall.model.StatedCurrency;
+import org.shortfall.model.StatedTerms;
 import org.shortfall.model.StatementAdjustment;
 import org.shortfall.model.Subject;
 import org.shortfall.model.SymbolChange;
@@ -66,7 +66,7 @@ final class RecordsApplier {
     private final OptionAdjuster adjuster;
     private final Unbooked unbooked;
     private final Gaps gaps;
-    private final StatedCurrencies currencies;
+    private final UncheckedTerms unchecked;
 
     RecordsApplier(Sections state, Ticks ticks, Actions actions, Bookings bookings, Reports reports, Effects effects) {
         this.reports = reports;
@@ -81,7 +81,7 @@ final class RecordsApplier {
         definitions = new Definitions(state, met::add);
         unbooked = new Unbooked(state);
         gaps = new Gaps(state);
-        currencies = new StatedCurrencies(state);
+        unchecked = new UncheckedTerms(state);
     }
 
     void apply(Records records, Verdicts verdicts) {
@@ -191,8 +191,7 @@ final class RecordsApplier {
                 case InstrumentChange change -> definitions.change(change);
                 case Scenarios scenarios -> definitions.scenarios(scenarios);
                 case Tick tick -> ticks.tick(tick);
-                case Split split ->
-                    state.splits.take(split.of(state.names.instruments().symbol(split.instrument())));
+                case Split split -> state.splits.take(split);
                 case Dividend dividend -> state.payer.take(dividend, ticks::tick);
                 case OptionAdjustment adjustment -> adjuster.take(adjustment);
                 case Delivery delivery -> deliveries.take(delivery);
@@ -212,7 +211,7 @@ final class RecordsApplier {
                 case CashMovement cash -> bookings.cash(cash);
                 case SettledRange range -> settle(range);
                 case ExecutionAlias alias -> reports.alias(alias);
-                case StatedCurrency stated -> currencies.take(stated);
+                case StatedTerms stated -> unchecked.take(stated);
                 case SourceGap gap -> gaps.open(gap);
                 case GapDismissal dismissal -> gaps.dismiss(dismissal);
                 case UnbookedReport report -> unbooked.report(report);
@@ -230,8 +229,8 @@ final class RecordsApplier {
             for (Suspense.Waiting waiting : state.suspense.release(need)) {
                 switch (waiting.input()) {
                     case Trade trade -> {
-                        bookings.place(waiting.position(), trade);
-                        currencies.compare(trade.instrument());
+                        reports.placeAgain(waiting.position(), trade);
+                        unchecked.compare(trade.instrument());
                     }
                     case OpeningPosition opening -> state.openings.place(waiting.position(), opening);
                     case CashMovement cash -> bookings.place(waiting.position(), cash);

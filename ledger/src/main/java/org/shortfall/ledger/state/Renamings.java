@@ -12,6 +12,7 @@ import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.margin.Book;
 import org.shortfall.model.Alias;
+import org.shortfall.model.Decimals;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
@@ -64,6 +65,9 @@ final class Renamings {
                     buyerGoesOn ? obstacleToBuying(id, buyer) : obstacleToMerging(buyer, id, instruments.given(id)),
                     change.newSymbol(),
                     id);
+            if (buyerGoesOn) {
+                requireOnePrice(id, buyer);
+            }
             state.unadjusted.doubtAllOn(
                     id,
                     splits.isEmpty() ? Long.MAX_VALUE : splits.getLast().effectiveNs(),
@@ -120,11 +124,29 @@ final class Renamings {
         }
     }
 
+    /** Holdings move share for share, and no split can convert them afterwards. */
+    private void requireOnePrice(int target, int buyer) {
+        long one = state.adjustments.marketMark(target);
+        long other = state.adjustments.marketMark(buyer);
+        if (!state.carriage.isTaking() && one > 0 && other > 0 && Math.abs(one - other) > other / 10) {
+            throw new InvalidInputException(
+                    "%1$s is marked at %3$s and %2$s at %4$s: first send the merger's ratio as a split of %1$s, or bring its price up to date"
+                            .formatted(
+                                    names.name(target),
+                                    names.name(buyer),
+                                    Decimals.format(one),
+                                    Decimals.format(other)));
+        }
+    }
+
     private boolean isStock(int id) {
         return instruments.isListed(id) && instruments.get(id).terms().kind() == Kind.STOCK;
     }
 
-    /** The buyer keeps its terms, mark and history. A trade from before either's latest action goes by the target's history. The price desk hears nothing, as a quote of the target must not price the buyer. */
+    /**
+     * The buyer keeps its terms, mark and history. A trade from before either's latest action goes by the target's
+     * history. The price desk hears nothing, as a quote of the target must not price the buyer.
+     */
     private void buy(int target, int buyer) {
         String symbol = names.name(target);
         Trades trades = new Trades(state, effects);

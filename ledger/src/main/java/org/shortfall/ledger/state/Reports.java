@@ -48,6 +48,7 @@ final class Reports {
         suspense = state.suspense;
         this.bookings = bookings;
         versions = state.versions;
+        versions.onActivation(RuleChange.CAPTURES_BY_EXEC_ID, () -> kept.markUpgrade(state.postings.presentNs()));
         repeats = new Repeats(state);
         amendments = new Amendments(state, bookings, repeats);
     }
@@ -73,7 +74,7 @@ final class Reports {
             return Suspense.FULL;
         }
         kept.put(id, Kept.Root.of(execution));
-        bookings.place(progress.position(), bookings.inInstrument(execution, instrument));
+        bookings.place(progress.position(), bookings.toPlace(execution, instrument));
         amendments.applyThoseWaitingFor(id);
         dropSurplusDate();
         return Verdict.SAVED;
@@ -123,9 +124,25 @@ final class Reports {
         return switch (kept.get(id)) {
             case Kept.Root _ -> new Kept.Link(0, 0, id, Rank.ORIGINAL);
             case Kept.Link link -> link;
-            case Kept.Orphan _ -> null;
+            case Kept.Orphan _, Kept.Upgrade _ -> null;
             case null -> null;
         };
+    }
+
+    /**
+     * Places a trade that has left suspense. If its symbol has changed hands, the trade was saved in the former owner,
+     * so it is kept anew for a bust or correction to find in the present one.
+     */
+    void placeAgain(long position, Trade trade) {
+        bookings.place(position, trade);
+        if (names.instruments().hasChangedHands(trade.instrument())) {
+            kept.put(
+                    trade.id(),
+                    kept.get(trade.id()) instanceof Kept.Root root
+                                    && root.rank().depth() > 0
+                            ? new Kept.Root(root.original(), trade, root.rank())
+                            : Kept.Root.of(trade));
+        }
     }
 
     /** Follows each numbered fill that is saved. This is on the hot path, and mostly stops at one comparison. */
@@ -164,7 +181,7 @@ final class Reports {
             case null -> id instanceof NumberedId number ? judge(source, number.sequence(), content) : Outcome.SAVED;
             case Kept.Link link -> link.content() == content ? Outcome.DUPLICATE : Outcome.CONFLICT;
             case Kept.Orphan orphan -> orphan.content() == content ? Outcome.DUPLICATE : Outcome.CONFLICT;
-            case Kept.Root _ -> Outcome.CONFLICT;
+            case Kept.Root _, Kept.Upgrade _ -> Outcome.CONFLICT;
         };
     }
 

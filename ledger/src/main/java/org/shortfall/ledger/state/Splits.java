@@ -49,7 +49,8 @@ public final class Splits {
         symbols = new OptionSymbols(state, effects);
     }
 
-    Verdict take(Split split) {
+    Verdict take(Split sent) {
+        Split split = sent.of(state.names.instruments().symbol(sent.instrument()));
         Split earlier = calendar.find(split);
         if (state.carriage.isTaking()) {
             return takeCarried(split, earlier);
@@ -66,6 +67,11 @@ public final class Splits {
         }
         int stock = state.names.instruments().id(split.instrument());
         String refusal = refusal(split, stock);
+        if (state.versions.has(RuleChange.STOCK_MERGERS)
+                && state.names.instruments().wasMergedAway(sent.instrument(), instruments::isListed)) {
+            refusal = "%1$s has been merged into %2$s, so this would split %2$s. If that is meant, name it"
+                    .formatted(sent.instrument(), split.instrument());
+        }
         if (refusal != null) {
             return Verdict.refused(refusal);
         }
@@ -231,15 +237,13 @@ public final class Splits {
             return converter.unchanged(id, effectiveNs).bySplitAlone(ratio);
         }
         Conversion latest = adjustments.of(id).latestConversion();
-        boolean isRenamed =
-                state.versions.has(RuleChange.RENAMED_BY_SPLITS) && instruments.isOption(id) && symbols.hasOsiName(id);
         return converter
                 .unchanged(
                         id,
                         latest != null && latest.stated() != null
                                 ? Math.max(latest.effectiveNs(), effectiveNs)
                                 : effectiveNs)
-                .bySplit(ratio, isRenamed);
+                .bySplit(ratio, symbols.canBeRenamed(id));
     }
 
     /** Strikes fall, so from the lowest up each option finds its new symbol free. */

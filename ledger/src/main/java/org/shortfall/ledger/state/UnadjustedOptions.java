@@ -38,11 +38,14 @@ final class UnadjustedOptions implements Section {
         this.state = state;
         state.versions.onActivation(
                 RuleChange.RENAMED_BY_SPLITS,
-                () -> state.adjustments.all().keySet().forEach(this::doubtIfMisnamed));
+                () -> state.adjustments.all().keySet().forEach(this::doubtIfLeftBehind));
     }
 
-    /** An earlier version's split left its options their old symbols. */
-    private void doubtIfMisnamed(int id) {
+    /** An earlier version's split left its options their old symbols, and if it was not whole, their old terms. */
+    private void doubtIfLeftBehind(int id) {
+        if (state.adjustments.of(id).conversions().stream().anyMatch(each -> each.delivery() != null)) {
+            doubt(id, Phrase.of(Wording.AFTER_UNEVEN_SPLIT));
+        }
         OsiSymbol symbol = OsiSymbol.parse(state.names.instruments().name(id));
         if (symbol != null && state.adjustments.of(id).splits() != null && !symbol.suits(state.instruments.given(id))) {
             doubt(id, Phrase.of(Wording.OLD_SYMBOL));

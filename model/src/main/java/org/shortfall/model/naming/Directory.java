@@ -14,6 +14,11 @@ public interface Directory {
     @Nullable
     Instrument find(String name);
 
+    /** The same, for a name that is seldom defined. A new definition may be missed for some seconds. */
+    default @Nullable Instrument findLately(String name) {
+        return find(name);
+    }
+
     /** The present symbol of whatever a name means, for comparing it with those of {@link #contracts}. */
     default String symbolOf(String name) {
         Instrument named = find(name);
