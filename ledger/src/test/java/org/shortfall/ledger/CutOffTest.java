@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.CutOff;
 import org.shortfall.model.Delivery;
@@ -277,6 +278,39 @@ class CutOffTest {
         desk.send(new OpeningPosition("A", "", "X-P", 1));
         assertThat(desk.equity("A")).isEqualByComparingTo("200");
         assertThat(causes("A")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPriceByHandThatMayStillHaveALargeDividendInItIsDoubted(boolean isOpeningPrice) {
+        desk.send(Rows.terms("Y feed=manual"));
+        open("A", CUT_OFF_NS);
+        desk.send(new OpeningPosition("A", "", "Y", 100));
+        if (!isOpeningPrice) {
+            desk.send(new Tick("Y", 60 * ONE, 200 * SECOND, true));
+        }
+
+        desk.send(new Dividend("s", 1, "Y", 10 * ONE, LATER_NS));
+        assertThat(causes("A")).containsExactly(UNDATED_PRICE);
+        desk.send(new Tick("Y", 50 * ONE, 201 * SECOND, true));
+        assertThat(desk.equity("A")).isEqualByComparingTo("14200");
+        assertThat(causes("A")).isEmpty();
+    }
+
+    @Test
+    void anEarlierQuantityOfAnOptionThatIsDefinedAfterItsSplitIsDoubted() {
+        open("A", CUT_OFF_NS);
+        open("B", CUT_OFF_NS);
+        desk.fill("B", "X-P", 1, "3", 120);
+        desk.send(split(LATER_NS));
+        open("C", LATER_NS + SECOND);
+        desk.send(Instrument.option("X-P", Kind.PUT, 3 * ONE, "X", 30 * ONE));
+
+        desk.rig.apply(new OpeningPosition("A", "", "X-P", 1), new OpeningPosition("C", "", "X-P", 1));
+
+        assertThat(causes("A")).containsExactly(LATE_SPLIT);
+        assertThat(causes("B")).containsExactly(LATE_SPLIT);
+        assertThat(causes("C")).isEmpty();
     }
 
     @Test

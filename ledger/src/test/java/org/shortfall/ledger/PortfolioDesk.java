@@ -60,9 +60,10 @@ final class PortfolioDesk {
         for (String position : positions.split(" ", -1)) {
             String[] parts = position.split("=", 2);
             String price = BigDecimal.valueOf(desk.listing(parts[0]).mark(), 8).toPlainString();
+            String row = "account=%s instrument=%s quantity=%s".formatted(account, parts[0], parts[1]);
             save(Rows.of(
                     RowKind.POSITIONS,
-                    "account=%s instrument=%s quantity=%s price=%s".formatted(account, parts[0], parts[1], price)));
+                    desk.listing(parts[0]).terms().kind().isOption() ? row : row + " price=" + price));
         }
         return account;
     }

@@ -252,6 +252,23 @@ class StatementsTest {
     }
 
     @Test
+    void aCorrectionOfAPriceThatAStatementMayHaveHadIsFlagged() {
+        Fill earlier = new Fill("s", 1, "A", "", "X", 50, 54 * ONE, 90 * SECOND);
+        Fill later = new Fill("s", 2, "A", "", "X", 50, 54 * ONE, 110 * SECOND);
+        desk.rig.apply(earlier, later);
+        List<OfCash> cash = List.of(new OfCash("USD", BigDecimal.valueOf(-300)));
+        desk.send(new StatementAdjustment("A", CUT_OFF_NS, cutOff(true), 1, 0, true, List.of(), cash, "ann", "Monday"));
+        desk.restart();
+
+        desk.send(new FillBust("s", 3, later));
+        assertThat(desk.rig.margin("A").incomplete()).isFalse();
+        desk.send(new FillCorrection("s", 4, earlier, 50, 60 * ONE));
+        assertThat(desk.rig.margin("A").reasons())
+                .extracting(Reason::cause)
+                .containsExactly(Reason.Cause.BUST_AFTER_STATEMENT);
+    }
+
+    @Test
     void aCutOffInTheFutureIsRefused() {
         desk.clock(50);
         assertThat(desk.refusal(new CutOff("A", CUT_OFF_NS, false))).contains("in the future");

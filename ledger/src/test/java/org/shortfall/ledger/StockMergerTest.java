@@ -119,6 +119,7 @@ class StockMergerTest {
         hold(desk, "A", call("C", "80", "5"), -1);
         desk.send(Rows.terms("BUYERS kind=call price=3 underlying=BUYER strike=100"));
         desk.send(new OpeningPosition("B", "", "BUYERS", -1));
+        desk.tick("X", "100", 1);
 
         desk.send(MERGER);
 
@@ -174,6 +175,14 @@ class StockMergerTest {
         assertThat(desk.send(new Split("actions", 3, "BUYER", 2, 1, 20 * SECOND, 20 * SECOND)))
                 .isEqualTo(SAVED);
         assertThat(desk.quantity("A", "BUYER")).isEqualTo(324);
+    }
+
+    @Test
+    void withNoRatioAndNoSignOfAMergerMarksThatDifferFlagTheHolders() {
+        assertThat(desk.send(MERGER)).isEqualTo(SAVED);
+
+        assertThat(doubts(desk, "A")).containsExactly(LATE_SPLIT);
+        assertThat(doubts(desk, "B")).isEmpty();
     }
 
     @Test

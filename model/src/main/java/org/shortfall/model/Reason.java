@@ -80,7 +80,9 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
         UNDATED_PRICE(Flag.INCOMPLETE, false, "its price came with no time, and may be from either side of its split"),
         OLD_PRICE(Flag.STALE, false, "the price was set by hand over four days ago"),
         AWAITED_DELIVERY(
-                Flag.INCOMPLETE, false, "the option lapsed in the money, and its exercise or assignment has not come");
+                Flag.INCOMPLETE, false, "the option lapsed in the money, and its exercise or assignment has not come"),
+        BUST_AFTER_STATEMENT(
+                Flag.INCOMPLETE, true, "a bust or correction was booked after a statement had adjusted the cash");
 
         private final Flag flag;
         private final boolean dismissible;

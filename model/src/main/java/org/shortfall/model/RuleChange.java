@@ -23,6 +23,8 @@ public enum RuleChange {
     // Openings, cut-offs and statements.
     CUT_OFF_COVERS_ACTIONS(
             V3, "An opening or a statement has the splits and dividends up to its cut-off, and no others."),
+    CASH_BREAKS_KEPT(
+            V3, "A bust or correction flags its account if a statement since its trade has adjusted the cash."),
     UNDATED_OPENINGS(V3, "An input from before the load of an opening with no cut-off flags its account."),
     EVERY_OPENING_PRICE(
             V3, "An opening position's price is refused for an option, and compared with any other's mark."),

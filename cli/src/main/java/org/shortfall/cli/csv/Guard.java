@@ -50,12 +50,16 @@ record Guard(int place, String heading, Rule rule, boolean isOfASide) {
 
     /** Each has the headings that it is for, and the values that change nothing. */
     enum Rule {
+        TIME(
+                "(?!.*(settle|pay|record|expir|matur|issue|coupon|call|next)).*(date|time|asof|executed|posted|edat|edon)",
+                "(?!.*([0-9][-/. ][0-9a-z]{1,3}[-/. ][0-9]|[0-9]{8}|[0-9], [0-9]{4})).*",
+                "may be the row's time, and without one it is dated now: name that column with --column"),
         SCALE(
                 "price(scale|scalingfactor|factor|multiplier|divisor|per)|(quote|display|scaling)factor|scale|factor",
                 "1([.,]0*)?",
                 "scales the price: give prices as the instrument is marked"),
         BOND_FACTOR(
-                ".*factor|(index|indexation|inflation)ratio",
+                ".*factor|.*(index|indexation|inflation)ratio",
                 "1([.,]0*)?|-|n/a",
                 "scales the bond's principal: multiply the instrument's multiplier by it"),
         PRICE_TYPE(
@@ -112,6 +116,7 @@ record Guard(int place, String heading, Rule rule, boolean isOfASide) {
         private boolean appliesTo(Layout layout) {
             boolean amends = Qualifier.has(layout, "ref_exec_id") || Qualifier.has(layout, "fill_sequence");
             return switch (this) {
+                case TIME -> (Qualifier.has(layout, "time") || Qualifier.has(layout, "effective")) && !amends;
                 case SCALE, BOND_FACTOR, PRICE_TYPE -> Qualifier.has(layout, "price");
                 case QUANTITY_TYPE -> Qualifier.has(layout, "quantity");
                 case CHARGE -> Qualifier.has(layout, "source") && Qualifier.hasFigure(layout) && !amends;
@@ -151,6 +156,7 @@ record Guard(int place, String heading, Rule rule, boolean isOfASide) {
 
     private boolean matters(QualifiedRow row) {
         return switch (rule) {
+            case TIME -> Stream.of("time", "effective", "date", "trade_date").noneMatch(row::has);
             case SALE_FLAG, PURCHASE_FLAG -> row.isPositiveByDefault();
             case BOND_FACTOR -> row.kind() == null || row.kind() == Kind.BOND;
             case ACCOUNTS_CURRENCY ->

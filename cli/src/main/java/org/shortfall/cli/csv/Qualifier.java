@@ -30,7 +30,7 @@ enum Qualifier {
     MULTIPLIER(layout -> has(layout, "instrument"), "multiplier mult contractmultiplier pointvalue contractsize"),
     VALUE(
             Qualifier::hasAValue,
-            "value marketvalue positionvalue currentvalue mktvalue marketval mktval tradevalue trademoney proceeds"
+            "value marketvalue positionvalue currentvalue mktvalue marketval mktval mv tradevalue trademoney proceeds"
                     + " grossproceeds grossamount grossvalue principal principalamount consideration"),
     MARK(
             layout -> layout == RowKind.POSITIONS,

@@ -55,6 +55,8 @@ class BrokerExportsTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            FILLS       | Settle Date=2027-01-06; Posted=Y                 | 10 OAK 80
+            FILLS       | Trade Date=2027-01-04; Order Date=2027-01-02     | 10 OAK 80
             FILLS       | side=sell                                        | -10 OAK 80
             FILLS       | Buy/Sell=SLD; quantity=-10                       | -10 OAK 80
             FILLS       | Action=Buy to Cover; Long/Short=Short            | 10 OAK 80
@@ -108,6 +110,11 @@ class BrokerExportsTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             FILLS       | side=buy; quantity=-10          | quantity -10 is negative, but side is 'buy'
+            FILLS       | Executed At=2027-01-02T10:00:00Z | may be the row's time
+            CASH        | Value Date=02-Jan-27            | may be the row's time
+            SPLITS      | new_shares=2; Ex Date=20270102  | may be the row's time
+            PRICES      | As Of=1/2/2027                  | may be the row's time
+            POSITIONS   | instrument=UST; Inflation Index Ratio=1.2 | scales the bond's principal
             FILLS       | side=                           | side is empty
             FILLS       | Action=Dividend                 | side 'Dividend' is not buy, sell, long or short
             FILLS       | Trans Code=SELL                 | give --column side='Trans Code'

@@ -44,6 +44,11 @@ public enum Wording {
     // Corporate actions and terms.
     AFTER_SPLIT("a split of %s for %s"),
     AFTER_UNEVEN_SPLIT("a split that was not whole"),
+    OR_OF_DIVIDEND("here a dividend of %s"),
+    DEFINED_AFTER_SPLIT(
+            "the option was defined after it, so an earlier quantity is not converted: reconcile the account"),
+    MERGED_AT_OTHER_PRICE(
+            "%s was merged share for share at another price: if a ratio is missing, reconcile the holders; then confirm it"),
     AFTER_DIVIDEND("a dividend of %s"),
     AFTER_MERGER("a merger into %s"),
     OLD_SYMBOL("its symbol has the strike from before a split"),

@@ -5,17 +5,21 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.shortfall.model.ExecutionId;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.StatementAdjustment;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
 
 /**
- * What recent statements changed in each account's positions. A bust has no time of its own, so such a change is the
+ * What recent statements changed in each account's positions and cash. A bust has no time of its own, so such a change is the
  * only sign that a statement already allowed for a bust which reached the shard later.
  */
 final class BookedBreaks {
     private static final long KEPT_NS =
             Duration.ofDays(ExecutionId.KEPT_TRADE_DATES).toNanos();
+
+    /** The instrument of a line that says only that some balance was adjusted. */
+    private static final int CASH = Integer.MAX_VALUE;
 
     record Line(long cutOffNs, int instrument, long millionths) {}
 
@@ -46,6 +50,10 @@ final class BookedBreaks {
                             adjustment.cutOffNs(),
                             state.names.instruments().idAt(line.instrument(), adjustment.cutOffNs()),
                             line.change().millionths()));
+            if (state.versions.has(RuleChange.CASH_BREAKS_KEPT)
+                    && !adjustment.cash().isEmpty()) {
+                added = Stream.concat(added, Stream.of(new Line(adjustment.cutOffNs(), CASH, 0)));
+            }
             lines.put(account, Stream.concat(of(account), added).toList());
         }
     }
@@ -57,6 +65,10 @@ final class BookedBreaks {
                         && state.names.instruments().survivor(line.instrument) == instrument
                         && Long.signum(line.millionths) == Long.signum(millionths)
                         && Math.abs(line.millionths) >= Math.abs(millionths));
+    }
+
+    boolean includeCash(int account, long tradeNs) {
+        return of(account).anyMatch(line -> line.cutOffNs >= tradeNs && line.instrument == CASH);
     }
 
     private Stream<Line> of(int account) {

@@ -244,6 +244,7 @@ final class Bookings {
         if (need == null) {
             int book = names.books().id(fill.book());
             long millionths = fill.exactQuantity().millionths();
+            trades.doubtIfDefinedAfterSplit(account, instrument, fill.timeNs());
             if (amends) {
                 trades.amend(account, book, instrument, millionths, fill.price(), fill.timeNs());
             } else {

@@ -116,7 +116,7 @@ public final class DividendPayer {
         pay(payable, false);
         for (Entry entry : payable) {
             doubtIfTooLate(entry);
-            doubtOptionsIfLarge(entry);
+            doubtIfLarge(entry);
             state.undated.paidDividend(entry.instrument(), entry.dividend().exTimeNs());
             dividends.markPaid(entry);
             lowerMark(entry, marks);
@@ -199,13 +199,14 @@ public final class DividendPayer {
         }
     }
 
-    private void doubtOptionsIfLarge(Entry entry) {
+    private void doubtIfLarge(Entry entry) {
         Dividend dividend = entry.dividend();
         if (Math.abs(dividend.amount()) > state.adjustments.marketMark(entry.instrument()) / LARGE_DIVIDENDS_IN_PRICE) {
             state.unadjusted.doubtAllOn(
                     entry.instrument(),
                     dividend.exTimeNs(),
                     Phrase.of(Wording.AFTER_DIVIDEND, Decimals.format(dividend.amount())));
+            state.undatedPrices.paidLarge(entry.instrument(), dividend);
         }
     }
 

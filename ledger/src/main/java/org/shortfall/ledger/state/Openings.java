@@ -64,7 +64,7 @@ public final class Openings {
             }
             suspense.supersede(opening);
         }
-        changedPast(account);
+        changedPast(account, instrument);
         compare(account, instrument, millionths, price);
         if (state.adjustments.has(instrument)
                 || isCarried(instrument)
@@ -111,7 +111,7 @@ public final class Openings {
                 || objectionToPrice(instrument, millionths, opening.price()) != null) {
             suspense.add(position, opening, need != null ? need : Need.instrument(instrument));
         } else {
-            changedPast(account);
+            changedPast(account, instrument);
             compare(account, instrument, millionths, opening.price());
             ObjIntConsumer<Book> add = addition(position, account, book, instrument, millionths, opening.price());
             List<FormerNames.Former> owners = names.instruments().formerOwners.of(spelling);
@@ -205,7 +205,8 @@ public final class Openings {
                 : 0;
     }
 
-    private void changedPast(int account) {
+    private void changedPast(int account, int instrument) {
+        trades.doubtIfDefinedAfterSplit(account, instrument, cutOffNs(account));
         state.newAccounts.stopWaiting(account);
         state.cutOffs.pastChanged(account, state.progress.position());
     }

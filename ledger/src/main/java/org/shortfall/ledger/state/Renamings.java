@@ -65,9 +65,7 @@ final class Renamings {
                     buyerGoesOn ? obstacleToBuying(id, buyer) : obstacleToMerging(buyer, id, instruments.given(id)),
                     change.newSymbol(),
                     id);
-            if (buyerGoesOn) {
-                requireOnePrice(id, buyer);
-            }
+            comparePrices(id, buyer, buyerGoesOn);
             state.unadjusted.doubtAllOn(
                     id,
                     splits.isEmpty() ? Long.MAX_VALUE : splits.getLast().effectiveNs(),
@@ -124,11 +122,16 @@ final class Renamings {
         }
     }
 
-    /** Holdings move share for share, and no split can convert them afterwards. */
-    private void requireOnePrice(int target, int buyer) {
+    /** Holdings move share for share, so a merger's ratio must have come first. */
+    private void comparePrices(int target, int buyer, boolean isMerger) {
         long one = state.adjustments.marketMark(target);
         long other = state.adjustments.marketMark(buyer);
-        if (!state.carriage.isTaking() && one > 0 && other > 0 && Math.abs(one - other) > other / 10) {
+        if (one == 0 || other == 0 || Math.abs(one - other) <= other / 10) {
+            return;
+        }
+        if (!isMerger) {
+            new Converter(state, effects).doubt(target, Phrase.of(Wording.MERGED_AT_OTHER_PRICE, names.name(buyer)));
+        } else if (!state.carriage.isTaking()) {
             throw new InvalidInputException(
                     "%1$s is marked at %3$s and %2$s at %4$s: first send the merger's ratio as a split of %1$s, or bring its price up to date"
                             .formatted(

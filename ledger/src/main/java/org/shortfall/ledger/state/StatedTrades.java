@@ -12,22 +12,28 @@ import org.shortfall.model.Trade;
 record StatedTrades(Sections state) {
     /**
      * Flags the account, and returns true, if the trade is from before its statement and either was never booked itself or
-     * had a break that this amendment would explain.
+     * had a break that this amendment would explain. A break in cash alone may be this amendment's or a fee, so
+     * the amendment is then booked, and flagged.
      *
      * @param corrected null for a bust
      */
     boolean doubt(Amendment amendment, Kept.Root root, @Nullable Trade corrected) {
         int account = state.names.accounts().id(amendment.account());
         Trade booked = root.booked();
-        if (!state.cutOffs.coversTrade(account, root.original().timeNs())
-                || (booked != null
-                        && !state.suspense.holdsLike(booked)
-                        && !explainsABreak(account, booked, corrected))) {
+        long timeNs = root.original().timeNs();
+        if (!state.cutOffs.coversTrade(account, timeNs)) {
             return false;
         }
-        StoredReason reason = Repeats.reason(Reason.Cause.UNCHECKED_BUST, amendment.id(), amendment);
-        state.doubts.raise(account, reason.withDetail(Wording.MAY_BE_IN_STATEMENT, reason.detail()));
-        return true;
+        boolean isWithheld =
+                booked == null || state.suspense.holdsLike(booked) || explainsABreak(account, booked, corrected);
+        if (isWithheld || state.bookedBreaks.includeCash(account, timeNs)) {
+            StoredReason reason = Repeats.reason(
+                    isWithheld ? Reason.Cause.UNCHECKED_BUST : Reason.Cause.BUST_AFTER_STATEMENT,
+                    amendment.id(),
+                    amendment);
+            state.doubts.raise(account, reason.withDetail(Wording.MAY_BE_IN_STATEMENT, reason.detail()));
+        }
+        return isWithheld;
     }
 
     private boolean explainsABreak(int account, Trade booked, @Nullable Trade corrected) {

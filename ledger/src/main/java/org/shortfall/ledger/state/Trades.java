@@ -102,6 +102,24 @@ final class Trades {
         }
     }
 
+    /** An option that was defined after its stock's split has no history by which to convert an earlier quantity. */
+    void doubtIfDefinedAfterSplit(int account, int instrument, long timeNs) {
+        if (timeNs == 0 || !instruments.isOption(instrument) || adjustments.has(instrument)) {
+            return;
+        }
+        SplitHistory history =
+                adjustments.of(instruments.get(instrument).terms().underlying()).splits();
+        if (history != null
+                && history.eraAt(timeNs) != history.presentEra()
+                && state.versions.has(RuleChange.STATED_ADJUSTMENTS)) {
+            state.doubts.raise(
+                    account,
+                    StoredReason.of(Reason.Cause.LATE_SPLIT)
+                            .withInstrument(names.name(instrument))
+                            .withDetail(Wording.DEFINED_AFTER_SPLIT));
+        }
+    }
+
     private void tradeThroughActions(int account, int book, int instrument, long millionths, long price, long timeNs) {
         Adjustment adjustment = adjustments.of(instrument);
         SplitHistory history = adjustment.splits();

@@ -6,8 +6,13 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Quote;
 import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Dividend;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.Kind;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Tick;
@@ -33,6 +38,7 @@ final class UndatedPrices implements Section {
      * @param before the instrument's splits until then
      */
     void took(int id, Tick tick, @Nullable SplitHistory before) {
+        replaced(id);
         if (tick.undated() && isInForce()) {
             sentNs.put(id, tick.timeNs());
             if (before != null && before.suggestsOldShares(tick.price())) {
@@ -41,7 +47,22 @@ final class UndatedPrices implements Section {
         }
     }
 
-    /** Follows each later price of an instrument that has split. */
+    /** A price by hand may still have the dividend in it. A feed's instrument is stale until the feed has priced it. */
+    void paidLarge(int id, Dividend dividend) {
+        long timeNs = state.instruments.latestTick(id).timeNs();
+        boolean isUndated = timeNs == ListedInstrument.NEVER_TICKED
+                || (timeNs >= dividend.exTimeNs() && sentNs.getOrDefault(id, 0L) == timeNs);
+        Instrument terms = state.instruments.given(id);
+        if (isInForce()
+                && isUndated
+                && terms.kind() == Kind.STOCK
+                && terms.feed().equals(Instrument.MANUAL_FEED)) {
+            state.doubts.raiseOnInstrument(
+                    id, reason(id).withDetail(Wording.OR_OF_DIVIDEND, Decimals.format(dividend.amount())));
+        }
+    }
+
+    /** Follows each later price. */
     void replaced(int id) {
         state.doubts.endOnInstrument(id, Reason.Cause.UNDATED_PRICE);
     }
@@ -65,10 +86,12 @@ final class UndatedPrices implements Section {
     }
 
     private void doubt(int id) {
-        state.doubts.raiseOnInstrument(
-                id,
-                StoredReason.of(Reason.Cause.UNDATED_PRICE)
-                        .withInstrument(state.names.instruments().name(id)));
+        state.doubts.raiseOnInstrument(id, reason(id));
+    }
+
+    private StoredReason reason(int id) {
+        return StoredReason.of(Reason.Cause.UNDATED_PRICE)
+                .withInstrument(state.names.instruments().name(id));
     }
 
     private boolean isInForce() {
