@@ -16,7 +16,8 @@ import org.shortfall.protocol.service.Reply;
 
 class EveryInputTest {
     static LongStream seeds() {
-        return LongStream.range(0, Long.getLong("seeds", 100));
+        long first = Long.getLong("simulator.first", 0);
+        return LongStream.range(first, first + Long.getLong("simulator.seeds", 100));
     }
 
     @ParameterizedTest
