@@ -72,7 +72,7 @@ public final class Actions {
 
     Verdict override(PriceOverride override) {
         int id = instruments.listedId(override.instrument());
-        if (adjustments.of(id).settlement() != null) {
+        if (adjustments.isSettled(id)) {
             return Verdict.refused(override.instrument() + " has expired");
         } else if (instruments.refusesPrice(id, override.price())) {
             return instruments.negativePrice(id);
@@ -139,7 +139,7 @@ public final class Actions {
         // day before there.
         boolean isEarly = expiry != null && expiry.toEpochDay() > UnsettledExpiries.dayAt(state.calendar.bodyNs()) + 1;
         boolean followsUnderlying = given.kind().isOption()
-                && adjustments.of(instruments.get(id).terms().underlying()).settlement() != null;
+                && adjustments.isSettled(instruments.get(id).terms().underlying());
         Validator.settlement(given.instrument(), given.kind());
         return isEarly && !followsUnderlying && !state.carriage.isTaking()
                 ? "%s does not expire until %s. If that date is wrong, change its expiry first"

@@ -45,6 +45,16 @@ public final class Adjustments implements Section {
         return has(id) ? of(id).withOverride(null).mark(latest) : latest;
     }
 
+    /** Every tick asks, so an instrument with no adjustment costs no look-up. */
+    boolean isSettled(int id) {
+        return has(id) && of(id).settlement() != null;
+    }
+
+    /** The mark that values the instrument. */
+    long markInForce(int id) {
+        return of(id).mark(instruments.latestPrice(id));
+    }
+
     boolean has(int id) {
         return adjusted.get(id);
     }

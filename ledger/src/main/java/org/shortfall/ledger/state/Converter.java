@@ -12,7 +12,6 @@ import org.shortfall.ledger.actions.Payouts;
 import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.doubts.Phrase;
-import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.state.CutOffs.Closed;
 import org.shortfall.model.PriceOverride;
@@ -64,11 +63,7 @@ record Converter(Sections state, Effects effects) {
     }
 
     void doubt(int id, Phrase why) {
-        state.doubts.raiseOnInstrument(
-                id,
-                StoredReason.of(Reason.Cause.LATE_SPLIT)
-                        .withInstrument(state.names.instruments().name(id))
-                        .withDetail(why));
+        state.doubts.raiseOnInstrument(id, Reason.Cause.LATE_SPLIT, why);
     }
 
     /** It is no new trade, so the account's activity does not list it. */

@@ -64,10 +64,10 @@ final class Definitions {
         }
         Input waiting = suspense.like(sent);
         InstrumentChange change = waiting instanceof InstrumentChange earlier ? earlier.then(sent) : sent;
-        Instrument old = waiting instanceof Instrument terms ? terms : defined(sent.instrument());
-        Instrument terms = change.applyTo(old, this::defined);
+        Instrument old = waiting instanceof Instrument terms ? terms : instruments.defined(sent.instrument());
+        Instrument terms = change.applyTo(old, instruments::defined);
         String underlying = terms.underlying();
-        if (old != null || !terms.kind().isOption() || underlying == null || defined(underlying) != null) {
+        if (old != null || !terms.kind().isOption() || underlying == null || instruments.defined(underlying) != null) {
             return instrument(terms);
         }
         // A new option takes some terms from its underlying, so the row itself must wait for that.
@@ -84,17 +84,12 @@ final class Definitions {
     }
 
     void place(long position, InstrumentChange change) {
-        place(position, change.applyTo(null, this::defined).asIn(state.versions.active()));
+        place(position, change.applyTo(null, instruments::defined).asIn(state.versions.active()));
     }
 
     /** This shard's own fills can't keep out terms that the deciding shard has accepted. */
     private boolean lacksRoom() {
         return suspense.isFull() && !state.carriage.isTaking();
-    }
-
-    private @Nullable Instrument defined(String name) {
-        int id = names.id(name);
-        return instruments.isListed(id) ? instruments.given(id) : null;
     }
 
     Verdict instrument(Instrument sent) {

@@ -77,6 +77,15 @@ public final class Doubts {
         }
     }
 
+    /** The same, for a reason that names the instrument by its present symbol. */
+    void raiseOnInstrument(int instrument, Reason.Cause cause, Phrase detail) {
+        raiseOnInstrument(
+                instrument,
+                StoredReason.of(cause)
+                        .withInstrument(state.names.instruments().name(instrument))
+                        .withDetail(detail));
+    }
+
     /** Says whether there was such a doubt. */
     boolean endOnInstrument(int instrument, Reason.Cause cause) {
         return onInstruments.end(instrument, cause);

@@ -90,7 +90,7 @@ public final class ExpiredInstruments implements Section {
         LocalDate expiry = definition.expiry();
         // An option whose underlying has been settled may follow it years before its own date.
         boolean mayBeEarly = definition.terms().kind().isOption()
-                && state.adjustments.of(definition.terms().underlying()).settlement() != null;
+                && state.adjustments.isSettled(definition.terms().underlying());
         long day = expiry == null || mayBeEarly ? NO_DAY : expiry.toEpochDay();
         boolean isUndated = day < latestDay || day == NO_DAY;
         boolean beginsRound = day > latestDay || (isUndated && ++undated == UNDATED_IN_ROUND);

@@ -15,14 +15,8 @@ import org.shortfall.model.SourceGap;
  * Doubts the accounts that trade on a source while some of its reports are missing. Each gap also has a doubt under the
  * empty name, from which an account that first trades later takes its own.
  */
-final class Gaps {
+record Gaps(Sections state) {
     private static final Reason.Cause CAUSE = Reason.Cause.REJECTED_REPORT;
-
-    private final Sections state;
-
-    Gaps(Sections state) {
-        this.state = state;
-    }
 
     Verdict open(SourceGap gap) {
         StoredReason reason = StoredReason.of(CAUSE)

@@ -162,7 +162,9 @@ public final class InstrumentTable implements Section {
         return get(id).given(id, names, feeds);
     }
 
-    public boolean isListed(int id) {
+    @Nullable Instrument defined(String name) { int id = names.id(name); return isListed(id) ? given(id) : null; }
+
+public boolean isListed(int id) {
         return id >= 0 && listed.get(id);
     }
 

@@ -2,7 +2,7 @@ package org.shortfall.ledger.state;
 
 import org.shortfall.ledger.actions.Adjustment;
 import org.shortfall.ledger.actions.Settlement;
-import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.margin.Anchor;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
@@ -22,10 +22,7 @@ record Lapses(Sections state, Effects effects) {
     }
 
     void raise(int option) {
-        state.doubts.raiseOnInstrument(
-                option,
-                StoredReason.of(Reason.Cause.AWAITED_DELIVERY)
-                        .withInstrument(state.names.instruments().name(option)));
+        state.doubts.raiseOnInstrument(option, Reason.Cause.AWAITED_DELIVERY, Phrase.NONE);
     }
 
     /** Lets what is still held lapse after all. It does nothing to any other instrument. */

@@ -3,7 +3,7 @@ package org.shortfall.ledger.state;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 import org.shortfall.ledger.actions.Adjustment;
-import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.LongRows;
@@ -78,7 +78,7 @@ final class ManualPrices implements Section {
         boolean isManual = state.versions.has(RuleChange.MANUAL_PRICES_AGE)
                 && instruments.get(id).terms().feed() == state.feeds.id(Instrument.MANUAL_FEED)
                 && !state.names.instruments().spellings().isForgotten(id)
-                && state.adjustments.of(id).settlement() == null;
+                && !state.adjustments.isSettled(id);
         manual.set(id, isManual);
         undated.set(id, isManual && openedNs.get(id, 0) == 0);
         return isManual;
@@ -127,10 +127,7 @@ final class ManualPrices implements Section {
         } else {
             old.set(id);
             state.doubts.raiseOnInstrument(
-                    id,
-                    StoredReason.of(Reason.Cause.OLD_PRICE)
-                            .withInstrument(state.names.instruments().name(id))
-                            .withDetail(Wording.PRICED_AT, Times.toInstant(pricedNs)));
+                    id, Reason.Cause.OLD_PRICE, Phrase.of(Wording.PRICED_AT, Times.toInstant(pricedNs)));
         }
     }
 

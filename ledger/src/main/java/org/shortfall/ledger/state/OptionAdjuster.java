@@ -87,7 +87,7 @@ final class OptionAdjuster {
     private @Nullable String refusal(int option, OptionAdjustment adjustment, boolean isDated) {
         String name = adjustment.instrument();
         List<Conversion> earlier = state.adjustments.of(option).conversions();
-        if (state.adjustments.of(option).settlement() != null) {
+        if (state.adjustments.isSettled(option)) {
             return name + " has been settled";
         } else if (isOvertaken(option, adjustment)) {
             return "a later split or adjustment of %s, at %s, has taken effect"
@@ -117,9 +117,7 @@ final class OptionAdjuster {
     private void takeEffect(int option, OptionAdjustment adjustment) {
         long effectiveNs = adjustment.effectiveNs();
         state.splits.reach(option, effectiveNs);
-        if (!instruments.isOption(option)
-                || state.adjustments.of(option).settlement() != null
-                || isOvertaken(option, adjustment)) {
+        if (!instruments.isOption(option) || state.adjustments.isSettled(option) || isOvertaken(option, adjustment)) {
             state.unadjusted.doubt(option, Phrase.of(Wording.ADJUSTMENT_OVERTAKEN));
             return;
         }

@@ -3,7 +3,7 @@ package org.shortfall.ledger.state;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.shortfall.ledger.actions.Adjustment;
-import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.margin.Anchor;
 import org.shortfall.margin.Terms;
@@ -77,10 +77,7 @@ final class OptionCeilings {
         instruments.anchors.narrow(option, ceiling + 1, Limits.MAX_PRICE, 0);
         exceeded.set(option);
         state.doubts.raiseOnInstrument(
-                option,
-                StoredReason.of(Reason.Cause.SUSPECT_MARK)
-                        .withInstrument(state.names.instruments().name(option))
-                        .withDetail(Wording.ABOVE_CEILING, Decimals.format(mark)));
+                option, Reason.Cause.SUSPECT_MARK, Phrase.of(Wording.ABOVE_CEILING, Decimals.format(mark)));
     }
 
     private void end(int id) {

@@ -109,17 +109,13 @@ record OwnShares(Sections state, long acceptedNs) {
     /** Null for a change of a defined instrument, whose history recognises the figures that a split has replaced. */
     private @Nullable Instrument termsFor(Input input) {
         return switch (input) {
-            case Instrument terms when defined(terms.instrument()) == null -> terms;
+            case Instrument terms when state.instruments.defined(terms.instrument()) == null -> terms;
             case InstrumentChange change
-            when defined(change.instrument()) == null -> change.applyTo(null, this::defined);
-            case Scenarios scenarios -> defined(scenarios.instrument());
-            case Expiry expiry -> defined(expiry.instrument());
+            when state.instruments.defined(change.instrument()) == null ->
+                change.applyTo(null, state.instruments::defined);
+            case Scenarios scenarios -> state.instruments.defined(scenarios.instrument());
+            case Expiry expiry -> state.instruments.defined(expiry.instrument());
             default -> null;
         };
-    }
-
-    private @Nullable Instrument defined(String name) {
-        int id = state.names.instruments().id(name);
-        return state.instruments.isListed(id) ? state.instruments.given(id) : null;
     }
 }

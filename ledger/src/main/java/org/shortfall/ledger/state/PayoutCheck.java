@@ -21,7 +21,7 @@ record PayoutCheck(Sections state) {
     @Nullable
     String ofSettlement(int id, long price) {
         Terms terms = state.instruments.get(id).terms();
-        long mark = mark(id);
+        long mark = state.adjustments.markInForce(id);
         boolean isMisprint = terms.kind().isOption()
                 ? isTooMuchForOption(terms, mark, price)
                 : price > 0 && mark > 0 && !Plausibility.isOfSameMagnitude(terms, mark, price);
@@ -44,7 +44,7 @@ record PayoutCheck(Sections state) {
      */
     @Nullable
     String ofDividend(int id, Dividend dividend) {
-        long mark = mark(id);
+        long mark = state.adjustments.markInForce(id);
         boolean isEx = dividend.exTimeNs() <= state.calendar.bodyNs();
         boolean isMisprint = mark > 0
                 && dividend.amount() > mark
@@ -64,14 +64,10 @@ record PayoutCheck(Sections state) {
      * catches the usual mistake, which is to give the underlying's price.
      */
     private boolean isTooMuchForOption(Terms option, long mark, long price) {
-        long underlying = mark(option.underlying());
+        long underlying = state.adjustments.markInForce(option.underlying());
         long inTheMoney = option.kind() == Kind.CALL ? underlying - option.strike() : option.strike() - underlying;
         long jump = Plausibility.tolerance(
                 state.instruments.get(option.underlying()).terms(), underlying, state.versions.active());
         return option.deliverable() == null && underlying > 0 && price > Math.max(mark, inTheMoney) + jump;
-    }
-
-    private long mark(int id) {
-        return state.adjustments.of(id).mark(state.instruments.latestPrice(id));
     }
 }

@@ -5,7 +5,7 @@ import java.util.BitSet;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.marks.AnchorTable;
 import org.shortfall.ledger.marks.IdSet;
@@ -172,13 +172,9 @@ final class Repricing implements Section {
     }
 
     private void doubt(int id, boolean lacksModelPrice) {
-        if (lacksModelPrice && state.adjustments.of(id).settlement() == null) {
+        if (lacksModelPrice && !state.adjustments.isSettled(id)) {
             unpriced.set(id);
-            state.doubts.raiseOnInstrument(
-                    id,
-                    StoredReason.of(Reason.Cause.NO_MODEL_PRICE)
-                            .withInstrument(state.names.instruments().name(id))
-                            .withDetail(Wording.NEEDS_MODEL_INPUT));
+            state.doubts.raiseOnInstrument(id, Reason.Cause.NO_MODEL_PRICE, Phrase.of(Wording.NEEDS_MODEL_INPUT));
         } else if (unpriced.get(id)) {
             unpriced.clear(id);
             state.doubts.endOnInstrument(id, Reason.Cause.NO_MODEL_PRICE);

@@ -159,8 +159,7 @@ final class Statements {
         long cutOffNs = adjustment.cutOffNs();
         int instrument = state.names.instruments().idAt(line.instrument(), cutOffNs);
         SplitHistory splits = state.adjustments.of(instrument).splits();
-        return (state.splits.isDue(instrument, cutOffNs)
-                        && state.adjustments.of(instrument).settlement() == null)
+        return (state.splits.isDue(instrument, cutOffNs) && !state.adjustments.isSettled(instrument))
                 || (splits != null && splits.eraAtPosition(adjustment.comparedAt()) < splits.eraAt(cutOffNs));
     }
 

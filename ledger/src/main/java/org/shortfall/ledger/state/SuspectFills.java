@@ -48,10 +48,10 @@ final class SuspectFills {
         // a misprint or an override, and neither is a reason to doubt a fill at the market's real price.
         if (isOption) {
             return ceilings.isInForce()
-                    && present > ceilings.at(instrument, markInForce(terms.underlying()))
+                    && present > ceilings.at(instrument, adjustments.markInForce(terms.underlying()))
                     && present > ceilings.at(instrument, trustedMarketMark(terms.underlying()));
         }
-        long mark = markInForce(instrument);
+        long mark = adjustments.markInForce(instrument);
         boolean isUnpriced = mark == 0 && instruments.latestTick(instrument).timeNs() == ListedInstrument.NEVER_TICKED;
         Version version = state.versions.active();
         return !isUnpriced
@@ -80,7 +80,10 @@ final class SuspectFills {
     private void raise(int account, Phrase input, int instrument, long price) {
         Phrase detail = instruments.isOption(instrument)
                 ? Phrase.of(Wording.ABOVE_CEILING, Decimals.format(price))
-                : Phrase.of(Wording.FILL_AND_MARK, Decimals.format(price), Decimals.format(markInForce(instrument)));
+                : Phrase.of(
+                        Wording.FILL_AND_MARK,
+                        Decimals.format(price),
+                        Decimals.format(adjustments.markInForce(instrument)));
         state.doubts.raise(
                 account,
                 StoredReason.of(Reason.Cause.SUSPECT_FILL)
@@ -92,10 +95,6 @@ final class SuspectFills {
     /** The fill was busted, or is about to be booked again as corrected. */
     void reversed(int account, ReportId id) {
         state.doubts.end(account, Reason.Cause.SUSPECT_FILL, Phrase.of(id));
-    }
-
-    private long markInForce(int instrument) {
-        return adjustments.of(instrument).mark(instruments.latestPrice(instrument));
     }
 
     private long trustedMarketMark(int instrument) {

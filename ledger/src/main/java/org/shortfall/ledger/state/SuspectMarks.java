@@ -7,7 +7,7 @@ import org.shortfall.ledger.actions.Adjustment;
 import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.actions.Ratio;
 import org.shortfall.ledger.actions.SplitHistory;
-import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.marks.Plausibility;
 import org.shortfall.ledger.marks.TrustTable;
@@ -17,7 +17,6 @@ import org.shortfall.model.Decimals;
 import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
-import org.shortfall.model.Validator;
 
 /**
  * Doubts a mark that has moved too far from the trusted one of about a minute before. It follows the market's mark,
@@ -48,7 +47,9 @@ final class SuspectMarks {
      * @param timeNs the tick's own
      */
     void moved(int id, long before, long mark, long period, long timeNs) {
-        if (!state.instruments.isOption(id) && !table.isOrdinary(id, mark, period) && !isSettled(id)) {
+        if (!state.instruments.isOption(id)
+                && !table.isOrdinary(id, mark, period)
+                && !state.adjustments.isSettled(id)) {
             judge(id, inPeriod(id, table.get(id), before, mark, period), mark, period, timeNs);
         }
     }
@@ -88,10 +89,7 @@ final class SuspectMarks {
      * says neither, as it must be the same everywhere.
      */
     Verdict confirm(PriceConfirmation confirmation) {
-        int id = state.names.instruments().id(confirmation.instrument());
-        if (!state.instruments.isListed(id)) {
-            return Verdict.refused(Validator.undefined(confirmation.instrument()));
-        }
+        int id = state.instruments.listedId(confirmation.instrument());
         int doubts = state.doubts.onInstruments.of(id).size();
         if (table.get(id) instanceof TrustedMark.Suspect suspect && suspect.jumpedAtNs() <= confirmation.timeNs()) {
             put(id, null);
@@ -216,19 +214,11 @@ final class SuspectMarks {
 
             state.doubts.raiseOnInstrument(
                     id,
-                    StoredReason.of(Reason.Cause.SUSPECT_MARK)
-                            .withInstrument(state.names.instruments().name(id))
-                            .withDetail(
-                                    Wording.MOVE,
-                                    Decimals.format(suspect.reference()),
-                                    Decimals.format(suspect.level())));
+                    Reason.Cause.SUSPECT_MARK,
+                    Phrase.of(Wording.MOVE, Decimals.format(suspect.reference()), Decimals.format(suspect.level())));
         } else {
             state.doubts.endOnInstrument(id, Reason.Cause.SUSPECT_MARK);
         }
-    }
-
-    private boolean isSettled(int id) {
-        return state.adjustments.has(id) && state.adjustments.of(id).settlement() != null;
     }
 
     private long presentPeriod() {

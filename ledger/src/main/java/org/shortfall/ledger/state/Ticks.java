@@ -87,7 +87,7 @@ public final class Ticks {
     private boolean isMarkedByItsFeed(int id) {
         return state.versions.has(RuleChange.MANUAL_PRICES_AGE)
                 && !state.carriage.isTaking()
-                && adjustments.of(id).settlement() == null
+                && !adjustments.isSettled(id)
                 && state.prices.unmentioned.isFed(id);
     }
 

@@ -28,7 +28,7 @@ final class Unmentioned {
     /** The instrument is new to its feed. */
     void joinedFeed(int id) {
         String feed = state.feeds.name(feedOf(id));
-        if (feed.equals(Instrument.MANUAL_FEED) || state.adjustments.of(id).settlement() != null) {
+        if (feed.equals(Instrument.MANUAL_FEED) || state.adjustments.isSettled(id)) {
             end(id);
             return;
         }

@@ -3,7 +3,6 @@ package org.shortfall.ledger.state;
 import java.time.LocalDate;
 import java.util.concurrent.TimeUnit;
 import org.shortfall.ledger.doubts.Phrase;
-import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Reason;
@@ -12,7 +11,7 @@ import org.shortfall.model.Reason;
  * Doubts each option or future whose expiry date has passed, by the journal's time, until it is settled.
  * An option ends with its underlying, as in a cash merger.
  */
-final class UnsettledExpiries {
+record UnsettledExpiries(Sections state) {
     /**
      * An expiry date names no time zone, so it lasts until midnight in Chicago's winter. No exchange further west lists
      * contracts that trade so late on their last day.
@@ -20,12 +19,6 @@ final class UnsettledExpiries {
     private static final long DAY_BEGINS_NS = TimeUnit.HOURS.toNanos(6);
 
     private static final long DAY_NS = TimeUnit.DAYS.toNanos(1);
-
-    private final Sections state;
-
-    UnsettledExpiries(Sections state) {
-        this.state = state;
-    }
 
     /** The journal's time has moved on from {@code beforeNs}, or back if a wrong clock was corrected. */
     void timeMovedFrom(long beforeNs) {
@@ -44,19 +37,17 @@ final class UnsettledExpiries {
         LocalDate expiry = definition.expiry();
         boolean hasPassed = expiry != null && expiry.toEpochDay() < today();
         boolean lostItsUnderlying = kind.isOption()
-                && state.adjustments.of(definition.terms().underlying()).settlement() != null;
+                && state.adjustments.isSettled(definition.terms().underlying());
         if ((hasPassed || lostItsUnderlying)
                 && (kind.isOption() || kind == Kind.FUTURE)
                 && state.names.instruments().survives(id)
-                && state.adjustments.of(id).settlement() == null) {
+                && !state.adjustments.isSettled(id)) {
             state.doubts.raiseOnInstrument(
                     id,
-                    StoredReason.of(Reason.Cause.UNSETTLED_EXPIRY)
-                            .withInstrument(state.names.instruments().name(id))
-                            .withDetail(
-                                    hasPassed
-                                            ? Phrase.of(Wording.EXPIRED_ON, String.valueOf(expiry))
-                                            : Phrase.of(Wording.UNDERLYING_SETTLED)));
+                    Reason.Cause.UNSETTLED_EXPIRY,
+                    hasPassed
+                            ? Phrase.of(Wording.EXPIRED_ON, String.valueOf(expiry))
+                            : Phrase.of(Wording.UNDERLYING_SETTLED));
         } else {
             state.doubts.endOnInstrument(id, Reason.Cause.UNSETTLED_EXPIRY);
         }
