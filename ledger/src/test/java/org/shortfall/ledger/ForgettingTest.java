@@ -125,6 +125,16 @@ class ForgettingTest {
     }
 
     @Test
+    void aForgottenInstrumentIsNotCounted() {
+        live(9);
+        assertThat(idOf(name(0, 0))).isEqualTo(Names.UNKNOWN);
+        int stockAndEightDaysCalls = 1 + 8 * CALLS;
+        assertThat(desk.rig.await(desk.rig.ledger::counts).instruments()).isEqualTo(stockAndEightDaysCalls);
+        desk.restart();
+        assertThat(desk.rig.await(desk.rig.ledger::counts).instruments()).isEqualTo(stockAndEightDaysCalls);
+    }
+
+    @Test
     void anOldFileCannotBringAContractBack() {
         live(9);
         assertThat(desk.refusal(call(0, 0))).contains("forgotten");

@@ -38,7 +38,7 @@ public final class InstrumentTable implements Section {
     /** {@link Repricing} keeps it. It is told here of each change to an instrument's mark or terms. */
     final AnchorTable anchors = new AnchorTable();
 
-    private final Names names;
+    private final InstrumentNames names;
     private final Names feeds;
     private final Versions versions;
     private final Effects effects;
@@ -50,6 +50,9 @@ public final class InstrumentTable implements Section {
 
     /** Which are options, for the same reason. */
     private final BitSet options = new BitSet();
+
+    /** These stay listed until their ids are used again: a mark that was already on its way is stored, and so is hashed. */
+    private final BitSet forgotten = new BitSet();
 
     private final Dependents optionsByUnderlying = new Dependents();
     private final Dependents fundsByClass = new Dependents();
@@ -72,7 +75,7 @@ public final class InstrumentTable implements Section {
     /** The same array, written again after each change so that other threads see it. */
     private volatile @Nullable Definition[] published = definitions;
 
-    InstrumentTable(Names names, Names feeds, Versions versions, Effects effects) {
+    InstrumentTable(InstrumentNames names, Names feeds, Versions versions, Effects effects) {
         this.versions = versions;
         this.names = names;
         this.feeds = feeds;
@@ -133,7 +136,7 @@ public final class InstrumentTable implements Section {
     }
 
     public int count() {
-        return listed.cardinality();
+        return listed.cardinality() - forgotten.cardinality();
     }
 
     /** May be called from any thread. */
@@ -162,9 +165,13 @@ public final class InstrumentTable implements Section {
         return get(id).given(id, names, feeds);
     }
 
-    @Nullable Instrument defined(String name) { int id = names.id(name); return isListed(id) ? given(id) : null; }
+    @Nullable
+    Instrument defined(String name) {
+        int id = names.id(name);
+        return isListed(id) ? given(id) : null;
+    }
 
-public boolean isListed(int id) {
+    public boolean isListed(int id) {
         return id >= 0 && listed.get(id);
     }
 
@@ -287,7 +294,8 @@ public boolean isListed(int id) {
 
     private void put(int id, Definition definition) {
         Definition old = toChange(id)[id];
-        listed.set(id, !names.isForgotten(id));
+        listed.set(id);
+        forgotten.set(id, names.spellings().isForgotten(id));
         options.set(id, definition.terms().kind().isOption());
         indexes.set(id, definition.terms().kind() == Kind.INDEX);
 
