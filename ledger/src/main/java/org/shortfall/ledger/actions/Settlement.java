@@ -22,6 +22,9 @@ public record Settlement(
     public void close(Book book, int account, int accountsBook) {
         if (!awaitsDeliveries) {
             book.addCash(account, currency, proceeds(book.settle(account, accountsBook, instrument)));
+            if (book.quantity(account, accountsBook, instrument).signum() != 0) {
+                throw new IllegalStateException("a lot that was turned into cash is still held, and would count twice");
+            }
         }
     }
 

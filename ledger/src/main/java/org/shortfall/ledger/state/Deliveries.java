@@ -167,6 +167,10 @@ final class Deliveries {
                         Decimals.of(
                                 "the price of delivery", cost.divide(units, Decimals.PLACES, RoundingMode.HALF_EVEN)));
         BigDecimal remainder = cost.subtract(units.multiply(Decimals.toBigDecimal(price)));
+        if (units.signum() != 0 && remainder.abs().compareTo(units.abs().movePointLeft(Decimals.PLACES)) > 0) {
+            throw new IllegalStateException(
+                    "a delivery leaves " + remainder + ", which is more than rounding its price can");
+        }
         return new UnderlyingTrade(
                 present.underlying(), quantity, price, remainder.setScale(Decimals.PLACES, RoundingMode.HALF_EVEN));
     }
