@@ -80,7 +80,7 @@ public final class DividendPayer {
         String name = dividend.instrument();
         Validator.dividend(name, state.instruments.get(id).terms().kind());
         SplitHistory splits = state.adjustments.of(id).splits();
-        if (state.adjustments.of(id).settlement() != null) {
+        if (state.adjustments.isSettled(id)) {
             return name + " has been settled, so book its dividend as cash movements";
         } else if (splits != null && splits.eraAt(dividend.exTimeNs()) != splits.presentEra()) {
             return name + " has split since the ex time, so book its dividend as cash movements";
@@ -109,8 +109,7 @@ public final class DividendPayer {
         due.forEach(
                 entry -> state.splits.reach(entry.instrument(), entry.dividend().exTimeNs()));
         Map<Boolean, List<Entry>> byHeld = due.stream()
-                .collect(Collectors.partitioningBy(
-                        entry -> state.adjustments.of(entry.instrument()).settlement() == null));
+                .collect(Collectors.partitioningBy(entry -> !state.adjustments.isSettled(entry.instrument())));
         Objects.requireNonNull(byHeld.get(false)).forEach(dividends::forget);
         List<Entry> payable = Objects.requireNonNull(byHeld.get(true));
         pay(payable, false);

@@ -288,6 +288,11 @@ public final class InstrumentNames extends Names {
     }
 
     @Override
+    boolean isForgotten(int id) {
+        return spellings.isForgotten(id);
+    }
+
+    @Override
     int intern(String name) {
         return meaning(spellings.intern(name));
     }

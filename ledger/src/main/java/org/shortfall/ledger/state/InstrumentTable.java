@@ -38,7 +38,7 @@ public final class InstrumentTable implements Section {
     /** {@link Repricing} keeps it. It is told here of each change to an instrument's mark or terms. */
     final AnchorTable anchors = new AnchorTable();
 
-    private final InstrumentNames names;
+    private final Names names;
     private final Names feeds;
     private final Versions versions;
     private final Effects effects;
@@ -75,7 +75,7 @@ public final class InstrumentTable implements Section {
     /** The same array, written again after each change so that other threads see it. */
     private volatile @Nullable Definition[] published = definitions;
 
-    InstrumentTable(InstrumentNames names, Names feeds, Versions versions, Effects effects) {
+    InstrumentTable(Names names, Names feeds, Versions versions, Effects effects) {
         this.versions = versions;
         this.names = names;
         this.feeds = feeds;
@@ -295,7 +295,7 @@ public final class InstrumentTable implements Section {
     private void put(int id, Definition definition) {
         Definition old = toChange(id)[id];
         listed.set(id);
-        forgotten.set(id, names.spellings().isForgotten(id));
+        forgotten.set(id, names.isForgotten(id));
         options.set(id, definition.terms().kind().isOption());
         indexes.set(id, definition.terms().kind() == Kind.INDEX);
 

@@ -77,7 +77,7 @@ final class ManualPrices implements Section {
     private boolean classify(int id) {
         boolean isManual = state.versions.has(RuleChange.MANUAL_PRICES_AGE)
                 && instruments.get(id).terms().feed() == state.feeds.id(Instrument.MANUAL_FEED)
-                && !state.names.instruments().spellings().isForgotten(id)
+                && !state.names.instruments().isForgotten(id)
                 && !state.adjustments.isSettled(id);
         manual.set(id, isManual);
         undated.set(id, isManual && openedNs.get(id, 0) == 0);

@@ -215,7 +215,7 @@ final class Renamings {
             return "its expiry differs";
         } else if (one.kind() == Kind.FX) {
             return "it is a currency";
-        } else if (state.adjustments.of(into).settlement() != null) {
+        } else if (state.adjustments.isSettled(into)) {
             return other.instrument() + " has been settled";
         }
         return null;

@@ -276,7 +276,7 @@ public final class Splits {
     /** The stock, and the options on it that have not expired. */
     private BitSet family(int stock) {
         BitSet family = new BitSet();
-        IntConsumer addIfOpen = id -> family.set(id, adjustments.of(id).settlement() == null);
+        IntConsumer addIfOpen = id -> family.set(id, !adjustments.isSettled(id));
         addIfOpen.accept(stock);
         instruments.forEachOptionOn(stock, addIfOpen);
         return family;

@@ -65,7 +65,7 @@ final class Trades {
      */
     boolean admits(int instrument, long timeNs) {
         return (!splits.isDue(instrument, timeNs)
-                        || adjustments.of(instrument).settlement() != null
+                        || adjustments.isSettled(instrument)
                         || splits.reachIfCredible(instrument, timeNs))
                 && !state.unadjusted.holdsBack(instrument, timeNs);
     }

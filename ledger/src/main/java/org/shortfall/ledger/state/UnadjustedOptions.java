@@ -9,7 +9,6 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.doubts.Phrase;
-import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
@@ -64,13 +63,9 @@ final class UnadjustedOptions implements Section {
 
     void doubt(int option, Phrase why) {
         if (state.versions.has(RuleChange.STATED_ADJUSTMENTS)
-                && state.adjustments.of(option).settlement() == null
+                && !state.adjustments.isSettled(option)
                 && state.names.instruments().survives(option)) {
-            state.doubts.raiseOnInstrument(
-                    option,
-                    StoredReason.of(Reason.Cause.UNADJUSTED_OPTION)
-                            .withInstrument(state.names.instruments().name(option))
-                            .withDetail(why));
+            state.doubts.raiseOnInstrument(option, Reason.Cause.UNADJUSTED_OPTION, why);
         }
     }
 
