@@ -30,21 +30,22 @@ public final class Identities {
     }
 
     /** Changes nothing. */
-    public Sight judge(int source, long sequence, int fingerprint) {
+    public IdentityMatch judge(int source, long sequence, int fingerprint) {
         if (sequences.isClosed(source)) {
-            return Sight.CLOSED;
+            return IdentityMatch.CLOSED;
         }
         if (!sequences.contains(source, sequence)) {
-            return Sight.NEW;
+            return IdentityMatch.NEW;
         }
         if (!keepsOriginals.getAsBoolean()) {
             return contents.compare(source, sequence, fingerprint);
         }
         return switch (original(source, sequence)) {
-            case null -> Sight.INDEXED;
-            case Original.Saved saved -> saved.fingerprint() == fingerprint ? Sight.SAME : Sight.DIFFERENT;
-            case Original.Missing.ELSEWHERE -> Sight.ELSEWHERE;
-            case Original.Missing.UNKNOWN -> Sight.UNKNOWN;
+            case null -> IdentityMatch.INDEXED;
+            case Original.Saved saved ->
+                saved.fingerprint() == fingerprint ? IdentityMatch.SAME : IdentityMatch.DIFFERENT;
+            case Original.Missing.ELSEWHERE -> IdentityMatch.ELSEWHERE;
+            case Original.Missing.UNKNOWN -> IdentityMatch.UNKNOWN;
         };
     }
 

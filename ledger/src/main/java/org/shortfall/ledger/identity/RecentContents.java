@@ -45,13 +45,13 @@ final class RecentContents implements Section {
     }
 
     /** For a number that is taken. One that may have been forgotten passes as the same. */
-    Sight compare(int source, long sequence, int fingerprint) {
+    IdentityMatch compare(int source, long sequence, int fingerprint) {
         int slot = find(source, sequence >>> PAGE_BITS);
         if (!has(slot, sequence)) {
-            return forgotten.mayInclude(source, sequence >>> PAGE_BITS) ? Sight.SAME : Sight.ELSEWHERE;
+            return forgotten.mayInclude(source, sequence >>> PAGE_BITS) ? IdentityMatch.SAME : IdentityMatch.ELSEWHERE;
         }
         int saved = fingerprint(ring.read(block(slot)), start(slot), index(sequence));
-        return saved == fingerprint ? Sight.SAME : Sight.DIFFERENT;
+        return saved == fingerprint ? IdentityMatch.SAME : IdentityMatch.DIFFERENT;
     }
 
     /** Oldest page first. */

@@ -5,7 +5,7 @@ import static org.shortfall.ledger.snapshot.Hashes.mix;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.identity.Identities;
-import org.shortfall.ledger.identity.Sight;
+import org.shortfall.ledger.identity.IdentityMatch;
 import org.shortfall.ledger.state.DatedPostings.Paid;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.Fill;
@@ -69,13 +69,13 @@ final class Bookings {
         int fingerprint = names.instruments().formerOwners.isEmpty()
                 ? fingerprintAsSent
                 : fingerprint(account, book, instrument, millionths, price);
-        Sight seen = identities.judge(source, sequence, fingerprint);
-        if (seen == Sight.SAME) {
+        IdentityMatch seen = identities.judge(source, sequence, fingerprint);
+        if (seen == IdentityMatch.SAME) {
             return Verdict.DUPLICATE;
         }
-        if (seen != Sight.NEW) {
+        if (seen != IdentityMatch.NEW) {
             Fill fill = named(source, sequence, account, book, spelling, millionths, price, timeNs);
-            return seen == Sight.DIFFERENT && asSaved(source, fill) != null
+            return seen == IdentityMatch.DIFFERENT && asSaved(source, fill) != null
                     ? Verdict.DUPLICATE
                     : repeats.of(seen, fill.id(), fingerprint, fill);
         }
@@ -134,8 +134,8 @@ final class Bookings {
         int currency = instruments.currencyId(cash.currency());
         long amount = cash.amount().unscaledValue().longValue();
         int fingerprint = (int) mix(mix(mix(1, account), currency), amount);
-        Sight seen = identities.judge(source, cash.sequence(), fingerprint);
-        if (seen != Sight.NEW) {
+        IdentityMatch seen = identities.judge(source, cash.sequence(), fingerprint);
+        if (seen != IdentityMatch.NEW) {
             return repeats.of(seen, new NumberedId(cash.source(), cash.sequence()), fingerprint, cash);
         }
         if (!instruments.isCurrency(currency) && instruments.isListed(currency)) {
@@ -183,7 +183,8 @@ final class Bookings {
     /** A numbered fill under the symbol of the instrument that it was saved in, or null if it was saved otherwise. */
     @Nullable
     Trade asSaved(int source, Fill fill) {
-        return asSaved(fill, fingerprint -> identities.judge(source, fill.sequence(), fingerprint) == Sight.SAME);
+        return asSaved(
+                fill, fingerprint -> identities.judge(source, fill.sequence(), fingerprint) == IdentityMatch.SAME);
     }
 
     /** The trade's name may have been given to another instrument since, so each that it has meant is tried. */

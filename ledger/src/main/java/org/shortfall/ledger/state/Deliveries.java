@@ -7,7 +7,7 @@ import java.math.RoundingMode;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.SplitHistory;
-import org.shortfall.ledger.identity.Sight;
+import org.shortfall.ledger.identity.IdentityMatch;
 import org.shortfall.margin.Terms;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Delivery;
@@ -49,8 +49,8 @@ final class Deliveries {
         int spelling = names.instruments().spellings().intern(delivery.option());
         int fingerprint = (int) mix(
                 mix(mix(mix(6, account), book), spelling), delivery.contracts().millionths());
-        Sight seen = state.identities.judge(source, delivery.sequence(), fingerprint);
-        if (seen != Sight.NEW) {
+        IdentityMatch seen = state.identities.judge(source, delivery.sequence(), fingerprint);
+        if (seen != IdentityMatch.NEW) {
             return repeats.of(seen, delivery.id(), fingerprint, delivery);
         }
         int option = trades.instrumentAt(spelling, delivery.timeNs());

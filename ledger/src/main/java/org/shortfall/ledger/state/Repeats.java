@@ -4,7 +4,7 @@ import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.identity.Identities;
-import org.shortfall.ledger.identity.Sight;
+import org.shortfall.ledger.identity.IdentityMatch;
 import org.shortfall.model.Amendment;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.Decimals;
@@ -31,7 +31,7 @@ public final class Repeats {
     }
 
     /** For a fill or a cash movement that is not new. */
-    Verdict of(Sight seen, NumberedId id, int fingerprint, Input.ForAccount input) {
+    Verdict of(IdentityMatch seen, NumberedId id, int fingerprint, Input.ForAccount input) {
         return switch (seen) {
             case NEW -> throw new IllegalArgumentException(id + " is no repeat");
             case SAME -> Verdict.DUPLICATE;

@@ -6,7 +6,7 @@ import java.time.LocalDate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.identity.Identities;
-import org.shortfall.ledger.identity.Sight;
+import org.shortfall.ledger.identity.IdentityMatch;
 import org.shortfall.ledger.reports.Kept;
 import org.shortfall.ledger.reports.KeptReports;
 import org.shortfall.ledger.reports.Rank;
@@ -191,7 +191,7 @@ final class Reports {
             return Outcome.SAVED;
         }
         return versions.has(RuleChange.TAKEN_NUMBERS_CONFLICT)
-                        || identities.judge(source, sequence, content) == Sight.DIFFERENT
+                        || identities.judge(source, sequence, content) == IdentityMatch.DIFFERENT
                 ? Outcome.CONFLICT
                 : Outcome.DUPLICATE;
     }

@@ -13,7 +13,7 @@ import org.shortfall.ledger.actions.Ratio;
 import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
-import org.shortfall.ledger.identity.Sight;
+import org.shortfall.ledger.identity.IdentityMatch;
 import org.shortfall.margin.Terms;
 import org.shortfall.model.Kind;
 import org.shortfall.model.OptionAdjustment;
@@ -95,7 +95,7 @@ public final class Splits {
             return Verdict.DUPLICATE;
         }
         int source = state.names.sources().intern(split.source());
-        if (state.identities.judge(source, split.sequence(), FINGERPRINT) == Sight.NEW) {
+        if (state.identities.judge(source, split.sequence(), FINGERPRINT) == IdentityMatch.NEW) {
             state.identities.save(source, split.sequence(), FINGERPRINT, Original.NO_TIME);
         }
         // A split can't be inserted before one that has already taken effect. If a later split has, this one takes

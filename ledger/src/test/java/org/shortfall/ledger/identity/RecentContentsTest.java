@@ -15,7 +15,7 @@ class RecentContentsTest {
     private long nextPage;
 
     private static boolean differs(RecentContents window, int source, long sequence, int fingerprint) {
-        return window.compare(source, sequence, fingerprint) == Sight.DIFFERENT;
+        return window.compare(source, sequence, fingerprint) == IdentityMatch.DIFFERENT;
     }
 
     /** The worst case: each fill opens a page. */

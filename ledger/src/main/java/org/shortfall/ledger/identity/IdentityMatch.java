@@ -1,7 +1,7 @@
 package org.shortfall.ledger.identity;
 
 /** How a number, with the content that an input gives it, compares with what the shard has saved. */
-public enum Sight {
+public enum IdentityMatch {
     NEW,
     SAME,
     DIFFERENT,
