@@ -164,10 +164,6 @@ public final class KeptReports implements Section {
         }
     }
 
-    public long sizeBytes() {
-        return logs.values().stream().mapToLong(KeyedLog::sizeBytes).sum();
-    }
-
     private long logKey(ReportId id) {
         return switch (id) {
             case ExecutionId text -> text.tradeDate().toEpochDay();
