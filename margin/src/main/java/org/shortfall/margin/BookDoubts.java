@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.shortfall.model.PackedMargins;
 import org.shortfall.model.Reason;
@@ -116,10 +117,9 @@ final class BookDoubts {
         changedSinceSweep.clear();
     }
 
-    /** Whether a sweep has something to say about this account's flags. */
+    /** Whether the account has become or ceased to be incomplete since the last sweep. */
     boolean isNews(int account, Exposure exposure) {
-        return incompleteReasons(account, exposure).isEmpty() == incompleteAtSweep.get(account)
-                || (!exposure.isPlain() && !staleReasons(account, exposure).isEmpty());
+        return incompleteReasons(account, exposure).isEmpty() == incompleteAtSweep.get(account);
     }
 
     /** Returns whether that differs from what the last sweep found. */
@@ -130,16 +130,21 @@ final class BookDoubts {
     }
 
     /**
-     * Some of the stale reasons of the followed accounts' positions. Late ticks are few and short-lived, and so are found
-     * by instrument. The others may be tens of thousands that nobody holds, and so are found by account.
+     * Some of the stale reasons of the followed accounts. Late ticks and currencies are few, and so are found by
+     * instrument. The others may be tens of thousands that nobody holds, and so are found by account.
      */
-    List<Reason> someStaleInUse(Engine engine) {
+    List<Reason> someStaleInUse(Engine engine, Set<Integer> currencies) {
         List<Reason> reasons = List.of();
         BitSet concerned = stale.mayConcern();
         for (int account = concerned.nextSetBit(0);
                 account >= 0 && reasons.isEmpty();
                 account = concerned.nextSetBit(account + 1)) {
             reasons = engine.follows(account) ? stale.usedBy(account, engine.followed(account)) : reasons;
+        }
+        for (int currency : currencies) {
+            if ((stale.isDoubted(currency) || late.isDoubted(currency)) && engine.isCurrencyInUse(currency)) {
+                reasons = Reason.join(reasons, Reason.join(stale.of(currency), late.of(currency)));
+            }
         }
         return late.isEmpty() ? reasons : Reason.join(reasons, late.firstAmong(engine::isHeld));
     }

@@ -304,13 +304,19 @@ final class Engine {
                         || instruments.optionsOn(instrument).intStream().anyMatch(index::isHeld));
     }
 
+    /** Whether a followed account has cash or a position in the currency. */
+    boolean isCurrencyInUse(int currency) {
+        return irregular.stream()
+                .anyMatch(account -> follows(account) && followed(account).uses(currency));
+    }
+
     /** Visits, perhaps twice, each account whose totals may use the instrument's mark. */
     void forEachUser(int instrument, IntConsumer visitor) {
         if (!instruments.isDefined(instrument)) {
             return;
         }
         withOptions(instrument).forEachInt(each -> holdersOf(each).forEachInt(visitor));
-        if (instruments.isUsedAsCurrency(instrument)) {
+        if (instruments.currencies().contains(instrument)) {
             irregular.stream().forEach(visitor);
         }
     }

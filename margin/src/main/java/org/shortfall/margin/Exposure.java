@@ -262,6 +262,10 @@ final class Exposure {
         return false;
     }
 
+    boolean uses(int currency) {
+        return foreign.stream().anyMatch(other -> other.currency == currency && isInUse(other));
+    }
+
     /** The marks that the value uses beyond those of its entries, which are its currencies'. */
     IntStream otherMarks() {
         return foreign.stream().filter(this::isInUse).mapToInt(other -> other.currency);

@@ -88,8 +88,9 @@ final class Instruments implements Market {
         return feeds;
     }
 
-    boolean isUsedAsCurrency(int instrument) {
-        return currencies.contains(instrument);
+    /** Those that any account has used. It is not a copy. */
+    Set<Integer> currencies() {
+        return currencies;
     }
 
     /** {@link Terms#NO_UNDERLYING} unless it is an option. */

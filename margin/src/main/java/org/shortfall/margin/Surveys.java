@@ -28,7 +28,7 @@ final class Surveys {
         BookDoubts doubts = instruments.doubts;
         doubts.takeChanged(doubtful);
         doubtful.and(accounts.defined());
-        crossed.staleMarksInUse(doubts.someStaleInUse(engine));
+        crossed.staleMarksInUse(doubts.someStaleInUse(engine, instruments.currencies()));
         return passes.begin(doubtful, doubtful, true, account -> {
             int work = work(account);
             if (engine.mayHaveLeftItsSide(account) || doubts.isNews(account, engine.followed(account))) {

@@ -5,10 +5,16 @@ import static org.shortfall.margin.Fixtures.price;
 import static org.shortfall.margin.Fixtures.shares;
 
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.shortfall.model.Kind;
 import org.shortfall.model.Method;
+import org.shortfall.model.Reason;
 
 class PassTest {
     private final Book book = new Book();
@@ -59,6 +65,36 @@ class PassTest {
 
         snapshot.finish();
         assertThat(written).containsOnlyKeys(0, 1, 2).containsEntry(2, before);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aStaleMarkMakesASweepValueNobodyWhoIsFarFromAShortfall(int doubted) {
+        Reason unpriced = Reason.of(Reason.Cause.NEVER_PRICED);
+        book.defineInstrument(1, Fixtures.terms(Kind.FX, 1, Terms.NO_UNDERLYING, 0), price("1.1"));
+        for (int account = 0; account < 3; account++) {
+            book.setHouseMultiplier(account, price("1.5"));
+            book.addCash(account, 1, BigDecimal.valueOf(1000));
+        }
+        book.raiseDoubts(List.of(new InstrumentReason(doubted, unpriced)));
+        book.sweep(this::note).finish();
+
+        List<List<Reason>> reports = new ArrayList<>();
+        book.sweep(new Book.Listener() {
+                    @Override
+                    public void valued(int account, Valuation valuation) {
+                        note(account, valuation);
+                    }
+
+                    @Override
+                    public void staleMarksInUse(List<Reason> reasons) {
+                        reports.add(reasons);
+                    }
+                })
+                .finish();
+        assertThat(reports)
+                .as("one report for the book, and none for an account")
+                .containsExactly(List.of(unpriced));
     }
 
     @Test
