@@ -33,15 +33,13 @@ import org.shortfall.storage.StorageException;
 
 /**
  * Answers recomputed from one node's files by the plain reference calculation. It only reads, so the node may be
- * running. A call replays on the caller's thread, and only {@link #recompute} goes on to use other cores. A position may
+ * running. A call replays on the caller's thread, and only {@link #recompute} goes on to use the workers that it is given. A position may
  * fall inside a batch.
  *
  * <p>A position past the recorded commit throws {@link NotRecordedException}, and one that is no longer kept, or
  * that the node skipped, throws {@link StorageException}.
  */
 public final class Audit {
-    private static final int EVERY_CORE = 64;
-
     private record Pass(long reached, boolean endedAtGap) {}
 
     private final History history;
@@ -73,21 +71,24 @@ public final class Audit {
 
     /** Every account, at the last position that the files show as committed. */
     public Census recompute() {
+        return recompute(Workers.NONE);
+    }
+
+    public Census recompute(Workers workers) {
         try (ScratchSpill spill = new ScratchSpill(scratch, Runnable::run)) {
             Reconstruction reconstruction = new Reconstruction(history, _ -> true, spill);
             play(reconstruction, Long.MAX_VALUE, Long.MAX_VALUE);
-            return reconstruction.census(EVERY_CORE);
+            return reconstruction.census(workers);
         }
     }
 
     public Census recompute(long position) {
-        return recompute(position, EVERY_CORE);
+        return recompute(position, Workers.NONE);
     }
 
-    /** The same on at most so many cores. */
-    public Census recompute(long position, int cores) {
+    public Census recompute(long position, Workers workers) {
         List<Census> result = new ArrayList<>();
-        visit(_ -> true, new Stops(List.of(new Stop(position, found -> result.add(found.census(cores))))));
+        visit(_ -> true, new Stops(List.of(new Stop(position, found -> result.add(found.census(workers))))));
         return result.getFirst();
     }
 

@@ -11,7 +11,6 @@ import java.util.function.LongConsumer;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.AccountCopy;
 import org.shortfall.ledger.BookEffects;
@@ -134,7 +133,7 @@ final class Reconstruction implements Effects {
     }
 
     /** Every chosen account. The plain calculation is slow, so the accounts are copied out and valued side by side. */
-    Census census(int stripes) {
+    Census census(Workers workers) {
         Names names = state.names().accounts();
         FrozenMarket market = state.frozenMarket();
         List<Map.Entry<String, AccountCopy>> copies = new ArrayList<>();
@@ -146,12 +145,9 @@ final class Reconstruction implements Effects {
         }
         Tag tag = state.tag();
         TaggedValuation[] values = new TaggedValuation[copies.size()];
-        // Large accounts are often defined together, so a core takes every so many accounts, not a run of them.
-        IntStream.range(0, stripes).parallel().forEach(stripe -> {
-            for (int i = stripe; i < values.length; i += stripes) {
-                Holdings holdings = copies.get(i).getValue().holdings();
-                values[i] = TaggedValuation.of(copies.get(i).getKey(), Reference.value(holdings, market), tag);
-            }
+        workers.share(values.length, () -> row -> {
+            Holdings holdings = copies.get(row).getValue().holdings();
+            values[row] = TaggedValuation.of(copies.get(row).getKey(), Reference.value(holdings, market), tag);
         });
         return new Census(tag, List.of(values));
     }

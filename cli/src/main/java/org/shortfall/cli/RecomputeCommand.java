@@ -1,8 +1,10 @@
 package org.shortfall.cli;
 
 import java.nio.file.Path;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.audit.Audit;
+import org.shortfall.audit.Workers;
 import org.shortfall.commands.Subcommand;
 import org.shortfall.ledger.Census;
 import org.shortfall.model.Answer;
@@ -27,7 +29,10 @@ final class RecomputeCommand extends Subcommand {
     @Override
     protected void run() {
         Audit audit = Audit.of(folder, archive);
-        Census census = position == null ? audit.recompute() : audit.recompute(position);
+        Workers everyCore = task -> IntStream.range(0, Runtime.getRuntime().availableProcessors())
+                .parallel()
+                .forEach(_ -> task.run());
+        Census census = position == null ? audit.recompute(everyCore) : audit.recompute(position, everyCore);
         AnswerCsv.writeWithoutAges(
                 out(),
                 census.accounts().stream()

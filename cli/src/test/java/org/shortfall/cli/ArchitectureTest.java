@@ -31,6 +31,7 @@ class ArchitectureTest {
         forbid(
                 "java.lang.Thread\\..*",
                 "java.lang.Object\\.wait\\(.*",
+                "java.util\\..*\\.parallel\\w*\\(.*",
                 "java.util.Timer\\..*",
                 "java.util.concurrent.(Executors|ForkJoinPool|\\w*ThreadPoolExecutor|locks.LockSupport)\\..*",
                 "java.util.concurrent.TimeUnit\\.sleep\\(.*",

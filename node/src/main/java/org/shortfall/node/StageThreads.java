@@ -38,7 +38,11 @@ final class StageThreads implements AutoCloseable {
                 thread("queries"),
                 thread("breakdowns"),
                 thread("history"),
-                thread("index"));
+                thread("index"),
+                // Half as many as there are partitions, so that the partitions still have cores to run on.
+                task -> IntStream.range(0, Math.ceilDiv(partitions, 2))
+                        .parallel()
+                        .forEach(_ -> task.run()));
     }
 
     void run(Runnable task) {

@@ -20,7 +20,7 @@ record HolderSearch(NamedMarket named, int instrument) {
     HolderList among(Listing actual, List<FrozenAccount> accounts, int limit) {
         BitSet wanted = new BitSet();
         IntStream.range(0, named.names().instruments().size())
-                .filter(id -> named.canValue(id)
+                .filter(id -> named.market().canValue(id)
                         && named.terms(id).kind().isOption()
                         && named.terms(id).underlying() == instrument)
                 .forEach(wanted::set);

@@ -48,14 +48,10 @@ record NamedMarket(FrozenMarket market, NameTables names) {
         int id = idOf(name, names);
         if (!market.isListed(id)) {
             throw new InvalidInputException("there is no instrument " + name);
-        } else if (!canValue(id)) {
+        } else if (!market.canValue(id)) {
             throw new InvalidInputException("the underlying or the currency of " + name + " is not defined yet");
         }
         return id;
-    }
-
-    boolean canValue(int instrument) {
-        return market.canValue(instrument);
     }
 
     Terms terms(int instrument) {

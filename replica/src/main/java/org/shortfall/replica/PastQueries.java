@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.audit.Audit;
 import org.shortfall.audit.NotRecordedException;
+import org.shortfall.audit.Workers;
 import org.shortfall.ledger.AccountCopy;
 import org.shortfall.ledger.Census;
 import org.shortfall.ledger.TaggedValuation;
@@ -45,7 +46,7 @@ record PastQueries(Supplier<Audit> files, ShardRoom room) {
         return listing(applied, answers);
     }
 
-    Listing export(long position, int workers, Tag applied) {
+    Listing export(long position, Workers workers, Tag applied) {
         requireReached(position, applied);
         Census census = replay(audit -> audit.recompute(position, workers));
         return listing(

@@ -159,7 +159,8 @@ final class Queries {
             case Query.AsOf asOf -> call.finish(() -> past.asOf(asOf, ledger.applied()));
             case Query.PositionAt(long timeNs) ->
                 call.finish(() -> past.positionAt(timeNs, clock.wallNs(), ledger.applied()));
-            case Query.ExportAt(long position) -> call.finish(() -> past.export(position, workers(), ledger.applied()));
+            case Query.ExportAt(long position) ->
+                call.finish(() -> past.export(position, stages.workers(), ledger.applied()));
             case Query.ActivityOf activity -> call.finish(() -> past.activity(activity, ledger.applied()));
             case Query.Why why -> call.finish(() -> past.why(why, ledger.applied()));
             case Query.Status _, Query.Attest _, Query.ForkFiles _, Query.ForkFile _ ->
@@ -186,21 +187,13 @@ final class Queries {
         }
     }
 
-    /**
-     * How many threads a stress uses: half as many as there are partitions, so that the partitions still have cores to
-     * run on.
-     */
-    private int workers() {
-        return Math.ceilDiv(stages.partitions().size(), 2);
-    }
-
     private Stress stress(Query.Shock shock, AccountCopies copies, Call call) {
         return copies.use(accounts -> {
             requireHeap(HeapCosts.ofRows(
                     accounts.size() + copies.names().instruments().size()));
             Listing actual = call.listing(copies.census(), Integer.MAX_VALUE);
             return new StressRun(shock, new NamedMarket(copies.market(), copies.names()))
-                    .over(actual, accounts, shock.limit(), workers());
+                    .over(actual, accounts, shock.limit(), stages.workers());
         });
     }
 

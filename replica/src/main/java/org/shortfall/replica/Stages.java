@@ -2,6 +2,7 @@ package org.shortfall.replica;
 
 import java.util.List;
 import java.util.concurrent.Executor;
+import org.shortfall.audit.Workers;
 
 /**
  * Where a replica's work runs. Each executor runs one task at a time, in order. A task that throws must end the replica.
@@ -11,6 +12,7 @@ import java.util.concurrent.Executor;
  * @param breakdowns for details, what-ifs and exports, which can take a second
  * @param history for replaying the files, which takes seconds
  * @param index for the fill index's files
+ * @param workers for valuing every account in a stress, or in an export of the past
  */
 public record Stages(
         Executor sequencer,
@@ -22,9 +24,20 @@ public record Stages(
         Executor queries,
         Executor breakdowns,
         Executor history,
-        Executor index) {
+        Executor index,
+        Workers workers) {
     Stages withSequencer(Executor other) {
         return new Stages(
-                other, journal, snapshots, applyThread, partitions, prices, queries, breakdowns, history, index);
+                other,
+                journal,
+                snapshots,
+                applyThread,
+                partitions,
+                prices,
+                queries,
+                breakdowns,
+                history,
+                index,
+                workers);
     }
 }

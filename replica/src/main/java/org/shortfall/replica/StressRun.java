@@ -2,11 +2,8 @@ package org.shortfall.replica;
 
 import java.math.BigDecimal;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.IntStream;
+import org.shortfall.audit.Workers;
 import org.shortfall.margin.Appraiser;
 import org.shortfall.margin.FrozenAccount;
 import org.shortfall.model.Answer;
@@ -21,31 +18,15 @@ final class StressRun {
     private final Appraiser appraiser;
 
     StressRun(Query.Shock shock, NamedMarket named) {
-        BitSet instruments = new BitSet();
-        IntStream.range(0, named.names().instruments().size())
-                .filter(named::canValue)
-                .forEach(instruments::set);
-        appraiser = new Appraiser(named.shocked(shock.stockMove(), shock.prices()), instruments);
+        appraiser = new Appraiser(
+                named.shocked(shock.stockMove(), shock.prices()), named.market().valuable());
     }
 
-    /** {@code actual} has an answer for each of the accounts. The workers borrow the common pool's threads. */
-    Stress over(Listing actual, List<FrozenAccount> accounts, int limit, int workers) {
+    /** {@code actual} has an answer for each of the accounts. */
+    Stress over(Listing actual, List<FrozenAccount> accounts, int limit, Workers workers) {
         Forecast[] all = new Forecast[accounts.size()];
-        AtomicInteger next = new AtomicInteger();
-        AtomicReference<RuntimeException> failure = new AtomicReference<>();
-        IntStream.range(0, workers).parallel().forEach(_ -> {
-            try {
-                for (int row = next.getAndIncrement(); row < all.length; row = next.getAndIncrement()) {
-                    all[row] = forecast(actual.answers().get(row), accounts.get(row));
-                }
-            } catch (RuntimeException e) {
-                // If it were thrown here, the accounts would be let go while other workers still read them.
-                failure.set(e);
-            }
-        });
-        if (failure.get() != null) {
-            throw failure.get();
-        }
+        workers.share(
+                all.length, () -> row -> all[row] = forecast(actual.answers().get(row), accounts.get(row)));
         return new Stress(
                 Arrays.stream(all).sorted(Stress.WORST_FIRST).limit(limit).toList(),
                 actual.withoutAnswers(),

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import org.shortfall.audit.Workers;
 import org.shortfall.model.Clock;
 import org.shortfall.replica.Stages;
 
@@ -53,7 +54,8 @@ final class Incarnation implements Clock {
                 computing(),
                 computing(),
                 computing(),
-                onDisk());
+                onDisk(),
+                Workers.NONE);
     }
 
     boolean isAlive() {
