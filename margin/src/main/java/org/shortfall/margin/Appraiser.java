@@ -10,7 +10,7 @@ import java.util.TreeMap;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Margin;
 import org.shortfall.model.Quantity;
-import org.shortfall.model.Version;
+import org.shortfall.model.RuleChange;
 
 /**
  * Values many accounts once each, in one market, on any threads. Unlike a {@link Book} it builds no index, and unlike
@@ -61,7 +61,7 @@ public final class Appraiser {
         }
 
         Margin margin() {
-            isPlain = market.version().has(Version.V2);
+            isPlain = market.version().has(RuleChange.CLASSES_AND_GROUPS);
             account.lots.forEach((instrument, _, _, quantity) -> {
                 if (quantity != 0 && isPlain) {
                     isPlain = quantity != Lots.WIDE;

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.model.RuleChange;
 
 /**
  * For each instrument, everything whose value or charge moves with its mark: its {@link Positions}, and the {@link Families}
@@ -147,8 +148,10 @@ final class ByInstrument {
     }
 
     private Positions newPositions(int instrument) {
-        Positions list =
-                new Positions(instruments.terms(instrument), instruments.isV2(), instruments.valuedAt(instrument));
+        Positions list = new Positions(
+                instruments.terms(instrument),
+                instruments.has(RuleChange.CLASSES_AND_GROUPS),
+                instruments.valuedAt(instrument));
         withPositions.set(instrument);
         positions[instrument] = list;
         values[instrument] = list.mark();

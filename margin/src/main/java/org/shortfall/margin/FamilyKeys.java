@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Method;
+import org.shortfall.model.RuleChange;
 
 /**
  * Which {@link Family} each instrument is in. A family's key is its {@link Sort} with a number: of its underlying, its class
@@ -126,7 +127,7 @@ final class FamilyKeys {
 
     private int stressedKey(int instrument) {
         Terms terms = instruments.terms(instrument);
-        if (!instruments.isV2()) {
+        if (!instruments.has(RuleChange.CLASSES_AND_GROUPS)) {
             boolean isPaired =
                     terms.kind().isOption() && instruments.scenarios(instrument).isEmpty();
             return isPaired ? NONE : key(Sort.CLASS, terms.head(instrument));
@@ -142,7 +143,7 @@ final class FamilyKeys {
     }
 
     private boolean isScanned(int instrument) {
-        return instruments.isV2()
+        return instruments.has(RuleChange.FUTURES_SCAN)
                 && instruments
                                 .terms(instruments.terms(instrument).head(instrument))
                                 .kind()

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Gains;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.Scenarios;
 import org.shortfall.model.Version;
 
@@ -152,7 +153,7 @@ final class Instruments implements Market {
     /** An option's, under the version in force. Being told how many there should be spares it a wait for the terms. */
     Gains gains(int option, int points) {
         RiskVector vector = vectors[option];
-        if (!isV2()) {
+        if (!has(RuleChange.MODEL_VECTORS)) {
             return scenarios[option];
         }
         return vector != null && vector.gains().size() == points
@@ -180,8 +181,8 @@ final class Instruments implements Market {
         vectors[option] = vector;
     }
 
-    boolean isV2() {
-        return version.has(Version.V2);
+    boolean has(RuleChange change) {
+        return version.has(change);
     }
 
     @Override
@@ -201,7 +202,7 @@ final class Instruments implements Market {
 
     /** See {@link Maintenance#loanHorizon}. */
     int loanHorizon() {
-        return isV2() ? loanHorizon : Maintenance.loanHorizon(NO_DATE);
+        return has(RuleChange.STRATEGIES) ? loanHorizon : Maintenance.loanHorizon(NO_DATE);
     }
 
     /** The first option on an underlying, or {@link #END}. */

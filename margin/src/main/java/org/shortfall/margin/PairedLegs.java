@@ -3,6 +3,7 @@ package org.shortfall.margin;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.shortfall.model.RuleChange;
 
 /** Room in which a {@link PairedFamily} pairs one net. Its options are numbered in the order of their instruments. */
 final class PairedLegs {
@@ -42,7 +43,7 @@ final class PairedLegs {
     }
 
     void pair(long shares, Instruments instruments) {
-        strategies = instruments.isV2()
+        strategies = instruments.has(RuleChange.STRATEGIES)
                 ? Pairing.of(shares, options, instruments.today(), instruments.version())
                 : List.of();
         for (int option = 0; option < count; option++) {

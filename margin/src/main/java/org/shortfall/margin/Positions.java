@@ -30,7 +30,7 @@ final class Positions extends Quantities {
     private final int multiplier;
 
     private final boolean isOption;
-    private final boolean isV2;
+    private final boolean leavesOutUnlendable;
     private boolean mayBeConcentrated;
     private long mark;
     private long largestQuantity;
@@ -41,11 +41,11 @@ final class Positions extends Quantities {
     private long portfolioLong;
     private long portfolioShort;
 
-    Positions(Terms terms, boolean isV2, long mark) {
+    Positions(Terms terms, boolean leavesOutUnlendable, long mark) {
         this.terms = terms;
         multiplier = Math.toIntExact(terms.wholeMultiplier());
         isOption = terms.kind().isOption();
-        this.isV2 = isV2;
+        this.leavesOutUnlendable = leavesOutUnlendable;
         setMark(mark);
     }
 
@@ -309,7 +309,8 @@ final class Positions extends Quantities {
         if (terms.kind() == Kind.STOCK) {
             long down = Rules.stockGain(terms.rates(), mark, 0);
             long up = Rules.stockGain(terms.rates(), mark, Scenarios.POINTS - 1);
-            portfolioLong = isV2 && Stresses.hasNoLoanValue(terms, true) ? rulesLong : -Math.min(down, up);
+            portfolioLong =
+                    leavesOutUnlendable && Stresses.hasNoLoanValue(terms, true) ? rulesLong : -Math.min(down, up);
             portfolioShort = Math.max(down, up);
         }
     }

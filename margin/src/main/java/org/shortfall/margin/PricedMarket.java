@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Gains;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Method;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.Scenarios;
 import org.shortfall.model.Version;
 
@@ -121,7 +122,7 @@ final class PricedMarket implements Market {
         vectors = new RiskVector[listings.length];
         instruments.stream().forEach(id -> listings[id] = source.listing(id));
         List<Priced> all = List.of();
-        if (version().has(Version.V2)) {
+        if (version().has(RuleChange.MODEL_VECTORS)) {
             instruments.stream()
                     .filter(id -> listing(id).terms().kind().isOption())
                     .forEach(id -> vectors[id] = source.vector(id));

@@ -87,7 +87,7 @@ final class Rules {
      */
     static boolean hasFloor(Version version, Kind underlying, boolean overridden) {
         return !overridden
-                && version.has(Version.V2)
+                && version.has(RuleChange.OPTION_FLOOR)
                 && !(underlying == Kind.INDEX && version.has(RuleChange.NO_FLOOR_ON_AN_INDEX));
     }
 

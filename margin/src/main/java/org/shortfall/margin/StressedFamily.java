@@ -17,6 +17,7 @@ import org.shortfall.model.Gains;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Rates;
+import org.shortfall.model.RuleChange;
 
 /**
  * A class, or a group of classes, under the portfolio method.
@@ -89,7 +90,7 @@ final class StressedFamily extends Family {
         int instrument = instrumentAt(row);
         Terms terms = instruments.terms(instrument);
         long kind = terms.kind().isOption() ? OPTION : terms.kind() == Kind.STOCK ? STOCK : 0;
-        if (instruments.isV2()) {
+        if (instruments.has(RuleChange.CLASSES_AND_GROUPS)) {
             kind |= ClassCharge.ownPoint(
                                     instruments.terms(terms.head(instrument)).rates(), 0)
                             != 0

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.agrona.collections.IntArrayList;
+import org.shortfall.model.RuleChange;
 
 /** Changes anything about an instrument but its mark, and has the {@link Engine} redo no more than that change affects. */
 final class TermChanges {
@@ -82,7 +83,7 @@ final class TermChanges {
     }
 
     void setScenarios(int instrument, List<Long> gains) {
-        if (instruments.isV2()) {
+        if (instruments.has(RuleChange.MODEL_VECTORS)) {
             instruments.setScenarios(instrument, gains);
         } else if (gains.isEmpty() == instruments.scenarios(instrument).isEmpty()) {
             instruments.setScenarios(instrument, gains);

@@ -10,6 +10,7 @@ import org.shortfall.model.Limits;
 import org.shortfall.model.Multiplier;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Rates;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.Version;
 
 /**
@@ -189,7 +190,7 @@ public record Terms(
     /** The terms that are in force under a version. */
     public static Terms of(
             Instrument instrument, int underlying, int currency, int feed, int riskClass, Version version) {
-        boolean isV2 = version.has(Version.V2);
+        boolean hasRiskTerms = version.has(RuleChange.RISK_TERMS);
         LocalDate expiry = instrument.expiry();
         return new Terms(
                 instrument.kind(),
@@ -197,12 +198,12 @@ public record Terms(
                 underlying,
                 instrument.strike(),
                 instrument.contractMargin(),
-                isV2 ? instrument.rates().inForce(instrument.kind()) : instrument.rates(),
+                hasRiskTerms ? instrument.rates().inForce(instrument.kind()) : instrument.rates(),
                 instrument.liquidQuantity(),
                 currency,
                 feed,
                 instrument.deliverable(),
                 expiry == null ? NO_EXPIRY : Math.clamp(expiry.toEpochDay(), NO_EXPIRY + 1, Integer.MAX_VALUE),
-                isV2 ? RiskProfile.of(instrument, riskClass) : RiskProfile.NONE);
+                hasRiskTerms ? RiskProfile.of(instrument, riskClass) : RiskProfile.NONE);
     }
 }

@@ -91,7 +91,7 @@ public record Rates(
 
     /** Without what this version could not store. Version 1 had no leverage, and did not know which rates were stated. */
     Rates asIn(Version version) {
-        boolean isV2 = version.has(Version.V2);
+        boolean hasRiskTerms = version.has(RuleChange.RISK_TERMS);
         boolean isOldDefault = Objects.equals(ownMaxMove, OLD_MAX_MOVE) && !version.has(RuleChange.MAX_MOVE_BY_KIND);
         return new Rates(
                 longRate,
@@ -101,13 +101,13 @@ public record Rates(
                 moveUp,
                 addonRate,
                 isOldDefault ? null : ownMaxMove,
-                isV2 ? ownLeverage : null,
-                isV2 ? statedDefaults : 0);
+                hasRiskTerms ? ownLeverage : null,
+                hasRiskTerms ? statedDefaults : 0);
     }
 
     /** How many times its index's move a fund makes. It is negative for an inverse fund. */
     public long leverage() {
-        return Objects.requireNonNullElse(ownLeverage, Decimals.ONE);
+        return ownLeverage == null ? Decimals.ONE : ownLeverage;
     }
 
     public boolean statesLongRate() {
