@@ -89,4 +89,4 @@ the book still empty and gave half of the heap back. `MaxHeapFreeRatio=100` keep
 That was not all. With the heap fixed, at scale 0.5, the first snapshot under load still came with 7,500 and 28,000 stale answers in two runs, and no pause over 15 ms in the one whose log I read.
 Every node used about two more cores in that second, and later snapshots showed no such step: three minutes with several of them had 110 stale answers in all. So the
 cause is code that runs for the first time. I guessed at hot methods thrown away for branches that a snapshot takes first, and ran with `PerMethodTrapLimit=0`
-and `PerBytecodeTrapLimit=0`. That was the run with 28,000, and the step in CPU was the same. A rehearsal of a snapshot under fills, as a node starts, is the next thing to try.
+and `PerBytecodeTrapLimit=0`. That was the run with 28,000, and the step in CPU was the same. A flight recording [later confirmed](start-up.md#the-first-snapshot) the guess all the same.

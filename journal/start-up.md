@@ -1,0 +1,65 @@
+# From a start, or an outage, to fresh answers
+
+## The problem
+
+Under load, a node that started cold or returned after 90 s took 15 to 17 s to be fresh, and stayed slow for seconds. A node's first snapshot made
+answers stale. The aim is 6 s, and it is not reached.
+
+All figures are from three sites of 8-core AMD EPYC virtual machines, 3 and 35 ms apart with 0.1% loss, under `bench --seed 7311`. Each is
+one run, and the machines' speeds differ. Unless it says otherwise, the engine is the one that recharged every net on every tick.
+
+## Where the time went
+
+A follower was killed at `--scale 0.5` and started 90 s later. It was not fresh after 28 s.
+
+| Step | Took | Bound by |
+|---|---|---|
+| Touching the heap | 3 s; 0.1 s just after a kill | The host, which takes back a virtual machine's free memory |
+| The JVM, the journal and TLS | 3 s | Loading classes. Nearly half of the main thread's samples were in setting up TLS |
+| Fetching a snapshot of 55 MB | 1.8 s | The link |
+| Loading it | 2.6 s | The ledger's thread, and then the workers |
+| Replaying the journal after it | 6 s | The ledger's thread, at about a million inputs a second |
+| Valuing every account, and catching up again | Over 10 s | Workers that ran code not yet optimized |
+
+The optimizing compiler used two cores throughout: 75 s of compiling in the first 30. One method took it over a second, and was compiled four
+times, as each branch that is taken for the first time throws the compiled code away.
+
+## The compiler
+
+Each row is a new cluster at `--scale 0.5`, whose first snapshot under fills comes after about 25 s. Waits are the worst second's p99 from fill to
+answer at the leader's site.
+
+| Options | Wait in seconds 1 to 9 | Wait at the first snapshot | Stale answers after 10 s | Leader's cores | A follower killed and started is ready in |
+|---|---|---|---|---|---|
+| The JVM's own | 7,176 ms | 840 ms | 3,630 | 3.2 | 17.5 s |
+| Less inlining (chosen) | 741 | 725 | 1,190 | 3.0 | 10.0 s |
+| That, and compilers at a low priority | 252 | 573 | 980 | 3.1 | |
+| That, and no traps for untaken branches | 186 | 676 | 80 | 3.5 | |
+| No optimizing compiler | | | | | 13.1 s, and it kept falling behind |
+
+The third and fourth rows each add to the second. A low priority makes the JVM print a warning for any user but root. Doing without traps costs a sixth more
+CPU for ever, and the limit at peak is CPU.
+
+## The first snapshot
+
+[Garbage](garbage.md#a-heap-that-shrank) guessed at code that runs for the first time, and a flight recording confirms it. In the three seconds of a follower's
+first snapshot, 54 compiled methods were thrown away and the compiler worked for 6.3 s. In the 20 s before, it was 0 to 4 methods a second. Among them was the
+booking of a fill, twice, at the branches that copy a frozen account. The only pause of the collector in those seconds took 12 ms.
+
+## Smaller causes
+
+- Netty read the node's key with Bouncy Castle, whose signed jars are checked as they load, and stretched an empty password for each key store in memory.
+- A returning node's two links came up 0.7 s apart. The leader took that for a lasting detour, handed over to the far site and took the shard back, and
+  fills waited 0.8 s. It now overlooks a detour while a follower is far behind.
+- A node that loaded a peer's snapshot grew its heap by 600 MB to hold the old ledger beside the new, with a second's worth of pauses at a time. It now asks for a
+  collection as it drops the old one.
+
+## Not built
+
+| Idea | Why not |
+|---|---|
+| A new snapshot for the node that returns, so that it replays less | By the figures above, writing one takes about as long as replaying half an interval |
+| Snapshots twice as often | It would halve the replay, and double the spikes in every node's waits |
+| Loading a snapshot while it is fetched | It would save up to 2 s. But the old ledger would have to go before the new one is known to be whole |
+| Touching the heap in the background | Java has no plain way to, and untouched pages would be touched inside pauses |
+| Method profiles in the start-up cache; a rehearsal | [Neither](interface-timings.md#the-start-up-cache) showed [a gain](failover.md) |
