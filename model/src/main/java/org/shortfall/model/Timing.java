@@ -21,11 +21,11 @@ public final class Timing {
     /** Three beats in a row are never all lost, so this much silence means that their sender has stopped. */
     public static final long SILENCE_NS = 3 * BEAT_NS;
 
-    /** The work that the leader's ledger may have waiting. An epoch waits behind it. */
-    public static final long QUEUE_NS = share(12);
+    /** The inputs that the leader's ledger may have waiting, as the time that they take. An epoch waits behind them. */
+    public static final long QUEUE_NS = share(16);
 
-    /** A follower may lag by the leader's own queue, and by as much again for a pause or an epoch. */
-    public static final long LAG_NS = 2 * QUEUE_NS;
+    /** A follower may lag by the leader's own queue, and by more than as much again for a pause or an epoch. */
+    public static final long LAG_NS = share(6);
 
     /** The longest that a round of epochs takes. */
     public static final long ROUND_NS = share(5);
@@ -37,7 +37,7 @@ public final class Timing {
     public static final long LONGEST_ROUND_TRIP_NS = (FRESH_NS - share(3) - BEAT_NS) / 3;
 
     /** A client keeps this much work unanswered. */
-    public static final long IN_FLIGHT_NS = commitNs(LONGEST_ROUND_TRIP_NS) + QUEUE_NS + LAG_NS;
+    public static final long IN_FLIGHT_NS = commitNs(LONGEST_ROUND_TRIP_NS) + QUEUE_NS + ROUND_NS;
 
     /** A link or a node that has failed must work for this long before it is used again, so one that flaps is left alone. */
     public static final long PROBATION_NS = FRESH_NS - ROUND_NS;
@@ -58,6 +58,7 @@ public final class Timing {
         require(
                 ROUND_NS + commitNs(LONGEST_ROUND_TRIP_NS) + QUEUE_NS + LAG_NS + LONGEST_ROUND_TRIP_NS <= FRESH_NS,
                 "prices must stay fresh at the far site with every queue full");
+        require(2 * QUEUE_NS < LAG_NS, "a follower that is as fast as its leader must not slow it");
         require(2 * BEAT_NS <= QUEUE_NS, "a follower must report its lag more often than a queue can fill");
         require(IN_FLIGHT_NS + FRESH_NS < BACKLOG_AGE_NS, "fills that a failover held up must still count as live");
         require(LEFT_BEHIND_NS < STUCK_NS, "inputs must outlast the wait for a follower that has stopped");

@@ -76,6 +76,8 @@ public final class PriceDesk {
     private final AtomicBoolean tickQueued = new AtomicBoolean();
     private final AtomicBoolean inputsAwaitEpoch = new AtomicBoolean();
 
+    private volatile long lastEpochWorkNs;
+
     /** @param unsweptEpochs how many committed epochs the ledger has yet to value */
     public PriceDesk(Options options, Executor executor, Clock clock, IntSupplier unsweptEpochs, Output output) {
         this.executor = executor;
@@ -151,9 +153,15 @@ public final class PriceDesk {
 
     /** An epoch has been valued, and kept the ledger's busiest thread at work for this long. */
     public void epochTook(long workNs) {
+        lastEpochWorkNs = workNs;
         if (state.isLeading()) {
             executor.execute(() -> state.pacer.epochTook(workNs));
         }
+    }
+
+    /** Safe on any thread. */
+    public long lastEpochWorkNs() {
+        return lastEpochWorkNs;
     }
 
     /**

@@ -40,6 +40,7 @@ final class Admission {
     private final PeakRate rate;
     private long outstandingBytes;
     private long commitNs;
+    private long epochsNs;
     private long longestCommitNs = Timing.commitNs(0);
 
     Admission(long nowNs) {
@@ -48,6 +49,11 @@ final class Admission {
 
     void setFarRoundTrip(long roundTripNs) {
         longestCommitNs = Timing.commitNs(roundTripNs);
+    }
+
+    /** The work that the epochs in the ledger's queue will take. */
+    void setEpochWork(long workNs) {
+        epochsNs = Math.min(workNs, Timing.ROUND_NS);
     }
 
     /** A follower calls this too, so that it knows its ledger's rate when it comes to lead. */
@@ -95,9 +101,12 @@ final class Admission {
         return roomBytes;
     }
 
-    /** Inputs that wait for their commit give the ledger no work, so the window allows for that wait too. */
+    /**
+     * The window also allows for the time that inputs wait for their commit, and behind epochs. Otherwise a long wait of
+     * either kind would lower the rate, and so the window, and so the rate again.
+     */
     private long windowBytes() {
-        return Math.max(LEAST_WINDOW_BYTES, rate.over(Timing.QUEUE_NS + commitNs));
+        return Math.max(LEAST_WINDOW_BYTES, rate.over(Timing.QUEUE_NS + commitNs + epochsNs));
     }
 
     private long peakBytesInBeat() {

@@ -333,6 +333,7 @@ public final class Replica {
         submissions.send();
         long nowNs = clock.monotonicNs();
         long appliedBytes = applier.poll();
+        admission.setEpochWork(unsweptEpochs() * desk.lastEpochWorkNs());
         admission.onProgress(sequencer.commitIndex(), applier.appliedIndex(), appliedBytes, nowNs);
         backPressure.onProgress(applier.appliedIndex(), appliedBytes, nowNs);
         intake.propose();

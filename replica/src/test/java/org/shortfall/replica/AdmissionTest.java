@@ -35,6 +35,22 @@ class AdmissionTest {
     }
 
     @Test
+    void theRateHoldsWhileEveryInputWaitsBehindAnEpochThatIsLongerThanTheQueue() {
+        measureRate();
+        long epochNs = 2 * QUEUE_NS;
+        admission.setEpochWork(epochNs);
+        long nowNs = 0;
+        long admitted = 0;
+        for (int index = 1; index <= 200; index++) {
+            admitted = admission.roomBytes(LIVE);
+            admission.onProposed(index, admitted, nowNs);
+            nowNs += epochNs + admitted * MS / BYTES_PER_MS;
+            admission.onProgress(index, index, admitted, nowNs);
+        }
+        assertThat(admitted).isCloseTo(bytesIn(QUEUE_NS), withinPercentage(10));
+    }
+
+    @Test
     void theWindowNeverCloses() {
         admission.onProgress(0, 0, 0, 0);
         assertThat(admission.roomBytes(BACKLOG)).isEqualTo(Admission.LEAST_WINDOW_BYTES);
