@@ -197,6 +197,19 @@ class MarginTermsTest {
     }
 
     @Test
+    void theStandardSeriesOfAnIndexSettlesInTheMorningUnlessItsRowSaysOtherwise() {
+        String call = "990320C05000000 kind=call price=100 underlying=SPX strike=5000 expiry=2099-03-20";
+        hold("SPX" + call, 1);
+        hold("SPXW" + call, -1);
+        assertRequirement("85000");
+        assertThat(desk.send(terms("SPX" + call))).isEqualTo(Outcome.DUPLICATE);
+
+        desk.send(terms("SPX" + call + " settles=pm"));
+        desk.send(terms("SPX" + call));
+        assertRequirement("0");
+    }
+
+    @Test
     void aFutureThatNamesAClassStatesItsSpreadMargin() {
         desk.send(terms("ESH kind=future price=5000 multiplier=50 contract_margin=12000"));
 

@@ -3,6 +3,7 @@ package org.shortfall.model;
 import java.time.LocalDate;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.model.naming.OsiSymbol;
 
 /**
  * Defines an instrument, or changes its terms. Prices are {@link Decimals}.
@@ -159,8 +160,13 @@ public record Instrument(
                 ownRisk);
     }
 
-    /** The same without what this version could not store. Version 1 had no {@link RiskTerms}. */
+    /** The same without what this version could not store, and with its default time of settlement. Version 1 had no {@link RiskTerms}. */
     public Instrument asIn(Version version) {
+        OsiSymbol symbol =
+                kind.isOption() && version.has(RuleChange.MORNING_SETTLEMENT) ? OsiSymbol.parse(instrument) : null;
+        RiskTerms stored = symbol != null && symbol.settlesInTheMorning()
+                ? RiskTerms.ofSettlement(SettlementTime.AM).then(risk())
+                : ownRisk;
         return new Instrument(
                 instrument,
                 kind,
@@ -175,7 +181,7 @@ public record Instrument(
                 currency,
                 feed,
                 deliverable,
-                version.has(RuleChange.RISK_TERMS) ? ownRisk : null);
+                version.has(RuleChange.RISK_TERMS) ? stored : null);
     }
 
     /** The same terms under another of the instrument's names. */

@@ -275,7 +275,7 @@ class PriceDeskTest {
         assertThat(leader.status().epochIntervalUs()).isEqualTo(5_000);
         shard.commitsStalled = true;
         shard.time.runMs(5_000);
-        assertThat(shard.uncommittedCount()).isLessThan(30);
+        assertThat(shard.uncommittedCount()).isBetween(20, 29);
         int uncommitted = shard.uncommittedCount();
         shard.time.runMs(55_000);
         assertThat(shard.uncommittedCount()).isBetween(uncommitted, 40);

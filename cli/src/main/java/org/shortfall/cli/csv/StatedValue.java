@@ -33,17 +33,21 @@ record StatedValue(QualifiedRow row) {
                 .filter(row.row()::states)
                 .map(column -> Decimals.toBigDecimal(row.price(column)).abs())
                 .toList();
-        if (prices.isEmpty() || prices.stream().anyMatch(price -> agrees(stated, units.multiply(price)))) {
+        BigDecimal shown = prices.isEmpty() ? Decimals.toBigDecimal(defined.price()) : prices.getFirst();
+        BigDecimal ours = units.multiply(shown);
+        // With no price in the row, only a bond's opening price is steady enough to show that a factor is missing.
+        if (prices.isEmpty()
+                ? defined.kind() != Kind.BOND || ours.signum() == 0 || isWithinTwofold(stated, ours)
+                : prices.stream().anyMatch(price -> agrees(stated, units.multiply(price)))) {
             return;
         }
-        BigDecimal ours = units.multiply(prices.getFirst());
         throw new InvalidInputException(
                 "the row's value is %s, but quantity %s x multiplier %s x price %s is %s%s. If the value is in another currency or of something else, give --ignore-column for it"
                         .formatted(
                                 plain(stated),
                                 plain(quantity),
                                 defined.exactMultiplier(),
-                                plain(prices.getFirst()),
+                                plain(shown),
                                 plain(ours),
                                 ours.signum() == 0
                                         ? ""
@@ -68,6 +72,10 @@ record StatedValue(QualifiedRow row) {
         String currency = row.row().cell(Qualifier.CURRENCY.column());
         return isNear(stated, ours)
                 || (Denomination.of(currency).inHundredths() && isNear(stated, ours.movePointRight(2)));
+    }
+
+    private static boolean isWithinTwofold(BigDecimal stated, BigDecimal ours) {
+        return stated.max(ours).compareTo(stated.min(ours).multiply(BigDecimal.TWO)) <= 0;
     }
 
     /** A small value may differ by more than the tolerance only because it is rounded. */

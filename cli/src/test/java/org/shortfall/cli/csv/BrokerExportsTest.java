@@ -57,6 +57,7 @@ class BrokerExportsTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             FILLS       | Settle Date=2027-01-06; Posted=Y                 | 10 OAK 80
             FILLS       | Trade Date=2027-01-04; Order Date=2027-01-02     | 10 OAK 80
+            POSITIONS   | instrument=UST; Market Value=800                 | 10 UST
             FILLS       | side=sell                                        | -10 OAK 80
             FILLS       | Buy/Sell=SLD; quantity=-10                       | -10 OAK 80
             FILLS       | Action=Buy to Cover; Long/Short=Short            | 10 OAK 80
@@ -115,6 +116,7 @@ class BrokerExportsTest {
             SPLITS      | new_shares=2; Ex Date=20270102  | may be the row's time
             PRICES      | As Of=1/2/2027                  | may be the row's time
             POSITIONS   | instrument=UST; Inflation Index Ratio=1.2 | scales the bond's principal
+            POSITIONS   | instrument=UST; MV=445.50       | a factor of 0.45 would fit
             FILLS       | side=                           | side is empty
             FILLS       | Action=Dividend                 | side 'Dividend' is not buy, sell, long or short
             FILLS       | Trans Code=SELL                 | give --column side='Trans Code'

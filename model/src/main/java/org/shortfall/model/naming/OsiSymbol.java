@@ -1,5 +1,6 @@
 package org.shortfall.model.naming;
 
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Decimals;
@@ -32,6 +33,11 @@ public record OsiSymbol(String root, String series, long strike) {
     /** A clearing house rounds an adjusted strike to the cent. */
     public static long inCents(long strike) {
         return Math.max(CENT, (strike + CENT / 2) / CENT * CENT);
+    }
+
+    /** These roots settle on the opening prices, and share their dates with another root that lasts to the close. */
+    public boolean settlesInTheMorning() {
+        return List.of("SPX", "NDX", "RUT").contains(root.strip());
     }
 
     public OsiSymbol withStrike(long newStrike) {
