@@ -19,8 +19,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.CutOff;
 import org.shortfall.model.Delivery;
@@ -281,8 +281,8 @@ class CutOffTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aPriceByHandThatMayStillHaveALargeDividendInItIsDoubted(boolean isOpeningPrice) {
+    @CsvSource({"false, 1", "false, 10", "true, 10"})
+    void aPriceByHandThatMayStillHaveADividendInItIsDoubted(boolean isOpeningPrice, long amount) {
         desk.send(Rows.terms("Y feed=manual"));
         open("A", CUT_OFF_NS);
         desk.send(new OpeningPosition("A", "", "Y", 100));
@@ -290,9 +290,9 @@ class CutOffTest {
             desk.send(new Tick("Y", 60 * ONE, 200 * SECOND, true));
         }
 
-        desk.send(new Dividend("s", 1, "Y", 10 * ONE, LATER_NS));
+        desk.send(new Dividend("s", 1, "Y", amount * ONE, LATER_NS));
         assertThat(causes("A")).containsExactly(UNDATED_PRICE);
-        desk.send(new Tick("Y", 50 * ONE, 201 * SECOND, true));
+        desk.send(new Tick("Y", (60 - amount) * ONE, 201 * SECOND, true));
         assertThat(desk.equity("A")).isEqualByComparingTo("14200");
         assertThat(causes("A")).isEmpty();
     }

@@ -186,6 +186,19 @@ class StockMergerTest {
     }
 
     @Test
+    void aChainOfMergersEndsAtTheLimitOfNames() {
+        for (int i = 0; i <= 100; i++) {
+            desk.rig.apply(stock("N" + i, 100), new Dividend("chain", i + 1, "N" + i, price("0.25"), 10 * SECOND));
+        }
+        desk.clock(20);
+        for (int i = 1; i < 100; i++) {
+            assertThat(desk.send(new SymbolChange("N" + (i - 1), "N" + i))).isEqualTo(SAVED);
+        }
+
+        assertThat(desk.refusal(new SymbolChange("N99", "N100"))).contains("more than 100 names");
+    }
+
+    @Test
     void itIsRefusedBeforeItsRatioHasTakenEffect() {
         desk.send(DIVIDEND);
         desk.send(split(1, 8381, 10_000, 100, 1));

@@ -115,7 +115,7 @@ public final class DividendPayer {
         pay(payable, false);
         for (Entry entry : payable) {
             doubtIfTooLate(entry);
-            doubtIfLarge(entry);
+            doubtPriceAndOptions(entry);
             state.undated.paidDividend(entry.instrument(), entry.dividend().exTimeNs());
             dividends.markPaid(entry);
             lowerMark(entry, marks);
@@ -198,14 +198,16 @@ public final class DividendPayer {
         }
     }
 
-    private void doubtIfLarge(Entry entry) {
+    private void doubtPriceAndOptions(Entry entry) {
         Dividend dividend = entry.dividend();
-        if (Math.abs(dividend.amount()) > state.adjustments.marketMark(entry.instrument()) / LARGE_DIVIDENDS_IN_PRICE) {
+        boolean isLarge = Math.abs(dividend.amount())
+                > state.adjustments.marketMark(entry.instrument()) / LARGE_DIVIDENDS_IN_PRICE;
+        state.undatedPrices.paid(entry.instrument(), dividend, isLarge);
+        if (isLarge) {
             state.unadjusted.doubtAllOn(
                     entry.instrument(),
                     dividend.exTimeNs(),
                     Phrase.of(Wording.AFTER_DIVIDEND, Decimals.format(dividend.amount())));
-            state.undatedPrices.paidLarge(entry.instrument(), dividend);
         }
     }
 

@@ -65,6 +65,7 @@ final class Renamings {
                     buyerGoesOn ? obstacleToBuying(id, buyer) : obstacleToMerging(buyer, id, instruments.given(id)),
                     change.newSymbol(),
                     id);
+            requireRoomForNames(id, names.spellingsOf(buyer).size());
             comparePrices(id, buyer, buyerGoesOn);
             state.unadjusted.doubtAllOn(
                     id,
@@ -97,11 +98,7 @@ final class Renamings {
         }
         boolean merges = instruments.isListed(other) && names.name(other).equals(name);
         requireMergeable(merges ? obstacleToMerging(other, id, instruments.given(id)) : null, name, id);
-        int count = names.spellingsOf(id).size()
-                + (merges ? names.spellingsOf(other).size() : 1);
-        if (count > MOST_NAMES && state.versions.has(RuleChange.LIMITED_NAMES) && !state.carriage.isTaking()) {
-            throw new InvalidInputException("%s would have more than %d names".formatted(names.name(id), MOST_NAMES));
-        }
+        requireRoomForNames(id, merges ? names.spellingsOf(other).size() : 1);
         int spelling = names.spellings().intern(name);
         boolean wasItsSymbol = other != Names.UNKNOWN && names.name(other).equals(name);
         point(spelling, name, id);
@@ -113,6 +110,14 @@ final class Renamings {
         }
         state.met.add(Need.instrument(spelling));
         return true;
+    }
+
+    private void requireRoomForNames(int id, int more) {
+        if (names.spellingsOf(id).size() + more > MOST_NAMES
+                && state.versions.has(RuleChange.LIMITED_NAMES)
+                && !state.carriage.isTaking()) {
+            throw new InvalidInputException("%s would have more than %d names".formatted(names.name(id), MOST_NAMES));
+        }
     }
 
     private void requireMergeable(@Nullable String obstacle, String name, int id) {

@@ -48,9 +48,9 @@ final class UndatedPrices implements Section {
     }
 
     /** A price by hand may still have the dividend in it. A feed's instrument is stale until the feed has priced it. */
-    void paidLarge(int id, Dividend dividend) {
+    void paid(int id, Dividend dividend, boolean isLarge) {
         long timeNs = state.instruments.latestTick(id).timeNs();
-        boolean isUndated = timeNs == ListedInstrument.NEVER_TICKED
+        boolean isUndated = (isLarge && timeNs == ListedInstrument.NEVER_TICKED)
                 || (timeNs >= dividend.exTimeNs() && sentNs.getOrDefault(id, 0L) == timeNs);
         Instrument terms = state.instruments.given(id);
         if (isInForce()
