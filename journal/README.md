@@ -1,0 +1,87 @@
+# The design journal
+
+Each file has one decision: the problem, the options that were tried, and why one was chosen. [The manual](../docs) describes the product as it is now.
+
+## Ordering and failures
+
+- [sequencer-designs.md](sequencer-designs.md): Why the sequencer is our own, and not a Raft library.
+- [write-path.md](write-path.md): Which node acknowledges a fill.
+- [failover.md](failover.md): How a failover takes two far round trips.
+- [restart-rule.md](restart-rule.md): Why a node that restarts must be verified by its peers.
+- [pair-rule.md](pair-rule.md): How two sites go on while the third is dark.
+- [detours.md](detours.md): Reaching a peer by way of the third site.
+- [rolling-restart.md](rolling-restart.md): When a restarted node calls itself ready.
+- [transport.md](transport.md): Several TCP connections to each peer, with copies or parity.
+- [client-protocol.md](client-protocol.md): What passes between a client and a node.
+- [overload.md](overload.md): What waits, and where, when a shard can't keep up.
+- [resharding.md](resharding.md): Adding shards by forking one.
+- [api-tokens.md](api-tokens.md): Revoking a token at three sites.
+
+## State and storage
+
+- [versions.md](versions.md): Giving the journal's meaning a version.
+- [time.md](time.md): A time for each position.
+- [disk-format.md](disk-format.md): The journal's format on disk.
+- [setting-aside.md](setting-aside.md): Setting aside a data folder that can't be trusted.
+- [room.md](room.md): Refusing inputs before the heap or the disk is full.
+- [forgetting.md](forgetting.md): Forgetting expired contracts.
+
+## Fills and statements
+
+- [fill-identity.md](fill-identity.md): Telling a new fill from a repeat.
+- [fill-index.md](fill-index.md): Comparing a repeat with an old original.
+- [text-identities.md](text-identities.md): Identities that are text, with busts and corrections.
+- [fix-reports.md](fix-reports.md): What a FIX report means.
+- [fix-sessions.md](fix-sessions.md): Who keeps a FIX counterparty's sequence numbers.
+- [csv-loading.md](csv-loading.md): Loading a large file, or none of it.
+- [reconcile.md](reconcile.md): Reconciling a statement at its cut-off.
+
+## Prices
+
+- [prices-in-the-order.md](prices-in-the-order.md): How prices enter the journal.
+- [shared-price-journal.md](shared-price-journal.md): Prices in each shard's journal, or in one shared journal.
+- [freshness.md](freshness.md): How an answer's age is bounded.
+- [late-ticks.md](late-ticks.md): Making only the holders of a late instrument stale.
+- [suspect-marks.md](suspect-marks.md): Which marks and fills to doubt.
+- [cost-of-a-mark.md](cost-of-a-mark.md): What each mark costs a node.
+
+## Margin
+
+- [arithmetic.md](arithmetic.md): Exact arithmetic in longs.
+- [fractions.md](fractions.md): Fractional quantities and multipliers, and floors.
+- [pairing.md](pairing.md): Pairing option legs into strategies.
+- [repricing.md](repricing.md): When an option's vector is priced again.
+- [revaluation.md](revaluation.md): Keeping every account's totals current.
+- [engine.md](engine.md): Pushing marks to every account, or pulling them for the small ones.
+- [families.md](families.md): Charging version 2's rules incrementally.
+- [stress.md](stress.md): Stressing the whole firm beside live traffic.
+
+## Corporate actions
+
+- [splits.md](splits.md): Splits that give the same accounts in any order of arrival.
+- [corporate-actions.md](corporate-actions.md): Changes of symbol, dividends and deliveries.
+- [adjusted-options.md](adjusted-options.md): Options whose terms a clearing house has changed.
+- [deliveries.md](deliveries.md): Checking exercises and assignments against holdings.
+
+## Speed
+
+- [ledger-threads.md](ledger-threads.md): How the ledger's work is shared among threads.
+- [partitions.md](partitions.md): Dividing the workers by account, or by risk family.
+- [front.md](front.md): The apply thread at 3 million fills a second.
+- [answer-path.md](answer-path.md): The cost of an answer, by Java and by HTTP.
+- [wait-to-know.md](wait-to-know.md): Shortening the wait from a fill to its answer.
+- [start-up.md](start-up.md): From a start, or an outage, to fresh answers.
+- [stalls.md](stalls.md): Why all three nodes stopped at once.
+- [garbage.md](garbage.md): Collector pauses.
+- [scaling.md](scaling.md): A million instruments, and many shards.
+- [console.md](console.md): Keeping the console live without slowing the node.
+
+## Testing and measuring
+
+- [verification.md](verification.md): Checking the promises from outside.
+- [fuzzing.md](fuzzing.md): Fuzzing inputs and queries together.
+- [benchmark-method.md](benchmark-method.md): How the benchmark makes its load and judges a run.
+- [interface-timings.md](interface-timings.md): Timing every interface.
+- [figures-of-0.1.md](figures-of-0.1.md): The figures of release 0.1.0, to compare with.
+
+[prototypes/](prototypes) has the code of options that were tried and not chosen.
