@@ -1,101 +1,111 @@
 # Overload
 
+**Chosen:** a window at the leader, credits from a follower that lags, live fills ahead of old ones, and a client whose inputs in
+flight are bounded by time. [architecture.md](../docs/architecture.md#overload) has the rules, and `Timing` has every time.
+
 ## The problem
 
-A scale-1 run on a starved machine lost nothing, but behaved badly. Each site heard nothing for 3 to 11 s and then got
-its whole window of acknowledgements at once. About 85% of answers were stale, and 1.2 million fills were sent twice.
+An epoch waits for every input ahead of it in the journal. The first leader journaled whatever arrived, and on a starved machine 85% of
+answers were stale, and 1.2 million fills were sent twice. So inputs must wait outside the journal, where epochs pass them.
 
-The leader journaled whatever arrived, so the queue stood inside the journal, where an epoch cannot pass it. A node that
-was behind stopped serving, and gave up on inputs after 2 s. Both made clients send everything again elsewhere.
+The second design did that, with rates fitted to the benchmark: a follower named a rate, but the leader never went below 1.5 times the
+recent mean, up to 7 MB/s. On three sites at the peak, fills waited 25 s and 4% of answers were stale, with the workers half idle:
+
+- In a lasting overload the mean is the overload, so back-pressure did nothing, and followers turned stale.
+- Their clients then left, and resent up to 262,144 inputs each. A third of the journal's bytes were such copies.
+- The leader had one line for each node, so a backlog blocked the live fills that entered at the same node.
 
 ## The leader's window
 
-The leader now keeps only a window of inputs between proposal and its own ledger. The rest wait in a queue that epochs
-pass, with equal shares for the sites.
-
 | Window | Verdict |
 |---|---|
-| A fixed size | Not built. What is 40 ms on a server is most of a second on two shared cores |
-| Stop when the oldest entry is 40 ms old | Not built. By then a burst of any size is in the journal |
-| The ledger's best recent rate, times 40 ms plus the wait for a commit | Chosen |
+| A fixed size | Not built. What is 20 ms on a server is most of a second on two shared cores |
+| Stop when the oldest entry is too old | Not built. By then a burst of any size is in the journal |
+| What the ledger applied in the last 20 ms | Not built. One long epoch, or a failover, would close it |
+| The ledger's best recent rate, times its queue plus the waits for a commit and for epochs | Chosen |
 
-It uses the best rate of the last second, not the latest, so that the gap of a failover does not close it. It took three
-corrections:
+Samples of 25 ms can fall between epochs and overstate the rate, so a sample is a whole round. The wait for a commit needs a limit: on a link
+that is too narrow, a longer wait opens the window, which lengthens the wait. In the simulator, with one metro site dark and a far link of
+1.2 MB/s, no limit gave 440 stale answers, 100 ms gave 32, and the far round trip plus one queue gave none.
 
-- Progress was first asked for every 32 KiB, and the least window was 48 KiB. In the simulator, with a ledger slowed to
-  70,000 fills a second, inputs went through in clumps and three answers were stale. Progress is now asked for every 5 ms
-  of work.
-- Samples of 25 ms can fall between epochs, and so overstate the rate. They are now 50 ms.
-- If something else makes the wait longer than the window allows for, such as epochs on a starved machine or a slow disk,
-  the rate falls and the window with it. So it allows up to 200 ms for a commit, and assumes at least 1 MB/s for each
-  partition. The simulated ledger was slower than that, so its test now uses batches four times as large, at the same
-  cost a batch. A machine that slow has a longer queue than 40 ms.
+The wait behind epochs was at first left out. With a build whose epochs took most of the workers' time, a window took longer than it allowed for,
+which lowered the rate and so the window, down to its least size and 60,000 fills a second. Four settings then took turns of 5 s on three sites, at
+`--scale 1 --steady --fills 500k`. Snapshots came about once in each round of turns, so small differences rank nothing.
+
+| Queue, ms; allows for epochs | Fills a second | Stale answers in 16 s |
+|---|---|---|
+| 21; no | 361,000 | 163 |
+| 21; yes | 397,000 | 4,216 |
+| **16; yes** | 379,000 | 8,432 |
+| 10; yes | 435,000 | 0 |
+
+A queue of 10 ms did best there, but with light epochs it left the busiest worker idle for nearly half of the time, so 16 lies between.
 
 ## Followers
 
-A follower's ledger can be slower than the leader's, but a sick one must not slow the others. I first planned a window
-for each follower. That needs reports at all times, an allowance for the far link, and a rule for when to stop believing
-them. Instead a follower that is 50 to 500 ms behind says so every 8 ms, and each request slows the leader for 25 ms. One
-that is dead, frozen or catching up says nothing.
+| A follower that lags | Result |
+|---|---|
+| Slows the leader to a fixed 7 MB/s | One that was slower still had 68,159 stale answers in an auction |
+| Names a share of its best rate, with a floor of 1.5 times the mean | Trims a surge. 48% stale at 1.3 times the shard's capacity |
+| Stops all intake | Failed. The far follower's word comes 35 ms late, so the shard runs in bursts |
+| Asks for half of its best rate; grants credit only from 60 ms | Both failed |
+| Has a window of its own at all times | Not built. The far follower's would limit every burst, since it reports a round trip late |
+| **Grants credit for three quarters of what it applies, from 42 ms** | On slowed local nodes, stale answers at a follower fell from 76-92% to 0-0.2% |
 
-The first version slowed the leader to a fixed 7 MB/s, just above the rated peak. On an auction day at scale 0.25 with
-one partition, a follower slower than that still fell behind: 68,159 stale answers there, against 15 and 0 at the other
-sites. The throttled rate now follows the load: 1.5 times the mean of the last 10 s or half the recent peak, up to 7 MB/s.
+Credits let one sick follower slow its shard, so they have two bounds. The leader always grants a quarter of its own rate, and stops waiting
+for a follower that is so far behind that its clients have left. A follower that can't take the quarter reaches that point by itself.
+
+## Backlogs
+
+A line for each connection keeps its order with no other rule: the line has the priority of its first batch. An earlier version moved a
+connection to a backlog line until nothing of it was in flight, which a busy connection never achieves. Strict priority starved a late site for
+15 s, so backlogs get a sixteenth.
+
+I expected to protect live fills further by giving backlogs a shorter queue, and stopping them sooner for a follower. But in a lasting overload
+every fill is late, so that only lowered the rate. These four settings took turns of 5 s in one run on three sites, at `--scale 0.5 --steady
+--fills 800k`. Sites A and B were backlogs, and C's fills were live. The live queue was then 21 ms.
+
+| Backlogs' queue; a follower's lag, ms | Fills a second | C's p99, ms | Stale answers in 16 s |
+|---|---|---|---|
+| 10; 21 | 494,000 | 81 | 206 |
+| 21; 21 | 543,000 | 93 | 596 |
+| **21; 42, as for live fills** | 603,000 | 90 | 0 |
+| 40; 60, for live fills too | 736,000 | 113 | 24,680 |
+
+The last row shows the price of freshness. A longer queue keeps every worker busy, and the slowest follower pays for it.
+
+## Repeats
+
+Resent history changes nothing, yet every replica judged it, and it took room from live fills. Now the node that takes a late batch asks its
+own ledger first. An identity that is saved in committed state is saved for ever, so the verdict is safe however far behind that node is.
+A batch with any other row is journaled whole. So is one that wants answers, since a node that lags could give an older answer than its client
+has seen elsewhere. A repeat whose original turns out to differ is journaled as a comparison, as it was before.
+
+The first version answered at once. The history checker then caught a site acknowledging repeats 0.9 s after it was cut off. They were true, but a
+minority must acknowledge nothing, so the reply now waits for the leader's confirmation, as a read with no token does.
 
 ## Clients
 
-A node gives up on an input only if its oldest has not moved for 2 s. A client whose inputs were already waiting gives a
-silent node half as long again, since moving gains it little and doubles its load.
+A client sends only as much as it has lately had answered in about 130 ms. More would only wait at the leader, and be sent again at a change of
+site. Callers are not blocked by this: the rest waits in the client, up to `maxInFlight`.
 
-## Results
+## Each policy's test
 
-All on a shared 32-core AMD EPYC machine, with `bench --scale 0.25` and one partition in each node, which gives that
-partition the accounts of one of four at scale 1. No run had a wrong answer.
+`FlowControlTest` runs the simulator with a real node's bounds, a cost for each fill, and links of a given bandwidth. Each policy was taken out in turn:
 
-| Run | Load average | Stale | Fill to answer, p99, leader's site |
-|---|---|---|---|
-| `--day auction` | 40 to 60 | none | 129 ms |
-| The same, with 25 ms samples and the lower least window | 77 | 3.9% | 594 ms |
-| `--day crash` | 40 to 60 | none | 15 ms |
-| `--day runaway` | 50 | none | 57 ms |
-| The same, beside a second benchmark | 60 | 2.5% | 1,196 ms |
-| `--outage kill`, beside that one | 60 | 1.0%, none from the kill on | 709 ms |
-| `--fills 700k` for 14 s | 20 | 3.8% | 7.9 s |
-
-The last run is a sustained overload. It acknowledged 529,000 fills a second, steadily and evenly over the sites, and
-tick to breach had a p99 of 155 ms at the leader's site. 95% of its stale answers came from the far follower, nearly all
-in four seconds, when the shard's rate was near 600,000 a second.
-
-At scale 1 the machine was too busy to judge. Before the change, at load averages over 100, a run acknowledged 37,000
-fills a second, all stale. Three runs during the work, at 50 to 75, acknowledged 392,000, 118,000 and 420,000 with 35%,
-77% and 56% stale. In the last two even reads, which no window holds back, took seconds, so I take the load generator to
-have been starved too.
-
-## A shorter queue
-
-On real machines a site that returned from a partition sent its backlog at 2.5 million fills a second. The far site then gave
-stale answers for up to 0.7 s, in one return of eleven and again after a long absence. Surges of 3 to 4 million were used to try remedies.
-
-I first blamed the far follower's late request, and limited how fast the rate may climb: by half in each 50 ms. On quiet machines that
-gained nothing, and the unchanged code had the fewest stale answers. Then busy hosts gave me a follower that was really slower than its leader:
-
-| Leader's queue; follower asks at; asks for nothing at | Stale answers, two runs of 20 s | Fills a second at A with 4 million offered, of 1.33 million |
-|---|---|---|
-| 40; 50; 250 ms | 1,638,000; 872,000 | 726,000; 595,000 |
-| 15; 50; 250 | 231,000; 563,000 | 867,000; 900,000 |
-| 15; 40; 150 | 12,600; 9,900 | 1,088,000; 900,000 |
-
-A follower settles where its share of its best rate equals its mean rate, which is about halfway to the point where it asks for nothing.
-Half of 250 ms, with a round of epochs and the link, is stale. Stale answers are then read again, which is why the rate rose as they fell.
-
-The queue is now 20 ms, to leave room for a burst, with 40 and 150. The price is that a stall of the far link throttles the leader sooner, which
-shows in the metro sites' p99 above a million fills a second.
-
-Pacing a returned site's backlog would keep the others' waits short. I did not build it: those fills are already late, and until they are
-booked their accounts' answers lack them.
+| Without | What failed |
+|---|---|
+| The window | A gap of 211 ms in other clients' acknowledgements, against under 70 |
+| Credits | 169 stale answers at a follower of half the speed; 119 behind a narrow link |
+| Giving up on a hopeless follower | 79,000 of 200,000 live fills answered |
+| The floor of a quarter | 8,800 live fills in 450 ms, against over 11,250 |
+| Ignoring a node that has been away | Live fills waited 144 ms as it returned, against 41 |
+| Priorities | Live fills waited 436 ms behind a backlog, against 32 |
+| The backlog's share | 1,000 of its fills moved in a second, against over 10,000 |
+| Answering repeats at the node | 320,220 journal positions, against under 2,000 |
 
 ## Left as it is
 
-- A follower that stays slower than the throttled rate turns stale, and so does one whose link can't carry the journal.
-- A client that can't keep up with its own acknowledgements sees them as stale, as it should. Its review of the calls in
-  flight took 12% of its time under overload.
+- A follower that can't keep up with the epochs alone turns stale. The leader paces them by its own workers.
+- The window counts bytes, and some inputs cost far more for each byte than fills do.
+- Repeats of text identities, such as FIX fills, are still journaled, as a backlog.

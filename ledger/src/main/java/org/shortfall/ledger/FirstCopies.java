@@ -38,6 +38,10 @@ final class FirstCopies {
         savedByBatch.put(batch, saved);
     }
 
+    boolean has(long batch) {
+        return savedByBatch.containsKey(batch);
+    }
+
     private static IntPredicate frozen(Verdicts verdicts) {
         IntPredicate saved = verdicts.saved();
         int count = verdicts.accounts().length;

@@ -117,6 +117,18 @@ public final class Ledger {
     }
 
     /**
+     * Gives the receipt of a body that is not in the journal, if it holds only fills that are saved already, and so would
+     * change nothing. Otherwise gives null, as it does for a second copy of a batch, whose sender must hear what the
+     * first did.
+     */
+    public void applyIfRepeats(ByteBuffer body, long batch, Consumer<@Nullable Applied> done) {
+        applyThread.execute(() -> {
+            Verdicts verdicts = firstCopies.has(batch) ? null : state.judgeIfRepeats(body);
+            done.accept(verdicts == null ? null : Applied.of(verdicts, state.tag(), noAnswers));
+        });
+    }
+
+    /**
      * Applies a body to the shard's state. An epoch keeps the apply thread busy for a long time, so the fills before it
      * are first handed to the partitions.
      */

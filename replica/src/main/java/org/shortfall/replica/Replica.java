@@ -187,7 +187,7 @@ public final class Replica {
                 stages,
                 clock,
                 progress,
-                submissions,
+                new RepeatFilter(submissions, gates, stages.sequencer(), clock),
                 comparer,
                 gates,
                 new FreshReplies(answers, desk, clock),

@@ -39,7 +39,7 @@ record Service(
         Stages stages,
         Clock clock,
         ReplicaState progress,
-        Submissions submissions,
+        RepeatFilter repeats,
         Comparer comparer,
         ReadGates gates,
         FreshReplies replies,
@@ -100,11 +100,7 @@ record Service(
                 reply, latest -> replies.acknowledge(latest, whole, withAnswers, askedAtNs, reply))));
         Submissions.Call call = new Submissions.Call(
                 encoded, connection, Priority.of(body, clock.wallNs()), batch, withAnswers, applied);
-        vetting.vet(
-                body,
-                ledger,
-                reply,
-                () -> stages.sequencer().execute(() -> submissions.add(call, clock.monotonicNs())));
+        vetting.vet(body, ledger, reply, () -> stages.sequencer().execute(() -> repeats.add(call, ledger)));
     }
 
     private Body withTime(Body body) {

@@ -1,6 +1,9 @@
 package org.shortfall.ledger.state;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.identity.Identities;
+import org.shortfall.ledger.identity.IdentityMatch;
 import org.shortfall.model.Outcome;
 import org.shortfall.protocol.NameSpace;
 import org.shortfall.protocol.Postings;
@@ -15,6 +18,7 @@ final class PostingsApplier {
     private final NameTables names;
     private final TagCounter progress;
     private final Ownership ownership;
+    private final Identities identities;
     private final Bookings bookings;
     private final Openings openings;
     private final Reports reports;
@@ -31,6 +35,7 @@ final class PostingsApplier {
         names = state.names;
         progress = state.progress;
         ownership = state.ownership;
+        identities = state.identities;
         this.bookings = bookings;
         openings = state.openings;
     }
@@ -39,14 +44,7 @@ final class PostingsApplier {
     void apply(Postings postings, int generation, Verdicts verdicts) {
         boolean mayBeOutdated = generation < names.instruments().generation();
         boolean fills = postings.type() == Postings.Type.FILLS;
-        makeRoomFor(postings.size());
-        findIds(postings, NameSpace.ACCOUNT, accounts);
-        findIds(postings, NameSpace.BOOK, books);
-        findIds(postings, NameSpace.INSTRUMENT, instruments);
-        if (fills) {
-            findIds(postings, NameSpace.SOURCE, sources);
-            takeFingerprints(postings);
-        }
+        readColumns(postings);
         for (int row = 0; row < postings.size(); row++) {
             progress.nextInput();
             Verdict verdict;
@@ -59,16 +57,7 @@ final class PostingsApplier {
             } else if (!ownership.owns(accounts[row])) {
                 verdict = Ownership.MOVED;
             } else if (fills) {
-                verdict = bookings.fill(
-                        sources[row],
-                        postings.sequence(row),
-                        fingerprints[row],
-                        accounts[row],
-                        books[row],
-                        instruments[row],
-                        postings.millionths(row),
-                        postings.price(row),
-                        postings.timeNs(row));
+                verdict = fill(postings, row);
                 if (verdict.outcome() == Outcome.SAVED) {
                     reports.afterFill(sources[row], postings.sequence(row));
                 }
@@ -81,6 +70,53 @@ final class PostingsApplier {
                         postings.openingPrice(row));
             }
             verdicts.set(row, verdict, accounts[row]);
+        }
+    }
+
+    /** Changes nothing. Returns null unless every row is a fill that is saved already, and not known to differ. */
+    @Nullable
+    Verdicts judgeIfRepeats(Postings postings, int generation) {
+        if (postings.type() != Postings.Type.FILLS
+                || postings.literalCount() > 0
+                || generation != names.instruments().generation()) {
+            return null;
+        }
+        readColumns(postings);
+        Verdicts verdicts = new Verdicts(postings.size());
+        for (int row = 0; row < postings.size(); row++) {
+            if ((accounts[row] | books[row] | instruments[row] | sources[row]) < 0 || !ownership.owns(accounts[row])) {
+                return null;
+            }
+            IdentityMatch seen = identities.judge(sources[row], postings.sequence(row), fingerprints[row]);
+            if (seen != IdentityMatch.SAME && seen != IdentityMatch.INDEXED) {
+                return null;
+            }
+            verdicts.set(row, fill(postings, row), accounts[row]);
+        }
+        return verdicts;
+    }
+
+    private Verdict fill(Postings fills, int row) {
+        return bookings.fill(
+                sources[row],
+                fills.sequence(row),
+                fingerprints[row],
+                accounts[row],
+                books[row],
+                instruments[row],
+                fills.millionths(row),
+                fills.price(row),
+                fills.timeNs(row));
+    }
+
+    private void readColumns(Postings postings) {
+        makeRoomFor(postings.size());
+        findIds(postings, NameSpace.ACCOUNT, accounts);
+        findIds(postings, NameSpace.BOOK, books);
+        findIds(postings, NameSpace.INSTRUMENT, instruments);
+        if (postings.type() == Postings.Type.FILLS) {
+            findIds(postings, NameSpace.SOURCE, sources);
+            takeFingerprints(postings);
         }
     }
 

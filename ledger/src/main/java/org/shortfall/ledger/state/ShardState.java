@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Adjustment;
 import org.shortfall.ledger.reports.Spill;
 import org.shortfall.ledger.snapshot.Chunk;
@@ -12,6 +13,7 @@ import org.shortfall.ledger.snapshot.FrozenSections;
 import org.shortfall.ledger.snapshot.SectionRestorer;
 import org.shortfall.ledger.state.DatedPostings.Posting;
 import org.shortfall.margin.Market;
+import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Tag;
 import org.shortfall.model.Version;
@@ -170,6 +172,21 @@ public final class ShardState {
         sections.prices.unmentioned.tellDesk();
         sections.prices.redefinedHoldings.flag();
         sections.doubts.tellBooks();
+    }
+
+    /** Changes nothing. Returns null unless the body is fills that are saved already. */
+    public @Nullable Verdicts judgeIfRepeats(ByteBuffer bytes) {
+        Body body;
+        try {
+            body = Body.decode(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining(), fills);
+        } catch (InvalidInputException e) {
+            return null;
+        }
+        return switch (body) {
+            case Postings postings -> postingsApplier.judgeIfRepeats(postings, 0);
+            case Translated(int generation, Postings postings) -> postingsApplier.judgeIfRepeats(postings, generation);
+            default -> null;
+        };
     }
 
     private void apply(Body body, Verdicts verdicts) {

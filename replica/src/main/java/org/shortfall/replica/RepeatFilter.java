@@ -1,0 +1,74 @@
+package org.shortfall.replica;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.Applied;
+import org.shortfall.ledger.Ledger;
+import org.shortfall.model.Clock;
+import org.shortfall.protocol.service.Gate;
+import org.shortfall.replica.Submissions.Call;
+
+/**
+ * Keeps resent history out of the journal. A backlog's batch whose fills are all saved already would change nothing, so
+ * this replica's ledger answers it, and the others never hear of it. Confined to the sequencer's thread.
+ */
+final class RepeatFilter {
+    private record Held(Call call, Ledger ledger) {}
+
+    private final Submissions submissions;
+    private final ReadGates gates;
+    private final Executor sequencerThread;
+    private final Clock clock;
+    private final Queue<Held> waiting = new ArrayDeque<>();
+    private final Map<Long, Integer> heldByConnection = new HashMap<>();
+
+    /** Epochs wait behind what the ledger is checking, so that is kept small. */
+    private long checkingBytes;
+
+    RepeatFilter(Submissions submissions, ReadGates gates, Executor sequencerThread, Clock clock) {
+        this.submissions = submissions;
+        this.gates = gates;
+        this.sequencerThread = sequencerThread;
+        this.clock = clock;
+    }
+
+    /** A live batch is held only if it would otherwise pass an earlier one of its connection. */
+    void add(Call call, Ledger ledger) {
+        if (call.priority() == Priority.LIVE && !heldByConnection.containsKey(call.connection())) {
+            submissions.add(call, clock.monotonicNs());
+            return;
+        }
+        heldByConnection.merge(call.connection(), 1, Integer::sum);
+        waiting.add(new Held(call, ledger));
+        check();
+    }
+
+    private void check() {
+        while (!waiting.isEmpty() && checkingBytes < Admission.LEAST_WINDOW_BYTES) {
+            Held next = waiting.remove();
+            checkingBytes += next.call.body().length;
+            next.ledger.applyIfRepeats(
+                    ByteBuffer.wrap(next.call.body()),
+                    next.call.batchId(),
+                    receipt -> sequencerThread.execute(() -> onChecked(next.call, receipt)));
+        }
+    }
+
+    /** Only the journal can give an answer that is no older than any that its client has seen at another site. */
+    private void onChecked(Call call, @Nullable Applied receipt) {
+        checkingBytes -= call.body().length;
+        heldByConnection.computeIfPresent(call.connection(), (_, held) -> held == 1 ? null : held - 1);
+        if (receipt == null || call.withAnswers()) {
+            submissions.add(call, clock.monotonicNs());
+        } else {
+            // A site that is cut off acknowledges nothing, or its clients would have no reason to leave it.
+            gates.pass(Gate.CONFIRMED, call.reply().from(_ -> receipt));
+        }
+        check();
+    }
+}

@@ -1,0 +1,164 @@
+package org.shortfall.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.entry;
+import static org.shortfall.simulator.Timeline.MS;
+import static org.shortfall.simulator.Timeline.US;
+
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.shortfall.model.Outcome;
+import org.shortfall.model.Timing;
+
+/** Each policy under bulk traffic, with a real node's bounds, links of a given bandwidth and a cost for each fill. */
+class FlowControlTest {
+    private static final int CAPACITY_PER_MS = 200;
+    private static final long COST_NS = MS / CAPACITY_PER_MS;
+
+    @Test
+    void twiceWhatTheLedgersCanTakeGoesAtTheirRateAndMakesNothingStale() {
+        play(s -> {
+            Venue flood = venue(s, 1, s.a).send(400_000, 2 * CAPACITY_PER_MS);
+            s.run(1500);
+            assertThat(flood.answeredFills()).isGreaterThan(1500 * CAPACITY_PER_MS * 9 / 10);
+            assertThat(s.judge.longestGapNs).isLessThan(70 * MS);
+        });
+    }
+
+    @Test
+    void aShardGoesAtThePaceOfASlowFollowerWhichStaysFreshAndSaysSo() {
+        play(s -> {
+            s.c.inputCostNs = 2 * COST_NS;
+            Venue flood = venue(s, 1, s.a).send(300_000, 2 * CAPACITY_PER_MS);
+            s.run(2000);
+            assertThat(flood.answeredFills()).isGreaterThan(2000 * CAPACITY_PER_MS / 2 * 9 / 10);
+            assertThat(s.counter(s.c, "back_pressure_ns")).isGreaterThan(500 * MS);
+        });
+    }
+
+    @Test
+    void aShardGoesAtThePaceOfANarrowLink() {
+        play(s -> {
+            s.network.throttleTo(s.c.site, 1200);
+            venue(s, 1, s.a).send(300_000, 2 * CAPACITY_PER_MS);
+            s.run(2000);
+            assertThat(s.counter(s.c, "back_pressure_ns")).isGreaterThan(500 * MS);
+        });
+    }
+
+    @Test
+    void commitsOverANarrowLinkDoNotQueueUntilPricesAreStale() {
+        play(s -> {
+            s.clientsUse(s.a, s.c);
+            s.network.isolate(s.b.site);
+            s.network.throttleTo(s.c.site, 1200);
+            s.run(700);
+            s.judge.startCounting();
+            Venue flood = venue(s, 1, s.a).send(300_000, 2 * CAPACITY_PER_MS);
+            s.run(2000);
+            assertThat(flood.answeredFills()).isGreaterThan(150_000);
+        });
+    }
+
+    @Test
+    void aHopelessFollowerSlowsItsShardToAQuarterAndOnlyUntilItIsLeftBehind() {
+        play(s -> {
+            s.clientsUse(s.a, s.c);
+            s.b.inputCostNs = 20 * COST_NS;
+            Venue live = venue(s, 1, s.a).send(200_000, CAPACITY_PER_MS / 2);
+            s.run(450);
+            assertThat(live.answeredFills()).isGreaterThan(450 * CAPACITY_PER_MS / 2 / 4);
+            s.run(1600);
+            assertThat(live.answeredFills()).isEqualTo(200_000);
+        });
+    }
+
+    @Test
+    void aNodeThatReturnsCatchesUpAheadOfABacklogAndDelaysNoLiveFill() {
+        play(s -> {
+            s.clientsUse(s.a, s.c);
+            s.b.kill();
+            Venue live = venue(s, 1, s.a).send(250_000, CAPACITY_PER_MS / 2);
+            s.run(700);
+            s.b.inputCostNs = 3 * COST_NS;
+            s.b.start();
+            live.longestWaitNs = 0;
+            s.run(700);
+            assertThat(live.longestWaitNs).isLessThan(70 * MS);
+
+            s.b.inputCostNs = COST_NS;
+            Venue backlog = venue(s, 2, s.c).lateBy(90_000).send(400_000, 10 * CAPACITY_PER_MS);
+            s.simulation.await("b to serve", s.b::isServing);
+            assertThat(backlog.answeredFills()).isLessThan(300_000);
+        });
+    }
+
+    @Test
+    void liveFillsPassABacklogWhichTakesTheRestOfTheCapacity() {
+        play(s -> {
+            Venue live = venue(s, 1, s.a).send(210_000, CAPACITY_PER_MS * 7 / 10);
+            Venue backlog = venue(s, 2, s.a).lateBy(90_000).send(150_000, 10 * CAPACITY_PER_MS);
+            s.run(1500);
+            assertThat(live.longestWaitNs).isLessThan(Timing.LAG_NS);
+            assertThat(live.answeredFills() + backlog.answeredFills()).isGreaterThan(1500 * CAPACITY_PER_MS * 9 / 10);
+        });
+    }
+
+    @Test
+    void aBacklogMovesEvenWhenLiveFillsWouldTakeEverything() {
+        play(s -> {
+            venue(s, 1, s.a).send(300_000, 2 * CAPACITY_PER_MS);
+            Venue backlog = venue(s, 2, s.b).lateBy(90_000).send(30_000, CAPACITY_PER_MS);
+            s.run(1000);
+            assertThat(backlog.answeredFills()).isBetween(1000 * CAPACITY_PER_MS / 20, 1000 * CAPACITY_PER_MS / 10);
+        });
+    }
+
+    @Test
+    void resentHistoryIsAnsweredWithoutTheJournalUntilItComesToNewFills() {
+        play(s -> {
+            int saved = 300_000;
+            s.simulation.machines.forEach(machine -> machine.inputCostNs = US);
+            Venue first = venue(s, 1, s.a).send(saved, 500);
+            s.simulation.await("the originals", () -> first.answeredFills() == saved);
+            s.run(100);
+            long position = s.simulation.status(s.a).position();
+
+            Venue again = venue(s, 1, s.c).lateBy(60_000).send(saved + 1000, 500);
+            s.simulation.await("the repeats", () -> again.answeredFills() == saved + 1000);
+
+            assertThat(again.outcomes).containsOnly(entry(Outcome.DUPLICATE, saved), entry(Outcome.SAVED, 1000));
+            assertThat(s.simulation.status(s.a).position() - position).isBetween(1000L, 2000L);
+        });
+    }
+
+    @Test
+    void aSiteThatIsCutOffAcknowledgesNoRepeat() {
+        play(s -> {
+            s.clientsUse(s.a, s.b);
+            Venue first = venue(s, 1, s.c).send(1000, 10);
+            s.simulation.await("the originals", () -> first.answeredFills() == 1000);
+            s.network.isolate(s.c.site);
+            Venue again = venue(s, 1, s.c).lateBy(60_000).send(1000, 10);
+            s.run(300);
+            assertThat(again.answeredFills()).isZero();
+            s.network.healAll();
+        });
+    }
+
+    /** No answer may be stale at any site that clients use. */
+    private static void play(Consumer<Scenario> script) {
+        Scenario.playAtFullSize(s -> {
+            s.simulation.machines.forEach(machine -> machine.inputCostNs = COST_NS);
+            s.run(300);
+            s.judge.startCounting();
+            script.accept(s);
+            assertThat(s.judge.staleAnswers).as("stale answers").isZero();
+            assertThat(s.judge.freshAnswers).isPositive();
+        });
+    }
+
+    private static Venue venue(Scenario s, int number, Machine site) {
+        return new Venue(number, site, s.simulation.timeline);
+    }
+}

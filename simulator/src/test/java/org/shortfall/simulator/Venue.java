@@ -1,0 +1,100 @@
+package org.shortfall.simulator;
+
+import static org.shortfall.simulator.Timeline.MS;
+
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Outcome;
+import org.shortfall.protocol.InputBatch;
+import org.shortfall.protocol.NameSpace;
+import org.shortfall.protocol.Postings;
+import org.shortfall.protocol.service.NameIds;
+import org.shortfall.protocol.service.Receipt;
+import org.shortfall.protocol.service.Reply;
+
+/** Sends fills in bulk over one connection. Each purchase is sold again at its price, so no answer changes. */
+final class Venue {
+    static final int ROWS = 200;
+    private static final int MOST_IN_FLIGHT = 200;
+
+    final Map<Outcome, Integer> outcomes = new EnumMap<>(Outcome.class);
+    long longestWaitNs;
+
+    private final int number;
+    private final Machine site;
+    private final Timeline timeline;
+    private long ageNs;
+    private int due;
+    private int sent;
+    private int answered;
+
+    /** Venues with one number send the same fills. */
+    Venue(int number, Machine site, Timeline timeline) {
+        this.number = number;
+        this.site = site;
+        this.timeline = timeline;
+    }
+
+    Venue lateBy(long ms) {
+        ageNs = ms * MS;
+        return this;
+    }
+
+    /** At this rate from now on, as far as its bound on batches in flight allows. */
+    Venue send(int fills, int fillsPerMs) {
+        for (long batch = 0; batch < fills / ROWS; batch++) {
+            timeline.after(batch * ROWS * MS / fillsPerMs, () -> {
+                due++;
+                sendDue();
+            });
+        }
+        return this;
+    }
+
+    int answeredFills() {
+        return answered * ROWS;
+    }
+
+    private void sendDue() {
+        while (sent < due && sent - answered < MOST_IN_FLIGHT) {
+            int batch = sent++;
+            long sentAtNs = timeline.nowNs();
+            Reply<Receipt> reply = Reply.of(receipt -> accept(receipt, sentAtNs), failure -> {
+                throw new AssertionError(failure);
+            });
+            site.call(service ->
+                    service.submit(fills(batch, service.names()), number, InputBatch.NO_BATCH, false, reply));
+        }
+    }
+
+    private void accept(Receipt receipt, long sentAtNs) {
+        answered++;
+        longestWaitNs = Math.max(longestWaitNs, timeline.nowNs() - sentAtNs);
+        for (Outcome outcome : receipt.outcomes()) {
+            outcomes.merge(outcome, 1, Integer::sum);
+        }
+        sendDue();
+    }
+
+    private Postings fills(int batch, NameIds names) {
+        SplittableRandom random = new SplittableRandom(batch);
+        Postings fills = new Postings(Postings.Type.FILLS, ROWS);
+        int source = Trader.ref(fills, names, NameSpace.SOURCE, "bulk-" + number);
+        int account = Trader.ref(fills, names, NameSpace.ACCOUNT, Firm.account(0));
+        int book = Trader.ref(fills, names, NameSpace.BOOK, "");
+        int instrument = Trader.ref(fills, names, NameSpace.INSTRUMENT, Firm.TALLY);
+        for (int row = 0; row < ROWS; row += 2) {
+            long quantity = random.nextLong(1, 1_000_000);
+            long price = random.nextLong(1, 1000 * Decimals.ONE);
+            for (int side = 0; side < 2; side++) {
+                long timeNs = Timeline.START_WALL_NS + timeline.nowNs() - ageNs - random.nextLong(MS);
+                long signed = side == 0 ? quantity : -quantity;
+                fills.addFill(
+                        source, (long) batch * ROWS + row + side, account, book, instrument, signed, price, timeNs);
+            }
+        }
+        return fills;
+    }
+}
