@@ -1,5 +1,7 @@
 package org.shortfall.prices;
 
+import java.util.BitSet;
+import java.util.function.LongPredicate;
 import org.shortfall.protocol.FeedMessage.Ticks;
 
 /**
@@ -42,6 +44,14 @@ final class Arrival {
             }
         }
         return false;
+    }
+
+    Arrival only(LongPredicate byTimeNs, FeedAssignments assignments) {
+        BitSet rows = new BitSet();
+        for (int row = 0; row < ticks.size(); row++) {
+            rows.set(row, byTimeNs.test(ticks.timeNs(row)));
+        }
+        return new Arrival(ticks.only(rows), feeds(assignments), assignments);
     }
 
     Arrival dropJournaled(MarkTable table) {

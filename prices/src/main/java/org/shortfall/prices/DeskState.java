@@ -343,6 +343,7 @@ final class DeskState {
         if (!leadersPace.awaitsFirstEpoch(nowNs)) {
             backlog.relay(
                     leadersPace.dueNs(rejoining, nowNs),
+                    time.bounds().lateNs(nowNs) - Durations.FRESH,
                     leadersPace.wantedFeeds(nowNs),
                     watermark -> journaled.isImprovedBy(watermark, nowNs),
                     relay -> sendToLeader(relay, relay.marks()),

@@ -112,7 +112,13 @@ final class UnjournaledMarks {
      * Sends what is not journaled and was sealed by {@code dueNs}, or at any time if it is on one of the urgent feeds,
      * with those of its watermarks that are {@code wanted}.
      */
-    void relay(long dueNs, long urgentFeeds, Predicate<Watermark> wanted, Consumer<Relay> leader, long nowNs) {
+    void relay(
+            long dueNs,
+            long staleBeforeNs,
+            long urgentFeeds,
+            Predicate<Watermark> wanted,
+            Consumer<Relay> leader,
+            long nowNs) {
         List<Arrival> overdue = takeBackSent(nowNs - dueNs, nowNs);
         List<Mentions> mentions = new ArrayList<>();
         while (!waiting.isEmpty() && dueNs - waiting.getFirst().sealedAtNs >= 0) {
@@ -136,7 +142,7 @@ final class UnjournaledMarks {
                 .filter(wanted)
                 .toList();
         if (due.size() > 0) {
-            sent.add(new Sent(nowNs, nextNumber, due.ends(assignments)));
+            sent.add(new Sent(nowNs, nextNumber, thinned(overdue, staleBeforeNs)));
         } else if (sentWatermarks.containsAll(watermarks) && mentions.isEmpty()) {
             return;
         }
@@ -171,6 +177,22 @@ final class UnjournaledMarks {
             }
             arrivals.removeIf(Arrival::isEmpty);
         });
+    }
+
+    /**
+     * Conflates only the ticks that are stale already. The journal may get any tick from another site, and its holders'
+     * ages then count from the next one.
+     */
+    private List<Arrival> thinned(List<Arrival> arrivals, long staleBeforeNs) {
+        List<Arrival> stale = new ArrayList<>();
+        List<Arrival> kept = new ArrayList<>();
+        for (Arrival arrival : arrivals) {
+            stale.add(arrival.only(timeNs -> timeNs < staleBeforeNs, assignments));
+            kept.add(arrival.only(timeNs -> timeNs >= staleBeforeNs, assignments));
+        }
+        kept.removeIf(Arrival::isEmpty);
+        kept.addAll(new Conflation(stale).ends(assignments));
+        return kept;
     }
 
     private void forEachGroup(Consumer<List<Arrival>> action) {

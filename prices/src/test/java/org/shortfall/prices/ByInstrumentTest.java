@@ -71,6 +71,27 @@ class ByInstrumentTest {
         assertThat(worstAgeOfHeldMs).isLessThan(55);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 8, 14})
+    void whenTheJournalGetsOneOfARunOfRelayedTicksTheNextStillCounts(int journaled) {
+        FakeSite near = shard.site(B);
+        shard.messageLoss = 1;
+        long firstAtNs = shard.time.nowNs;
+        for (int price = 1; price <= 20; price++) {
+            tick(near, "main", "OTHER", price, 0);
+            shard.time.runMs(20);
+        }
+        tick(shard.site(A), "main", "OTHER", journaled, 20L * (21 - journaled));
+        shard.time.runMs(20);
+        assertThat(near.marks.get(OTHER).price()).isEqualTo(journaled);
+
+        for (int ms = 0; ms < 300; ms++) {
+            long nextsAgeMs = (shard.time.nowNs - firstAtNs) / MS - 20L * journaled;
+            assertThat(near.holdersAgeMs(OTHER)).isGreaterThan((int) Math.min(nextsAgeMs, Limits.FRESH_MS));
+            shard.time.runMs(1);
+        }
+    }
+
     @Test
     void aLateTickWhoseRelayIsLostStaysFlaggedAndIsSentAgain() {
         FakeSite far = shard.site(C);
