@@ -23,6 +23,7 @@ import org.shortfall.model.Rates;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Tick;
 import org.shortfall.protocol.FeedMessage;
+import org.shortfall.protocol.FeedOutcome;
 import org.shortfall.protocol.Records;
 import org.shortfall.protocol.service.AccountRefs;
 import org.shortfall.protocol.service.Gate;
@@ -49,13 +50,14 @@ class StaleByInstrumentTest {
             List<Listing> lists = new ArrayList<>();
             for (long round = 1; round <= 40; round++) {
                 long price = OPENING + round;
-                publish(
+                List<FeedOutcome> taken = publish(
                         s,
                         s.c,
                         IntStream.range(1, STOCKS)
                                 .mapToObj(id -> new Tick("S" + id, price * ONE, nowNs(s) - 400 * MS))
                                 .toList());
                 s.run(2);
+                s.simulation.await("the site to take the ticks", () -> !taken.isEmpty());
                 read(s.c, "one", others::add);
                 read(s.c, "all", answer -> holders.put(price, answer));
                 Records repeat = new Records(++requests, List.of(new OpeningPosition("all", "", "S0", 1)));
@@ -169,9 +171,11 @@ class StaleByInstrumentTest {
         return Inputs.instrument(name, Kind.STOCK, OPENING, Rates.DEFAULT, "USD", feed);
     }
 
-    private static void publish(Scenario s, Machine machine, List<Tick> ticks) {
+    private static List<FeedOutcome> publish(Scenario s, Machine machine, List<Tick> ticks) {
         FeedMessage message = FeedMessage.whole("quiet", 0, true, nowNs(s), Feed.columns(ticks));
-        machine.call(service -> service.publish(message, _ -> {}));
+        List<FeedOutcome> taken = new ArrayList<>();
+        machine.call(service -> service.publish(message, taken::add));
+        return taken;
     }
 
     private static Answer read(Scenario s, Machine machine, String account) {
