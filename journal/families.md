@@ -93,6 +93,12 @@ replica that is catching up. So each instrument has a list of lots that is only 
 **New rates.** Taking every position out and putting it back took 240 to 450 ms for all stocks, on the busy machine. A rate of method `rules` changes no
 pairing and no resting class, so it now takes the walk that a tick takes.
 
+**New groups and house multipliers.** A group or an offset moves only the stressed legs of its class from net to net. A house multiplier is applied
+when an account is valued, so its nets are charged again only when it leaves 1 or returns to it. Before, both took out every position and put it back.
+On 450,000 positions the workers' time fell from 2.4 s to 1.6 for 2,000 new groups, and from 1.8 s to 0.8 for 30,000 multipliers (one run each, on the
+busy machine). That hardly shortened the wait of a fill sent over HTTP, which stood behind the whole call in the gateway's one client. With a second
+client for such calls, the longest waits fell from 0.85 s to 0.25, and from 0.5 s to 0.05.
+
 ## Wrong guesses
 
 - I expected most spreads to rest, as their width is usually under a tenth of the strike. Every option in the benchmark's book has over nine

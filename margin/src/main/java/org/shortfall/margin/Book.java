@@ -171,7 +171,7 @@ public final class Book {
     public void setHouseMultiplier(int account, long multiplier) {
         if (multiplier != accounts.get(account).houseMultiplier) {
             accounts.toChange(account).houseMultiplier = multiplier;
-            engine.forget(account);
+            engine.houseMultiplierChanged(account);
         }
     }
 

@@ -108,6 +108,15 @@ final class Engine {
         }
     }
 
+    void houseMultiplierChanged(int account) {
+        Exposure exposure = exposures[account];
+        if (exposure != null) {
+            exposure.followHouseMultiplier();
+            irregular.clear(account);
+            afterChange(account, exposure);
+        }
+    }
+
     private void afterChange(int account, Exposure exposure) {
         noteIfIrregular(account, exposure);
         if (index.families().changedCount() >= MOST_CHANGED_NETS && !index.hasMarksToApply()) {

@@ -102,6 +102,36 @@ final class Entries extends Table {
         }
     }
 
+    /** Has every net charged again. */
+    void changeNets() {
+        for (int at = 0; at < pairs.length; at += 2) {
+            if (pairs[at] != 0 && positionIn(pairs[at + 1]) == NO_SLOT) {
+                families.get((int) (pairs[at] >>> 1)).change(otherIn(pairs[at + 1]));
+            }
+        }
+    }
+
+    /** Takes a position out of its net, if it is in one. Only {@link #joinNet} may follow. */
+    void leaveNet(int instrument) {
+        int leg = otherIn(slotsAt(key(instrument)));
+        if (leg != NO_SLOT) {
+            setLegOf(instrument, NO_SLOT);
+            removeLeg(familyOf(instrument), leg);
+        }
+    }
+
+    void joinNet(int instrument, boolean isWide) {
+        Positions positions = index.positions(instrument);
+        int position = positionSlot(instrument);
+        int leg = addLegIfNeeded(positions.sleeve(position), instrument, isWide);
+        if (leg != NO_SLOT) {
+            store(key(instrument), slots(position, leg));
+            int key = familyOf(instrument);
+            families.get(key)
+                    .setLeg(netOf(key), leg, positions.sleeve(position), positions.millionths(position), isWide);
+        }
+    }
+
     private int addLegIfNeeded(int sleeve, int instrument, boolean isWide) {
         int key = familyOf(instrument);
         int net = families.find(key) == null ? NO_SLOT : netOf(key);

@@ -33,7 +33,6 @@ final class Exposure {
     private final AccountState state;
     private final Entries entries;
     private final Dependencies dependencies = new Dependencies();
-    private final long houseMultiplier;
     private final int usdSleeve;
     private List<ForeignSleeve> foreign = List.of();
     private Map<Integer, BigDecimal> wide = Map.of();
@@ -53,7 +52,6 @@ final class Exposure {
     Exposure(ByInstrument index, int account, AccountState state) {
         this.account = account;
         this.state = state;
-        houseMultiplier = state.houseMultiplier;
         instruments = index.instruments();
         totals = index.totals();
         usdSleeve = openSleeve();
@@ -64,7 +62,20 @@ final class Exposure {
 
     /** Whether the account's USD sleeve is all there is to it. */
     boolean isPlain() {
-        return foreign.isEmpty() && houseMultiplier == Decimals.ONE;
+        return foreign.isEmpty() && !hasHouseMultiplier();
+    }
+
+    private boolean hasHouseMultiplier() {
+        return state.houseMultiplier != Decimals.ONE;
+    }
+
+    /** The totals depend only on whether there is one: the nets then also count what is exempt from it. */
+    void followHouseMultiplier() {
+        if (hasHouseMultiplier() == (totals.exemptCell(usdSleeve) == Totals.NO_CELL)) {
+            entries.changeNets();
+            totals.setHasExempt(usdSleeve, hasHouseMultiplier());
+            foreign.forEach(other -> totals.setHasExempt(other.sleeve, hasHouseMultiplier()));
+        }
     }
 
     Method method() {
@@ -125,7 +136,7 @@ final class Exposure {
                 : Quantity.toBigDecimal(entries.quantity(instrument));
     }
 
-    private boolean isWide(int instrument) {
+    boolean isWide(int instrument) {
         return !wide.isEmpty() && wide.containsKey(instrument);
     }
 
@@ -205,7 +216,7 @@ final class Exposure {
     /** False only if the account is certainly still on the given side. It spares a sweep the exact conversions. */
     boolean mayHaveLeft(boolean shortfall) {
         long[] cells = totals.cells();
-        double house = (double) houseMultiplier / Decimals.ONE;
+        double house = (double) state.houseMultiplier / Decimals.ONE;
         double equity = 0;
         double requirement = 0;
         double size = 0;
@@ -245,7 +256,7 @@ final class Exposure {
                 overridden |= instruments.isOverridden(other.currency);
             }
         }
-        return new Valuation(Rules.margin(currencies, houseMultiplier, state.incomplete, overridden), feedMask);
+        return new Valuation(Rules.margin(currencies, state.houseMultiplier, state.incomplete, overridden), feedMask);
     }
 
     private boolean isInUse(ForeignSleeve other) {
@@ -322,7 +333,9 @@ final class Exposure {
     }
 
     private int openSleeve() {
-        return houseMultiplier == Decimals.ONE ? totals.open(account) : totals.openWithExempt(account);
+        int sleeve = totals.open(account);
+        totals.setHasExempt(sleeve, hasHouseMultiplier());
+        return sleeve;
     }
 
     int sleeve(int currency) {

@@ -428,7 +428,8 @@ abstract class Family {
         }
     }
 
-    private void change(int net) {
+    /** Takes a net out of the totals, until it is charged again. */
+    final void change(int net) {
         if (!isChanged(net)) {
             withdraw(net);
             nets.data[net + OWNER] |= CHANGED;

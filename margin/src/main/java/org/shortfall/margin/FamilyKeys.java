@@ -101,6 +101,13 @@ final class FamilyKeys {
                         || keys[2 * instrument + 1] != stressedKey(instrument));
     }
 
+    /** Its class may be in another group, and no net has it in its stressed place. */
+    void regroup(int instrument) {
+        if (keys[2 * instrument] != UNKNOWN) {
+            keys[2 * instrument + 1] = stressedKey(instrument);
+        }
+    }
+
     void forget(int instrument) {
         Invariants.check(
                 members[2 * instrument] == PackedRecords.NO_SLOT

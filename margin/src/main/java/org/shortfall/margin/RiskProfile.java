@@ -53,4 +53,18 @@ public record RiskProfile(
                 isByFace && !instrument.rates().statesShortRate() ? SEVEN_PERCENT_OF_FACE : 0,
                 stated.settles() == SettlementTime.AM);
     }
+
+    RiskProfile inGroup(@Nullable String name, long share) {
+        return new RiskProfile(
+                riskClass,
+                name,
+                share,
+                spreadMargin,
+                volatility,
+                interestRate,
+                dividendYield,
+                leastLongCharge,
+                leastShortCharge,
+                settlesInTheMorning);
+    }
 }

@@ -53,7 +53,17 @@ final class TermChanges {
     private void regroup(int riskClass) {
         instruments
                 .namedIn(riskClass)
-                .forEachInt(named -> engine.withOptions(named).forEachInt(this::followOthersTerms));
+                .forEachInt(named -> engine.withOptions(named).forEachInt(this::moveLegs));
+    }
+
+    /** A group or an offset concerns only the nets that stress the instrument. The rest of the group is left alone. */
+    private void moveLegs(int instrument) {
+        List<Exposure> holders = new ArrayList<>();
+        engine.holdersOf(instrument).forEachInt(account -> holders.add(engine.followed(account)));
+        holders.removeIf(holder -> FamilyKeys.isPaired(holder.entries().familyOf(instrument)));
+        holders.forEach(holder -> holder.entries().leaveNet(instrument));
+        index.families().keys.regroup(instrument);
+        holders.forEach(holder -> holder.entries().joinNet(instrument, holder.isWide(instrument)));
     }
 
     /** Terms have changed that the instrument's charge, or its family, may depend on. */

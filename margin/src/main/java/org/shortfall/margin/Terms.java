@@ -156,8 +156,8 @@ public record Terms(
     }
 
     /**
-     * Whether the two are alike in all that a resting net depends on. They may differ in their feed, their concentration add-on
-     * and the rates of method {@code rules}.
+     * Whether the two are alike in all that a resting net depends on. They may differ in their feed, their concentration add-on,
+     * the rates of method {@code rules}, and the {@link Membership} that they state, which is their class's.
      */
     boolean isStressedAlike(Terms other) {
         return isHeldAlike(other)
@@ -165,7 +165,7 @@ public record Terms(
                 && contractMargin == other.contractMargin
                 && Objects.equals(deliverable, other.deliverable)
                 && expiryDay == other.expiryDay
-                && risk.equals(other.risk)
+                && risk.inGroup(other.risk.group(), other.risk.offset()).equals(other.risk)
                 && rates.moveDown() == other.rates.moveDown()
                 && rates.moveUp() == other.rates.moveUp()
                 && rates.leverage() == other.rates.leverage()

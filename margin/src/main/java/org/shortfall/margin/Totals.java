@@ -53,12 +53,13 @@ final class Totals {
         return cell / 2;
     }
 
-    /** Opens a sleeve with a third total, its {@link #exemptCell}. That lies in a second sleeve, which closes with it. */
-    int openWithExempt(int account) {
-        int sleeve = open(account);
-        int exempt = requirementCell(open(account));
+    /** Gives a sleeve a third total, its {@link #exemptCell}, or takes that away. It lies in a second sleeve. */
+    void setHasExempt(int sleeve, boolean hasExempt) {
+        if (exemptCells[sleeve] != 0) {
+            close(sleeveOf(exemptCells[sleeve]));
+        }
+        int exempt = hasExempt ? requirementCell(open(accounts[sleeve])) : 0;
         exemptCells[sleeve] = exempt;
-        return sleeve;
     }
 
     /** {@link #NO_CELL} unless the account has a house multiplier. */
@@ -81,10 +82,7 @@ final class Totals {
     }
 
     void close(int sleeve) {
-        if (exemptCells[sleeve] != 0) {
-            close(sleeveOf(exemptCells[sleeve]));
-            exemptCells[sleeve] = 0;
-        }
+        setHasExempt(sleeve, false);
         put(equityCell(sleeve), BigInteger.ZERO);
         put(requirementCell(sleeve), BigInteger.ZERO);
         parts = Parts.set(parts, equityCell(sleeve), 0);

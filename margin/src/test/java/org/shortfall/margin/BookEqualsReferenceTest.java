@@ -62,6 +62,14 @@ class BookEqualsReferenceTest {
         RandomDay.ofChains(seed, 3, 70, 150, seed % 4 == 0 ? 0.004 : 0).run(500);
     }
 
+    @Property(tries = 60, seed = "11", shrinking = ShrinkingMode.OFF)
+    void groupsOffsetsAndHouseMultipliersThatKeepChanging(@ForAll long seed) {
+        new RandomDay(seed, 6, 8, 8, 0.05, 0.1).withNewGroupsAndMultipliers().run(300);
+        RandomDay.ofChains(seed, 4, 40, seed % 4 == 0 ? 90 : 6, 0)
+                .withNewGroupsAndMultipliers()
+                .run(300);
+    }
+
     @Test
     void chainsReachEveryStrategyAndEveryStateOfANet() {
         Set<String> reached = new TreeSet<>();

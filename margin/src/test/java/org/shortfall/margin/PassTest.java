@@ -55,6 +55,22 @@ class PassTest {
     }
 
     @Test
+    void aHouseMultiplierChangesInPlaceAndAfterAnExportHasSeenTheOldOne() {
+        book.sweep((_, _) -> {}).finish();
+        List<String> exported = new ArrayList<>();
+        Pass export = book.valueEveryone(
+                (_, value) -> exported.add(value.margin().requirement().toString()));
+        for (String multiplier : List.of("1.5", "2", "1")) {
+            book.setHouseMultiplier(0, price(multiplier));
+            assertThat(book.isQuickToValue(0)).isTrue();
+            assertThat(book.value(0).margin().requirement())
+                    .isEqualByComparingTo(new BigDecimal(multiplier).multiply(BigDecimal.valueOf(25)));
+        }
+        export.finish();
+        assertThat(exported).containsExactly("25.00", "25.00", "25.00");
+    }
+
+    @Test
     void aSnapshotSeesEachAccountBeforeItChangesAndOutlastsAnEpoch() {
         byte[] before = book.write(2);
         Map<Integer, byte[]> written = new HashMap<>();

@@ -46,6 +46,7 @@ final class RandomDay {
     private final List<Reason> staleInUse = new ArrayList<>();
     private boolean isStaleInUse;
     private boolean hasDoubts;
+    private boolean changesTermsOften;
     private int valuesChecked;
     private final Set<String> reached = new TreeSet<>();
 
@@ -106,6 +107,11 @@ final class RandomDay {
             if (hasDoubts && random.nextInt(4) == 0) {
                 doubt(random.nextInt(accounts), random.nextInt(instruments));
             }
+            if (changesTermsOften && random.nextInt(3) == 0) {
+                int instrument = random.nextInt(instruments);
+                define(instrument, inputs.regrouped(plain.listing(instrument).terms()));
+                house(random.nextInt(accounts));
+            }
             if (step % 50 == 49) {
                 restartList(step % 100 == 99);
                 restore(random.nextInt(accounts));
@@ -134,6 +140,11 @@ final class RandomDay {
         if (charges.scans().stream().anyMatch(scan -> scan.spreads().signum() > 0)) {
             reached.add("futures spread");
         }
+    }
+
+    RandomDay withNewGroupsAndMultipliers() {
+        changesTermsOften = true;
+        return this;
     }
 
     RandomDay withDoubts() {

@@ -76,6 +76,15 @@ class RandomInputs {
                 other.risk());
     }
 
+    /** The same terms in one of two groups, or in none. */
+    Terms regrouped(Terms old) {
+        int group = random.nextInt(3);
+        return old.withRisk(
+                group == 0
+                        ? old.risk().inGroup(null, 0)
+                        : old.risk().inGroup("G" + (group - 1), random.nextLong(ONE + 1)));
+    }
+
     /** Around today, and around the day after which an option has loan value. */
     int expiryDay() {
         return random.nextInt(8) == 0
