@@ -57,6 +57,9 @@ public final class Gateway implements AutoCloseable {
 
     private final ShortfallClient anySite;
 
+    /** A client's inputs keep their order, so fills would wait for the whole of a long call that shared theirs. */
+    private final ShortfallClient admin;
+
     /** Decoding a long event for every subscriber takes its client seconds, so reads have another. */
     private final ShortfallClient streams;
 
@@ -73,6 +76,7 @@ public final class Gateway implements AutoCloseable {
         ownSite = ShortfallClient.open(options.pinnedToSiteFor(node.shard()).withTimeout(READ_TIMEOUT));
         streams = ShortfallClient.open(options.pinnedToSiteFor(node.shard()).withTimeout(READ_TIMEOUT));
         anySite = ShortfallClient.open(options.withTimeout(WRITE_TIMEOUT));
+        admin = ShortfallClient.open(options.withTimeout(WRITE_TIMEOUT));
         router = new Router(
                 routes(node, folder.adminToken()),
                 access,
@@ -103,6 +107,7 @@ public final class Gateway implements AutoCloseable {
     @Override
     public void close() {
         anySite.close();
+        admin.close();
         ownSite.close();
         streams.close();
         loops.forEach(NetworkLoop::close);
@@ -134,7 +139,7 @@ public final class Gateway implements AutoCloseable {
         ReadEndpoints reads = new ReadEndpoints(ownSite, node.shard());
         List<HttpRoute> routes = new ArrayList<>(reads.routes());
         routes.addAll(new StatementEndpoints(ownSite, anySite, reads, new LongReplies()).routes());
-        routes.addAll(new InputEndpoints(anySite, ownSite, inputs -> lackOfRoom.apply(inputs)).routes());
+        routes.addAll(new InputEndpoints(anySite, admin, ownSite, inputs -> lackOfRoom.apply(inputs)).routes());
         routes.addAll(new TokenEndpoints(new ApiTokens(anySite), adminToken).routes());
         routes.add(new StreamEndpoint(streams, budget, metrics).route());
         routes.addAll(new OperationsEndpoints(ownSite, node.name(), metrics, () -> fixHealth.get()).routes());

@@ -29,11 +29,15 @@ import org.shortfall.protocol.FeedOutcome;
  * The calls that change something. Each reads its whole body before it sends any of it.
  *
  * @param anySite for inputs, which any site can save
+ * @param admin the same, for those that need {@link Role#ADMIN}
  * @param ownSite for feeds, whose messages are about one site
  * @param lackOfRoom says why this node has no room for some inputs
  */
 record InputEndpoints(
-        ShortfallClient anySite, ShortfallClient ownSite, Function<List<Input>, Optional<String>> lackOfRoom) {
+        ShortfallClient anySite,
+        ShortfallClient admin,
+        ShortfallClient ownSite,
+        Function<List<Input>, Optional<String>> lackOfRoom) {
     private static final String AS_OF = "as_of";
     private static final List<String> FEED_FIELDS = List.of("feed", "sequence", "image", "time", "ticks");
     private static final List<String> TICK_FIELDS = List.of("instrument", "price", "time");
@@ -69,13 +73,14 @@ record InputEndpoints(
                 HttpRoute.post(
                         "/v1/sources/{source}/close",
                         Role.FILLS,
-                        call -> submit(call, List.of(new CloseSource(call.named("source"))))));
+                        call -> submit(anySite, call, List.of(new CloseSource(call.named("source"))))));
     }
 
     private HttpRoute rows(String path, Role role, RowKind kind) {
         List<String> fields = kind.columns();
+        ShortfallClient client = role == Role.ADMIN ? admin : anySite;
         return HttpRoute.post(
-                path, role, call -> submit(call, JsonBody.read(call, body -> body.rows(fields, kind::read))));
+                path, role, call -> submit(client, call, JsonBody.read(call, body -> body.rows(fields, kind::read))));
     }
 
     /** A row may give its account's cut-off. All cut-offs are set first, and no row is sent if one is refused. */
@@ -98,15 +103,14 @@ record InputEndpoints(
                         return kind.read(row);
                     }));
             return cutOffs.isEmpty()
-                    ? submit(call, inputs)
+                    ? submit(admin, call, inputs)
                     : CompletableFuture.runAsync(
-                                    () -> new Reconciler(anySite).cutOff(List.copyOf(cutOffs.values())),
-                                    Gateway.WORKERS)
-                            .thenCompose(_ -> submit(call, inputs));
+                                    () -> new Reconciler(admin).cutOff(List.copyOf(cutOffs.values())), Gateway.WORKERS)
+                            .thenCompose(_ -> submit(admin, call, inputs));
         });
     }
 
-    private CompletableFuture<HttpReply> submit(HttpCall call, List<Input> inputs) {
+    private CompletableFuture<HttpReply> submit(ShortfallClient client, HttpCall call, List<Input> inputs) {
         lackOfRoom.apply(inputs).ifPresent(reason -> {
             throw HttpFailure.busy(reason);
         });
@@ -117,8 +121,8 @@ record InputEndpoints(
                         ? call.caller
                                 .requireJustSent()
                                 .toCompletableFuture()
-                                .thenComposeAsync(_ -> anySite.submitAll(inputs, call.caller), Gateway.WORKERS)
-                        : anySite.submitAll(inputs, call.caller);
+                                .thenComposeAsync(_ -> client.submitAll(inputs, call.caller), Gateway.WORKERS)
+                        : client.submitAll(inputs, call.caller);
         // Off the client's thread, since there may be very many.
         return sent.thenApplyAsync(acks -> replyTo(acks, after), Gateway.WORKERS);
     }

@@ -1,0 +1,38 @@
+package org.shortfall.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.shortfall.model.Token;
+
+class LongCallTest {
+    private static final int ROWS = 60_000;
+
+    @Test
+    void aFillPassesTheRestOfALongCallThatChangesTerms(@TempDir Path path) throws Exception {
+        try (HttpCluster cluster = new HttpCluster(path, 1, false)) {
+            cluster.post("a1", "/v1/instruments", "[{'instrument':'ACME','kind':'stock','price':'50'}]")
+                    .ok();
+            cluster.post("a1", "/v1/accounts", "[{'account':'W'}]").ok();
+            String rows = IntStream.rangeClosed(1, ROWS)
+                    .mapToObj(row -> "{'account':'A" + row + "','house_multiplier':'1.5'}")
+                    .collect(Collectors.joining(",", "[", "]"));
+            FutureTask<HttpCluster.Result> longCall = new FutureTask<>(() -> cluster.post("a1", "/v1/accounts", rows));
+            Thread.startVirtualThread(longCall);
+            HttpCluster.await(() -> cluster.get("a1", "/v1/accounts/A1").status() == 200);
+
+            String fill = "[{'source':'s','sequence':1,'account':'W','instrument':'ACME','quantity':1,'price':'50'}]";
+            long ofFill = position(cluster.post("a1", "/v1/fills", fill));
+            assertThat(ofFill).isLessThan(position(longCall.get()));
+        }
+    }
+
+    private static long position(HttpCluster.Result reply) throws Exception {
+        return Token.parse(reply.ok().get("token").asText()).position(1);
+    }
+}
