@@ -13,9 +13,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.shortfall.ledger.state.NameTables;
 import org.shortfall.model.Delivery;
 import org.shortfall.model.Dismissal;
 import org.shortfall.model.Expiry;
+import org.shortfall.model.Fill;
 import org.shortfall.model.Input;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Outcome;
@@ -25,6 +27,7 @@ import org.shortfall.model.Reason;
 import org.shortfall.model.Split;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.HeldDeliveries;
+import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Records;
 
 /** A and B are each short 100 puts at 100, on a stock at 70. */
@@ -157,6 +160,28 @@ class DeliveriesTest {
         assertThat(desk.quantity("A", "X")).isEqualTo(10_000);
     }
 
+    @Test
+    void resentHistoryIsJournaledWhileItsAccountHasADeliveryWaiting() {
+        desk.send(assignment(1, 101));
+        var _ = takeWithoutFollowingUp(new Fill("late", 1, "A", "", "PUT", -1, price("30"), 0));
+        NameTables names = desk.rig.ledger.names();
+        Postings repeat = new Postings(Postings.Type.FILLS, 1);
+        repeat.addFill(
+                names.sources().id("late"),
+                1,
+                names.accounts().id("A"),
+                names.books().id(""),
+                names.instruments().id("PUT"),
+                -1,
+                price("30"),
+                0);
+
+        assertThat(needsNoJournal(repeat)).isFalse();
+        desk.rig.apply(repeat);
+        assertThat(desk.quantity("A", "X")).isEqualTo(10_100);
+        assertThat(needsNoJournal(repeat)).isTrue();
+    }
+
     @ParameterizedTest
     @CsvSource({"9, 100, 20000", "9, 101, 0", "11, 200, 20000", "11, 201, 0"})
     void contractsCountInTheSharesOfTheirOwnTime(long timeS, long contracts, long shares) {
@@ -170,6 +195,11 @@ class DeliveriesTest {
         return desk.rig
                 .<Applied>await(done -> desk.rig.ledger.apply(Rig.bytes(body), false, done))
                 .heldDeliveries();
+    }
+
+    private boolean needsNoJournal(Postings fills) {
+        return desk.rig.<Boolean>await(
+                done -> desk.rig.ledger.applyIfRepeats(Rig.bytes(fills), 1, receipt -> done.accept(receipt != null)));
     }
 
     private static Delivery assignment(long sequence, long contracts) {

@@ -19,6 +19,7 @@ final class PostingsApplier {
     private final TagCounter progress;
     private final Ownership ownership;
     private final Identities identities;
+    private final Suspense suspense;
     private final Bookings bookings;
     private final Openings openings;
     private final Reports reports;
@@ -36,6 +37,7 @@ final class PostingsApplier {
         progress = state.progress;
         ownership = state.ownership;
         identities = state.identities;
+        suspense = state.suspense;
         this.bookings = bookings;
         openings = state.openings;
     }
@@ -89,6 +91,10 @@ final class PostingsApplier {
             }
             IdentityMatch seen = identities.judge(sources[row], postings.sequence(row), fingerprints[row]);
             if (seen != IdentityMatch.SAME && seen != IdentityMatch.INDEXED) {
+                return null;
+            }
+            // The node that took the original may have died before it booked a delivery that was waiting for it.
+            if (suspense.awaitingHoldings().get(accounts[row])) {
                 return null;
             }
             verdicts.set(row, fill(postings, row), accounts[row]);
