@@ -35,7 +35,7 @@ more per epoch, where the fixed one had only 4% to spare under 3 MB/s before any
 expected. Times and prices are close to uniform within a block, so there is little skew for a code to use.
 
 The table shows why a longer epoch is a poor lever: ten times the wait saves 44%, since a Zipf tail keeps supplying new
-instruments.
+instruments. [mark-bytes.md](mark-bytes.md) has what else can be left out.
 
 ## A new leader cuts at once
 

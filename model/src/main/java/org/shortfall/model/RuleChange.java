@@ -31,6 +31,7 @@ public enum RuleChange {
     UNDATED_PRICE_AT_A_SPLIT(V3, "A price with no time of its own is in doubt after a split from before its load."),
 
     // Prices and marks.
+    PRICES_AS_DELTAS(V3, "An epoch gives each price as its change since the last epoch of the same term."),
     NO_FLOOR_ON_AN_INDEX(V3, "An option on an index is valued at its mark, even below its intrinsic value."),
     MAX_MOVE_BY_KIND(V3, "The default of max_move depends on the kind, so a stated 0.5 is no longer the default."),
     TWOFOLD_TRADE_PRICES(V3, "A fill, or a future's carried price, is suspect at over twice or under half the mark."),

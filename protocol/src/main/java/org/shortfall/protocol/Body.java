@@ -8,6 +8,7 @@ public sealed interface Body
                 Comparisons,
                 Carried,
                 Delivered,
+                DeltaEpoch,
                 EntryTime,
                 Fork,
                 HeldDeliveries,
@@ -22,6 +23,7 @@ public sealed interface Body
     int RECORDS = 3;
     int EPOCH = 4;
     int EPOCH_WITH_MENTIONS = 20;
+    int DELTA_EPOCH = 21;
     int ACTIVATION = 5;
     int COMPARISONS = 40;
     int HELD_DELIVERIES = 45;
@@ -53,7 +55,7 @@ public sealed interface Body
     /** Whether these bytes, if they are a body at all, are an epoch. */
     static boolean isEpoch(ByteBuffer encoded) {
         int code = encoded.hasRemaining() ? encoded.get(encoded.position()) : 0;
-        return code == EPOCH || code == EPOCH_WITH_MENTIONS;
+        return code == EPOCH || code == EPOCH_WITH_MENTIONS || code == DELTA_EPOCH;
     }
 
     static boolean isFork(ByteBuffer encoded) {
@@ -101,7 +103,8 @@ public sealed interface Body
             case OPENING_POSITIONS, OPENING_POSITIONS + FRACTIONAL ->
                 PostingsCodec.read(new Postings(Postings.Type.OPENING_POSITIONS, 0), code, in);
             case RECORDS -> Records.read(in);
-            case EPOCH, EPOCH_WITH_MENTIONS -> Epoch.read(in, code == EPOCH_WITH_MENTIONS);
+            case EPOCH, EPOCH_WITH_MENTIONS -> Epoch.read(in, MarksCodec.Prices.WHOLE, code == EPOCH_WITH_MENTIONS);
+            case DELTA_EPOCH -> DeltaEpoch.read(in);
             case COMPARISONS -> Comparisons.read(in);
             case HELD_DELIVERIES -> HeldDeliveries.read(in);
             case ACTIVATION -> Activation.read(in);

@@ -39,6 +39,10 @@ public record Epoch(
         return new Epoch(timeNs, 0, 0, KEEP_DATES, marks, List.of());
     }
 
+    public Epoch withMarks(Marks others) {
+        return new Epoch(timeNs, leaderBoot, cutAtNs, undateAfterNs, others, watermarks, mentions);
+    }
+
     @Override
     public int inputCount() {
         return 1;
@@ -46,24 +50,20 @@ public record Epoch(
 
     @Override
     public void writeTo(ByteWriter out) {
-        out.u8(mentions.isEmpty() ? EPOCH : EPOCH_WITH_MENTIONS);
-        out.i64(timeNs).i64(leaderBoot).i64(cutAtNs).varint(KEEP_DATES - undateAfterNs);
-        marks.writeTo(out);
-        Watermark.writeAll(watermarks, timeNs, cutAtNs, out);
+        writeFields(out.u8(mentions.isEmpty() ? EPOCH : EPOCH_WITH_MENTIONS), MarksCodec.Prices.WHOLE);
         if (!mentions.isEmpty()) {
             Mentions.writeAll(mentions, out);
         }
     }
 
-    /** A mark takes about four bytes. */
-    @Override
-    public byte[] encode() {
-        ByteWriter out = new ByteWriter(256 + 5 * marks.size());
-        writeTo(out);
-        return out.toArray();
+    /** Writes all but the code and the mentions. */
+    void writeFields(ByteWriter out, MarksCodec.Prices prices) {
+        out.i64(timeNs).i64(leaderBoot).i64(cutAtNs).varint(KEEP_DATES - undateAfterNs);
+        MarksCodec.write(marks, prices, out);
+        Watermark.writeAll(watermarks, timeNs, cutAtNs, out);
     }
 
-    static Epoch read(ByteReader in, boolean withMentions) {
+    static Epoch read(ByteReader in, MarksCodec.Prices prices, boolean withMentions) {
         long timeNs = in.i64();
         long leaderBoot = in.i64();
         long cutAtNs = in.i64();
@@ -72,7 +72,7 @@ public record Epoch(
                 leaderBoot,
                 cutAtNs,
                 KEEP_DATES - in.varint(),
-                Marks.read(in),
+                MarksCodec.read(in, prices),
                 Watermark.readAll(timeNs, cutAtNs, in),
                 withMentions ? Mentions.readAll(in) : List.of());
     }

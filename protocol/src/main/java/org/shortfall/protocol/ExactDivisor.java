@@ -8,12 +8,12 @@ record ExactDivisor(long value, int twos, long inverse) {
     /** Only zero is a multiple of it. */
     private static final ExactDivisor ZERO = new ExactDivisor(0, 0, 1);
 
-    /** The greatest that divides each value's distance above {@code least}, or 0 if there is no distance. */
+    /** The greatest that divides each value's distance from {@code least}, or 0 if there is no distance. */
     static ExactDivisor common(long[] values, int count, long least) {
         ExactDivisor divisor = ZERO;
         for (int i = 0; i < count && divisor.value != 1; i++) {
             if (!divisor.divides(values[i] - least)) {
-                divisor = of(greatestCommon(values[i] - least, divisor.value));
+                divisor = of(greatestCommon(Math.abs(values[i] - least), divisor.value));
             }
         }
         return divisor;

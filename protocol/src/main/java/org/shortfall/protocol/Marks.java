@@ -35,12 +35,20 @@ public final class Marks {
         return timesNs[row];
     }
 
+    /** The same instruments and times. It takes over the array, which has a price for each. */
+    public Marks withPrices(long[] others) {
+        if (others.length != size()) {
+            throw new IllegalArgumentException(others.length + " prices were given for " + this);
+        }
+        return new Marks(instruments, others, timesNs);
+    }
+
     public void writeTo(ByteWriter out) {
-        MarksCodec.write(this, out);
+        MarksCodec.write(this, MarksCodec.Prices.WHOLE, out);
     }
 
     public static Marks read(ByteReader in) {
-        return MarksCodec.read(in);
+        return MarksCodec.read(in, MarksCodec.Prices.WHOLE);
     }
 
     @Override

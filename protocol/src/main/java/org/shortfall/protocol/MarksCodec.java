@@ -6,9 +6,16 @@ import org.shortfall.model.Limits;
 final class MarksCodec {
     private static final int BLOCK = 128;
 
+    /** What the column of prices holds. */
+    enum Prices {
+        WHOLE,
+        /** Changes of either sign, most of them a few of the market's steps. */
+        DELTAS
+    }
+
     private MarksCodec() {}
 
-    static void write(Marks marks, ByteWriter out) {
+    static void write(Marks marks, Prices prices, ByteWriter out) {
         out.varint(marks.size());
         long[] column = new long[BLOCK];
         SkewedColumn coder = new SkewedColumn(BLOCK);
@@ -21,6 +28,9 @@ final class MarksCodec {
             }
             coder.write(column, count, out);
             System.arraycopy(marks.prices, from, column, 0, count);
+            if (prices == Prices.DELTAS) {
+                out.varint(foldSigns(column, count));
+            }
             coder.write(column, count, out);
             // Negated, since an instrument's latest tick is likelier to be near the end of the epoch.
             for (int i = 0; i < count; i++) {
@@ -30,7 +40,7 @@ final class MarksCodec {
         }
     }
 
-    static Marks read(ByteReader in) {
+    static Marks read(ByteReader in, Prices prices) {
         int size = in.count("the number of marks", Marks.MAX_SIZE);
         Marks marks = new Marks(new int[size], new long[size], new long[size]);
         long[] column = new long[BLOCK];
@@ -44,9 +54,12 @@ final class MarksCodec {
                         1 + (int) Limits.whole("a gap between ids", column[i], 0, Integer.MAX_VALUE - 2L - previous);
                 marks.instruments[from + i] = previous;
             }
+            long step = prices == Prices.DELTAS ? in.varint() : 0;
             coder.read(column, count, in);
             for (int i = 0; i < count; i++) {
-                marks.prices[from + i] = Limits.price("a mark", column[i]);
+                marks.prices[from + i] = prices == Prices.DELTAS
+                        ? step * (column[i] >>> 1 ^ -(column[i] & 1))
+                        : Limits.price("a mark", column[i]);
             }
             coder.read(column, count, in);
             for (int i = 0; i < count; i++) {
@@ -54,5 +67,15 @@ final class MarksCodec {
             }
         }
         return marks;
+    }
+
+    /** Counts the values in their greatest common step, which it returns, and numbers 0, -1, 1, -2 and on from zero. */
+    private static long foldSigns(long[] values, int count) {
+        ExactDivisor step = ExactDivisor.common(values, count, 0);
+        for (int i = 0; i < count; i++) {
+            long steps = step.divide(values[i]);
+            values[i] = steps << 1 ^ steps >> (Long.SIZE - 1);
+        }
+        return step.value();
     }
 }

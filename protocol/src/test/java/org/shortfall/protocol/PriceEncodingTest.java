@@ -36,6 +36,15 @@ class PriceEncodingTest {
     }
 
     @Test
+    void theStoredFormOfDeltasNeverChanges() {
+        DeltaEpoch deltas = new DeltaEpoch(true, -5, EPOCH);
+        String golden = "1501fbffffff0000b49376e2fa184d00000000000000404b4c0000000000000400dcd403810108c0843d04010d08"
+                + "9a8c633d00408f0caff09fbbd29df1fa31e80701047900bc1d0103c0843dc09a0cf7ffffff00";
+        assertThat(HexFormat.of().formatHex(deltas.encode())).isEqualTo(golden);
+        assertThat(Body.decode(HexFormat.of().parseHex(golden))).isEqualTo(deltas);
+    }
+
+    @Test
     void marksOfEverySpreadSurviveTheCodec() {
         SplittableRandom random = new SplittableRandom(1);
         for (int run = 0; run < 3_000; run++) {
@@ -53,6 +62,8 @@ class PriceEncodingTest {
             }
             Epoch epoch = Epoch.of(NOON_NS, builder.build());
             assertThat(Body.decode(epoch.encode())).isEqualTo(epoch);
+            DeltaEpoch asDeltas = new DeltaEpoch(skewed, run, epoch);
+            assertThat(Body.decode(asDeltas.encode())).isEqualTo(asDeltas);
         }
     }
 

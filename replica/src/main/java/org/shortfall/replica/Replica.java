@@ -501,9 +501,11 @@ public final class Replica {
     }
 
     private final class PriceEffects implements PriceDesk.Output {
+        private final EpochEncoder encoder = new EpochEncoder(progress);
+
         @Override
         public void propose(long term, Epoch epoch) {
-            byte[] body = epoch.encode();
+            byte[] body = encoder.encode(term, epoch);
             stages.sequencer().execute(() -> {
                 report.add("epoch_bytes", body.length);
                 intake.addEpoch(term, body);

@@ -46,6 +46,7 @@ public enum Part {
     MANUAL_PRICES(94),
     SUPPLIED_VECTORS(110),
     ANCHORS(111),
+    PRICE_CHAIN(115),
     CUT_OFFS(80),
     LOADS(81),
     NEW_ACCOUNTS(82),

@@ -48,6 +48,7 @@ public final class Sections {
     final Statements statements;
     final PriceDoubts prices;
     final Repricing repricing;
+    final PriceChain priceChain = new PriceChain();
     public final ExpiredInstruments expired;
     final SplitAgreement splitAgreement;
     final Stamps stamps = new Stamps(names);
@@ -124,6 +125,7 @@ public final class Sections {
         sections.put(Part.MANUAL_PRICES, prices.manual);
         sections.put(Part.SUPPLIED_VECTORS, repricing.supplied);
         sections.put(Part.ANCHORS, repricing);
+        sections.put(Part.PRICE_CHAIN, priceChain);
         sections.put(Part.CUT_OFFS, cutOffs);
         sections.put(Part.LOADS, loads.latest);
         sections.put(Part.NEW_ACCOUNTS, newAccounts);

@@ -22,6 +22,7 @@ import org.shortfall.protocol.Body;
 import org.shortfall.protocol.Carried;
 import org.shortfall.protocol.Comparisons;
 import org.shortfall.protocol.Delivered;
+import org.shortfall.protocol.DeltaEpoch;
 import org.shortfall.protocol.EntryTime;
 import org.shortfall.protocol.Epoch;
 import org.shortfall.protocol.Fork;
@@ -207,6 +208,7 @@ public final class ShardState {
                 apply(timed.body(), verdicts);
                 sections.calendar.setTakenNs(0);
             }
+            case DeltaEpoch coded -> apply(sections.priceChain.decode(coded), verdicts);
             case Epoch epoch -> {
                 sections.progress.nextEpoch();
                 ticks.apply(epoch);
