@@ -73,6 +73,20 @@ class BoundVoterTest {
     }
 
     @Test
+    void anAttestationCoversTheThirdOnlyUntilThePartnersNextBootIsMet() {
+        followBWhileCIsDark(3);
+        peers.greet(B, 3, new PairState(2, new LogEnd(3, 1), 0, false, false, true));
+        peers.waitMs(400);
+        assertThat(peers.pairStateFor(C).vouches()).isFalse();
+        voter.attest();
+        peers.restart(C);
+        assertThat(peers.pairStateFor(C).vouches()).isTrue();
+        peers.restart(B);
+        peers.waitMs(50);
+        assertThat(peers.pairStateFor(C).vouches()).isFalse();
+    }
+
+    @Test
     void aFinalPromiseOutlastsTheThirdsReturnAndItsHoldersRestart() {
         followBWhileCIsDark(3);
         voter.retire();

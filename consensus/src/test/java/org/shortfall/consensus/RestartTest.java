@@ -60,6 +60,17 @@ class RestartTest {
         assertThat(cluster.leader()).isEqualTo(B);
     }
 
+    /** Such a vote could outlast its voter's boot, if a partner then vouched for the next one. */
+    @Test
+    void aBootThatHasMetOnlyOnePeerIsGivenNoVote() {
+        long term = cluster.sequencer(C).term();
+        cluster.crash(A, B, C);
+        cluster.network.cut(A, B);
+        cluster.start(A, B, C);
+        cluster.runMs(1000);
+        assertThat(cluster.sequencer(C).term()).isEqualTo(term);
+    }
+
     @Test
     void aPowerCutEverywhereJustAfterCommitsLosesNothing() {
         cluster.startLoad(MS / 4);
