@@ -3,27 +3,23 @@ package org.shortfall.ledger;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.state.FrozenMarket;
 import org.shortfall.margin.Anchor;
 import org.shortfall.margin.Holdings;
 import org.shortfall.margin.Lot;
 import org.shortfall.margin.MarkedTerms;
 import org.shortfall.margin.Market;
-import org.shortfall.margin.Membership;
-import org.shortfall.margin.RiskVector;
+import org.shortfall.margin.SupposedMarket;
 import org.shortfall.margin.Terms;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Reason;
-import org.shortfall.model.Version;
 
 /**
  * The market with each suspect mark put back to its trusted price. Unlike a shock it moves no other mark: a stock's
  * misprint is not in its options' quotes. An option has no trusted price, so it gets the most that it could pay.
  */
-public record TrustedMarket(FrozenMarket real) implements Market {
+public record TrustedMarket(FrozenMarket real) implements SupposedMarket {
     /** How far each suspect mark moves the account's equity, in USD, by instrument. Those that it does not use are absent. */
     public Map<Integer, BigDecimal> stakesOf(Holdings holdings) {
         Map<Integer, BigDecimal> stakes = new HashMap<>();
@@ -59,32 +55,6 @@ public record TrustedMarket(FrozenMarket real) implements Market {
         MarkedTerms underlying = listing(listing.terms().underlying());
         return listing.withMark(
                 Math.min(listing.mark(), Anchor.ceiling(listing.terms(), underlying.terms(), underlying.mark())));
-    }
-
-    @Override
-    public RiskVector vector(int option) {
-        RiskVector standing = RiskVector.carriedOver(real, this, option);
-        return standing == null ? Market.super.vector(option) : standing;
-    }
-
-    @Override
-    public @Nullable Membership groupOf(int riskClass) {
-        return real.groupOf(riskClass);
-    }
-
-    @Override
-    public List<Reason> doubts(int instrument) {
-        return real.doubts(instrument);
-    }
-
-    @Override
-    public Version version() {
-        return real.version();
-    }
-
-    @Override
-    public int today() {
-        return real.today();
     }
 
     private boolean isSuspect(int instrument) {

@@ -2,15 +2,11 @@ package org.shortfall.margin;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Limits;
-import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
-import org.shortfall.model.Version;
 
 /**
  * A market in which every stock, index and future has moved by the same share of its price, times its leverage. An option
@@ -18,7 +14,7 @@ import org.shortfall.model.Version;
  *
  * @param marks by instrument, in place of the move
  */
-public record ShockedMarket(Market real, long stockMove, Map<Integer, Long> marks) implements Market {
+public record ShockedMarket(Market real, long stockMove, Map<Integer, Long> marks) implements SupposedMarket {
     @Override
     public MarkedTerms listing(int instrument) {
         MarkedTerms listing = real.listing(instrument);
@@ -55,31 +51,5 @@ public record ShockedMarket(Market real, long stockMove, Map<Integer, Long> mark
                 .max(BigDecimal.valueOf(kind == Kind.FUTURE ? -Limits.MAX_PRICE : 0))
                 .min(BigDecimal.valueOf(Limits.MAX_PRICE))
                 .longValueExact();
-    }
-
-    @Override
-    public RiskVector vector(int option) {
-        RiskVector standing = RiskVector.carriedOver(real, this, option);
-        return standing == null ? Market.super.vector(option) : standing;
-    }
-
-    @Override
-    public @Nullable Membership groupOf(int riskClass) {
-        return real.groupOf(riskClass);
-    }
-
-    @Override
-    public List<Reason> doubts(int instrument) {
-        return real.doubts(instrument);
-    }
-
-    @Override
-    public Version version() {
-        return real.version();
-    }
-
-    @Override
-    public int today() {
-        return real.today();
     }
 }
