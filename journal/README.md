@@ -42,6 +42,7 @@ Each file has one decision: the problem, the options that were tried, and why on
 - [shared-price-journal.md](shared-price-journal.md): Prices in each shard's journal, or in one shared journal.
 - [freshness.md](freshness.md): How an answer's age is bounded.
 - [late-ticks.md](late-ticks.md): Making only the holders of a late instrument stale.
+- [mark-bytes.md](mark-bytes.md): Journaling prices as deltas, and why each mark keeps its time.
 - [suspect-marks.md](suspect-marks.md): Which marks and fills to doubt.
 - [cost-of-a-mark.md](cost-of-a-mark.md): What each mark costs a node.
 

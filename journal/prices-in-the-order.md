@@ -53,6 +53,17 @@ that had been fitted to one book and one engine. Together they had fourteen cons
 The ledger's threads now time each slice of their own work on an epoch. A round is three times the busiest thread's work, from 5 to 50 ms, and is divided
 into turns of about 2 ms of work. Time on the clock was chosen over CPU time, because a thread that is kept from its core holds fills up just as much.
 
+One run on three sites, with scale 1, seed 7311 and 200,000 fills a second, changed that multiple every 10 s. These are the medians of each second's p50 and p99 at
+the leader's site, in ms, over 36 s for each:
+
+| Round, as a multiple of its work | Tick to shortfall | Fill to answer |
+|---|---|---|
+| **3** | 56 / 95 | 24 / 87 |
+| 2 | 59 / 104 | 26 / 96 |
+| 1.4 | 49 / 99 | 34 / 116 |
+
+I had hoped that shorter rounds would bring ticks under 70 ms. They take from fills and give ticks little, so only cheaper epochs can do that.
+
 Two limits remain. The first sweep after a full load can take 2 s, so the leader pauses while the workers have 50 ms of epochs' work
 ahead of them. And rounds grow once a commit is over 50 ms late, which relieves a narrow link and needs no cap on epochs in flight.
 I first made a round at least a quarter of any commit's wait. That lengthened rounds whenever a metro site was dark, and a test of the far site's ages
