@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 /** Puts a voter's state into words. */
 record VoterStatus(Voter voter, Roles roles, SnapshotServer snapshots, SnapshotFetch fetch) {
     private static final String OVERRIDE =
-            "an operator who is sure that its disk is not an old copy can attest to that";
+            "an operator who is sure that its disk is not an old copy, and that any partner it can't reach has stopped,"
+                    + " can attest to that";
 
     Status build() {
         Standing standing = voter.standing();
