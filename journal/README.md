@@ -40,9 +40,9 @@ Each file has one decision: the problem, the options that were tried, and why on
 
 - [prices-in-the-order.md](prices-in-the-order.md): How prices enter the journal.
 - [shared-price-journal.md](shared-price-journal.md): Prices in each shard's journal, or in one shared journal.
-- [mark-bytes.md](mark-bytes.md): How many bytes a mark takes in the journal.
 - [freshness.md](freshness.md): How an answer's age is bounded.
 - [late-ticks.md](late-ticks.md): Making only the holders of a late instrument stale.
+- [mark-bytes.md](mark-bytes.md): Journaling prices as deltas, and why each mark keeps its time.
 - [suspect-marks.md](suspect-marks.md): Which marks and fills to doubt.
 - [cost-of-a-mark.md](cost-of-a-mark.md): What each mark costs a node.
 
