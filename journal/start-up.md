@@ -6,7 +6,7 @@ Under load, a node that started cold or returned after 90 s took 15 to 17 s to b
 answers stale. The aim is 6 s, and it is not reached.
 
 All figures are from three sites of 8-core AMD EPYC virtual machines, 3 and 35 ms apart with 0.1% loss, under `bench --seed 7311`. Each is
-one run, and the machines' speeds differ. Unless it says otherwise, the engine is the one that recharged every net on every tick.
+one run, and the machines' speeds differ.
 
 ## Where the time went
 
@@ -54,6 +54,23 @@ booking of a fill, twice, at the branches that copy a frozen account. The only p
 - A node that loaded a peer's snapshot grew its heap by 600 MB to hold the old ledger beside the new, with a second's worth of pauses at a time. It now asks for a
   collection as it drops the old one.
 
+## Where it stands
+
+At `3015d7f7` and `--scale 0.5`, site B's node was frozen for 90 s. Later it was killed and started at once, and a second after it was ready, A's was killed.
+
+| | Link or JVM | Fetching | Loading and replaying | First valuation, and catching up | Serving after |
+|---|---|---|---|---|---|
+| After 90 s frozen | 0.3 s | 1.8 | 6.0 | 4.4 | 12.5 s, and ready with the fill index after 15.9 |
+| Killed and started | 2.6 | | 4.4 | 6.2 | 13.2 s |
+
+A's loss then stopped acknowledgements for 0.22 to 0.42 s. B and C had 9,700 stale answers in the next two seconds, and A's clients 20,000 in six.
+B's first snapshot as leader came with 2,000 stale answers at B and C, and waits of up to 0.6 s. Nodes stayed at 3.8 GiB, at `--scale 1` too.
+
+Two runs at `--scale 1`, with half of the fills and a third of the ticks, took 13.5 and 14.5 s after 75 s frozen, and 19.9 and 22.5 s from a start. B's clock
+had drifted to about 0.1 s fast in those, which showed a fault that is still there. Ten seconds after A was lost, its vote on the time lapsed, and C took on B's error and a
+round trip more. C then flagged many late ticks, and its reads and fills waited until the run ended, 8 s later. I blamed the pair, which forms at the same moment. With the pair at 4 s, the stall stayed at 10.
+With B's clock 7 ms fast, A's clients still had 600 to 27,000 stale answers in each second from that moment on.
+
 ## Not built
 
 | Idea | Why not |
@@ -61,5 +78,6 @@ booking of a fill, twice, at the branches that copy a frozen account. The only p
 | A new snapshot for the node that returns, so that it replays less | By the figures above, writing one takes about as long as replaying half an interval |
 | Snapshots twice as often | It would halve the replay, and double the spikes in every node's waits |
 | Loading a snapshot while it is fetched | It would save up to 2 s. But the old ledger would have to go before the new one is known to be whole |
+| Building the engine during the replay, when the workers are mostly idle | It would save about 3 s, but the first sweep would have to let epochs pass |
 | Touching the heap in the background | Java has no plain way to, and untouched pages would be touched inside pauses |
 | Method profiles in the start-up cache; a rehearsal | [Neither](interface-timings.md#the-start-up-cache) showed [a gain](failover.md) |
