@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.shortfall.model.Answer;
 import org.shortfall.model.CloseSource;
 import org.shortfall.model.Fill;
@@ -27,7 +28,10 @@ import org.shortfall.protocol.service.Receipt;
 
 /** The state that a shard's three fake nodes share. An account's equity is the sum of its fills' quantities. */
 final class FakeShard implements NameIds {
+    private static final long BEFORE_START_NS = System.nanoTime() - TimeUnit.HOURS.toNanos(1);
+
     volatile boolean hasLostOriginals;
+    volatile long lastStamp;
 
     final int shard;
     private final Map<String, Integer> ids = new ConcurrentHashMap<>();
@@ -82,6 +86,7 @@ final class FakeShard implements NameIds {
 
     synchronized Receipt apply(Body body, boolean withAnswers) {
         boolean repeated = body instanceof Records records && !requests.add(records.requestId());
+        lastStamp = body instanceof Records records ? records.stamp() : lastStamp;
         Outcome[] outcomes = new Outcome[body.inputCount()];
         Answer[] answers = new Answer[outcomes.length];
         Map<Integer, String> reasons = new HashMap<>();
@@ -104,7 +109,7 @@ final class FakeShard implements NameIds {
                 reasons,
                 withAnswers ? AnswerRows.of(answers) : null,
                 System.nanoTime(),
-                body instanceof StampRequest ? position + 1 : 0);
+                body instanceof StampRequest ? System.nanoTime() - BEFORE_START_NS : 0);
     }
 
     private Outcome apply(Input input) {

@@ -33,6 +33,25 @@ import org.shortfall.model.StatementAdjustment;
 
 class SubmitTest extends WithCluster {
     @Test
+    void aChangeThatMeetsAStallOfItsShardIsStampedAfterAnEarlierOne() throws Exception {
+        FakeNode home = cluster.node("a" + FirmOrder.DECIDING_SHARD);
+        ShortfallClient second = cluster.pinned();
+        second.submit(Instrument.stock("OTHER", 1)).join();
+        cluster.pinned().submit(Instrument.stock("X", 1)).join();
+        long earlierStamp = home.state.lastStamp;
+
+        home.holding = true;
+        CompletableFuture<Ack> change = second.submit(Instrument.stock("X", 2));
+        Runnable stamps = home.heldReplies.take();
+        home.holding = false;
+        Thread.sleep(900);
+        stamps.run();
+
+        assertThat(change.join().outcome()).isEqualTo(Outcome.SAVED);
+        assertThat(home.state.lastStamp).isGreaterThan(earlierStamp);
+    }
+
+    @Test
     void mixedInputsReachTheirShardsIntactAndInOrder() {
         SplittableRandom random = new SplittableRandom(1);
         List<Input> inputs = new ArrayList<>();
