@@ -41,6 +41,18 @@ which lowered the rate and so the window, down to its least size and 60,000 fill
 
 A queue of 10 ms did best there, but with light epochs it left the busiest worker idle for nearly half of the time, so 16 lies between.
 
+With another seed, on slower machines, epochs alone took about 70% of the leader's workers. Then no setting was good. With no allowance the
+metro sites' rate fell to a fifth, and almost nothing was stale. These took turns of 3 s at `--scale 1 --seed 7314 --fills 550k`:
+
+| Share of the epochs' work allowed for; longest round, ms | Fills a second | Stale answers in 18 s |
+|---|---|---|
+| All; 50 | 269,000 | 697,000 |
+| **Three fifths; 50** | 239,000 | 140,000 |
+| All; 100 | 274,000 | 596,000 |
+| Three fifths; 100 | 316,000 | 264,000 |
+
+Prices come first, so the freshest was chosen. A queue of 32 ms, or a lag of 83, multiplied the stale answers and gained no rate.
+
 ## Followers
 
 | A follower that lags | Result |
@@ -106,6 +118,7 @@ site. Callers are not blocked by this: the rest waits in the client, up to `maxI
 
 ## Left as it is
 
+- Where epochs leave the workers little time, an overload still makes a few percent of answers stale.
 - A follower that can't keep up with the epochs alone turns stale. The leader paces them by its own workers.
 - The window counts bytes, and some inputs cost far more for each byte than fills do.
 - Repeats of text identities, such as FIX fills, are still journaled, as a backlog.

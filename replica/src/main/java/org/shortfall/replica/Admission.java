@@ -25,6 +25,9 @@ final class Admission {
     /** Of the leader's own best rate. No follower can slow the shard further, however slow it is. */
     private static final double LEAST_SHARE = 0.25;
 
+    /** Of the wait behind epochs. The best rate is reached between them, so allowing for all of it would overfill the queue. */
+    private static final double EPOCHS_SHARE = 0.6;
+
     private record Proposal(long index, long inputBytes, long atNs) {}
 
     /** What a lagging follower has room for. */
@@ -53,7 +56,7 @@ final class Admission {
 
     /** The work that the epochs in the ledger's queue will take. */
     void setEpochWork(long workNs) {
-        epochsNs = Math.min(workNs, Timing.ROUND_NS);
+        epochsNs = (long) (EPOCHS_SHARE * Math.min(workNs, Timing.ROUND_NS));
     }
 
     /** A follower calls this too, so that it knows its ledger's rate when it comes to lead. */

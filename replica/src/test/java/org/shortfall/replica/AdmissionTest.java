@@ -37,7 +37,7 @@ class AdmissionTest {
     @Test
     void theRateHoldsWhileEveryInputWaitsBehindAnEpochThatIsLongerThanTheQueue() {
         measureRate();
-        long epochNs = 2 * QUEUE_NS;
+        long epochNs = QUEUE_NS * 5 / 4;
         admission.setEpochWork(epochNs);
         long nowNs = 0;
         long admitted = 0;
@@ -47,7 +47,7 @@ class AdmissionTest {
             nowNs += epochNs + admitted * MS / BYTES_PER_MS;
             admission.onProgress(index, index, admitted, nowNs);
         }
-        assertThat(admitted).isCloseTo(bytesIn(QUEUE_NS), withinPercentage(10));
+        assertThat(admitted).isCloseTo(bytesIn(QUEUE_NS / 2), withinPercentage(10));
     }
 
     @Test
