@@ -48,7 +48,7 @@ final class DaySetUp {
             inputs.addAll(new DoubtsDay(workload).ending(nowNs));
         }
         if (schedule.day() == Day.DOUBTS) {
-            inputs.addAll(new DoubtsDay(workload).opening(nowNs));
+            inputs.addAll(new DoubtsDay(workload).misprints(nowNs));
         }
         LocalDate today = LocalDate.ofInstant(Times.toInstant(nowNs), ZoneOffset.UTC);
         inputs.addAll(TermsDay.of(workload, schedule).expiryDates(today));
@@ -56,6 +56,9 @@ final class DaySetUp {
             try (ShortfallClient client =
                     ShortfallClient.open(ClientOptions.of(folder, part.site(), folder.adminToken()))) {
                 BookLoader.send(client, inputs.stream());
+                if (schedule.day() == Day.DOUBTS) {
+                    BookLoader.send(client, new DoubtsDay(workload).opening(Clock.SYSTEM.wallNs() + offsetNs).stream());
+                }
             }
         }
     }

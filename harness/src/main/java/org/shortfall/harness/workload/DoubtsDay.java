@@ -38,10 +38,14 @@ public final class DoubtsDay {
         suspectNames = IntStream.range(0, suspects).mapToObj(instruments::name).collect(Collectors.toSet());
     }
 
-    /** The inputs that open the doubts, in order. */
+    /** The wrong prices, which come first. */
+    public List<Input> misprints(long nowNs) {
+        return ticks(MISPRINT_FACTOR, nowNs - 1).toList();
+    }
+
+    /** The inputs that open the doubts, in order. {@code nowNs} is read once the misprints have been saved. */
     public List<Input> opening(long nowNs) {
         return Stream.of(
-                        ticks(MISPRINT_FACTOR, nowNs - 1),
                         // The journal's time dates a jump, and the confirmation must not seem to come before it.
                         confirmations(nowNs + Schedule.NS_PER_S),
                         ticks(1, nowNs),
