@@ -10,9 +10,9 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.shortfall.ledger.FrozenHoldings;
 import org.shortfall.ledger.Inputs;
 import org.shortfall.ledger.Rig;
-import org.shortfall.ledger.Stocktake;
 import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.Fill;
@@ -48,7 +48,7 @@ class LookbackTest {
             }
             files.snapshot();
             commit(files, fills(4, CUT_OFF_NS - 1));
-            Stocktake taken = stocktake();
+            FrozenHoldings taken = frozenHoldings();
             commit(files, fills(9, CUT_OFF_NS + 3));
 
             Inventory inventory = taken.inventory(Audit.of(data, null)::gather);
@@ -61,13 +61,13 @@ class LookbackTest {
             live.apply(missed);
             files.catchUpFromPeer();
             commit(files, fills(1, CUT_OFF_NS + 5));
-            assertThatThrownBy(() -> stocktake().inventory(Audit.of(data, null)::gather))
+            assertThatThrownBy(() -> frozenHoldings().inventory(Audit.of(data, null)::gather))
                     .hasMessageContaining("does not reach back to the cut-off");
         }
     }
 
-    private Stocktake stocktake() {
-        return live.await(done -> live.ledger.stocktake(null, CUT_OFF_NS, done));
+    private FrozenHoldings frozenHoldings() {
+        return live.await(done -> live.ledger.frozenHoldings(null, CUT_OFF_NS, done));
     }
 
     private void commit(NodeFiles files, Body body) {

@@ -6,8 +6,8 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import org.shortfall.model.Token;
 import org.shortfall.protocol.Smile;
-import org.shortfall.protocol.service.CarriageStatus;
 import org.shortfall.protocol.service.Gate;
+import org.shortfall.protocol.service.PropagationStatus;
 import org.shortfall.protocol.service.Query;
 import org.shortfall.protocol.wire.Request;
 import org.shortfall.protocol.wire.Response;
@@ -51,12 +51,12 @@ final class CarriedWaits {
 
         @Override
         void sendOn(NodeLink link) {
-            link.send(new Request.Ask(id, Gate.carried(number), new Query.Carriage(Long.MAX_VALUE)));
+            link.send(new Request.Ask(id, Gate.carried(number), new Query.Propagation(Long.MAX_VALUE)));
         }
 
         @Override
         void onResponse(NodeLink from, Response response) {
-            CarriageStatus status = Smile.decode(((Response.Result) response).smile(), CarriageStatus.class);
+            PropagationStatus status = Smile.decode(((Response.Result) response).smile(), PropagationStatus.class);
             context.saw(router.shard(), status.position());
             Token token = context.emptyToken().including(router.shard(), status.position());
             while (!awaited.isEmpty() && awaited.element().number <= status.taken()) {

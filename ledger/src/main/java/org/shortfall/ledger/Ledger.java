@@ -15,11 +15,11 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.identity.OriginalSink;
 import org.shortfall.ledger.reports.Spill;
-import org.shortfall.ledger.state.Carriage;
 import org.shortfall.ledger.state.FrozenMarket;
 import org.shortfall.ledger.state.NameTables;
 import org.shortfall.ledger.state.Names;
 import org.shortfall.ledger.state.Ownership;
+import org.shortfall.ledger.state.Propagation;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.ledger.state.ShardState;
 import org.shortfall.ledger.state.Suspended;
@@ -40,7 +40,7 @@ import org.shortfall.model.Version;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.InputBatch;
 import org.shortfall.protocol.service.AccountRefs;
-import org.shortfall.protocol.service.CarriageStatus;
+import org.shortfall.protocol.service.PropagationStatus;
 import org.shortfall.protocol.service.Query;
 
 /**
@@ -217,7 +217,7 @@ public final class Ledger {
         return state.sections.ownership;
     }
 
-    /** The earliest cut-off that a {@link #stocktake} can have, as far as the apply thread has applied. */
+    /** The earliest cut-off that a {@link #frozenHoldings} can have, as far as the apply thread has applied. */
     public long earliestCutOffNs() {
         return state.sections.expired.forgottenUntilNs();
     }
@@ -230,15 +230,15 @@ public final class Ledger {
         return state.sections.tokens::isRevoked;
     }
 
-    public Carriage carriage() {
-        return state.sections.carriage;
+    public Propagation propagation() {
+        return state.sections.propagation;
     }
 
-    public void carriageStatus(Consumer<CarriageStatus> done) {
-        applyThread.execute(() -> done.accept(new CarriageStatus(
+    public void propagationStatus(Consumer<PropagationStatus> done) {
+        applyThread.execute(() -> done.accept(new PropagationStatus(
                 state.tag().position(),
-                carriage().taken(FirmOrder.DECIDING_SHARD),
-                carriage().accepted(),
+                propagation().taken(FirmOrder.DECIDING_SHARD),
+                propagation().accepted(),
                 List.of())));
     }
 
@@ -349,10 +349,10 @@ public final class Ledger {
     }
 
     /** Freezes accounts, or with null all, at the position reached by the calls before this one. */
-    public void stocktake(@Nullable List<String> accounts, long cutOffNs, Consumer<Stocktake> done) {
+    public void frozenHoldings(@Nullable List<String> accounts, long cutOffNs, Consumer<FrozenHoldings> done) {
         applyThread.execute(() -> {
-            Stocktake stocktake = new Stocktake(state.sections, accounts, cutOffNs);
-            stocktake.start(partitions, () -> done.accept(stocktake));
+            FrozenHoldings frozenHoldings = new FrozenHoldings(state.sections, accounts, cutOffNs);
+            frozenHoldings.start(partitions, () -> done.accept(frozenHoldings));
         });
     }
 
@@ -403,7 +403,7 @@ public final class Ledger {
 
     /** What this shard's own holdings and fills have against firm-wide inputs. */
     public void objections(List<Input> inputs, Consumer<List<String>> done) {
-        applyThread.execute(() -> new Objector(state.sections, partitions).find(inputs, done));
+        applyThread.execute(() -> new FirmInputCheck(state.sections, partitions).find(inputs, done));
     }
 
     /**

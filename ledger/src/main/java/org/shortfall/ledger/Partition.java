@@ -44,7 +44,6 @@ final class Partition {
     private final Executor executor;
     private final int index;
     private final int partitionCount;
-    private volatile long feedsInUse = ~0L;
     private final Book book = new Book();
     private final Queue<Queue<Step>> runs = new ArrayDeque<>();
     private final Queue<Read> reads = new PriorityQueue<>(Comparator.comparingLong(Read::atLeastPosition));
@@ -175,7 +174,9 @@ final class Partition {
      */
     void read(Tag sent, long atLeastPosition, Valuations.Share share, Runnable valued) {
         Read read = new Read(sent, atLeastPosition, share, valued);
-        if (!(share.isSmall() && executor instanceof Lender lender && lender.runIfIdle(() -> takeIfQuick(read)))) {
+        if (!(share.isSmall()
+                && executor instanceof CallerRunsExecutor callerRuns
+                && callerRuns.runIfIdle(() -> takeIfQuick(read)))) {
             executor.execute(() -> take(read));
         }
     }
@@ -225,17 +226,11 @@ final class Partition {
         }
     }
 
-    /** As of the latest pass to end. May be called from any thread. */
-    long feedsInUse() {
-        return feedsInUse;
-    }
-
     private void slice() {
         Job job = nextJob();
         jobs.remove(job);
         // The next epoch waits for a pass that uses the marks, so that is part of an epoch's cost.
         if (job.pass.usesMarks() ? epochWork.time(() -> job.pass.advance(Pass.SLICE)) : job.pass.advance(Pass.SLICE)) {
-            feedsInUse = book.feedsInUse();
             job.done.run();
         } else {
             jobs.add(job);

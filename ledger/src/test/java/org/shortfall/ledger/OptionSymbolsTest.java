@@ -267,14 +267,14 @@ class OptionSymbolsTest {
     void aShardThatTakesFirmWideInputsLateGivesThemToTheSameContracts(boolean bySplit) {
         Desk other = chain();
         decide(1, bySplit ? split(1, 2, 1, 100, 1) : adjustment(C300, osi("X1", "200"), "200", "150", 100, 1));
-        desk.rig.ledger.carriage().after(0).forEach(other.rig::apply);
+        desk.rig.ledger.propagation().after(0).forEach(other.rig::apply);
         decide(2, Rows.terms("X long_rate=0.4"));
         decide(3, new PriceOverride(C300, price("30"), "ann", "no market", 3 * SECOND));
         decide(4, call(osi("X", "600"), "600", "2"));
         desk.clock(100);
         other.clock(100);
 
-        desk.rig.ledger.carriage().after(0).forEach(other.rig::apply);
+        desk.rig.ledger.propagation().after(0).forEach(other.rig::apply);
 
         for (String name : List.of(C300, C150, C75, osi("X", "600"), osi("X1", "200"))) {
             assertThat(terms(other, name)).isEqualTo(terms(desk, name));

@@ -104,7 +104,7 @@ public final class Rig implements LedgerListener {
     private Executor executor() {
         Queue<Runnable> queue = new ArrayDeque<>();
         queues.add(queue);
-        return new Lender() {
+        return new CallerRunsExecutor() {
             @Override
             public void execute(Runnable task) {
                 queue.add(task);

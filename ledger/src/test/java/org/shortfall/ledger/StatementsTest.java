@@ -291,7 +291,7 @@ class StatementsTest {
     }
 
     private static Map<String, String> asOf(Desk desk, long cutOffNs) {
-        Stocktake taken = desk.rig.await(done -> desk.rig.ledger.stocktake(List.of("A"), cutOffNs, done));
+        FrozenHoldings taken = desk.rig.await(done -> desk.rig.ledger.frozenHoldings(List.of("A"), cutOffNs, done));
         Inventory inventory = taken.inventory((_, _) -> {
             throw new AssertionError("the shard keeps so few postings itself");
         });

@@ -27,9 +27,6 @@ public final class Book {
     /** About half a millisecond of {@link #reprice}. An epoch that fits in one slice needs no copy of the totals. */
     public static final int MARKS_IN_SLICE = 1536;
 
-    private static final int[] NO_OPTIONS = {};
-    private static final RiskVector[] NO_VECTORS = {};
-
     private final Instruments instruments = new Instruments();
     private Engine engine = new Engine(instruments);
     private TermChanges termChanges = new TermChanges(engine);
@@ -127,14 +124,9 @@ public final class Book {
     }
 
     /**
-     * Sets an epoch's marks and brings every account up to them, about {@code most} at a time. Call it with the same
+     * Sets an epoch's marks and vectors, and brings every account up to them, about {@code most} at a time. Call it with the same
      * arrays until it returns true. Until then the book shows the old marks, and may be read but not changed.
      */
-    public boolean reprice(int[] changed, long[] marks, int most) {
-        return reprice(changed, marks, NO_OPTIONS, NO_VECTORS, most);
-    }
-
-    /** The same for an epoch that also gives options new vectors. */
     public boolean reprice(int[] changed, long[] marks, int[] options, RiskVector[] vectors, int most) {
         if (!engine.isRepricing()) {
             passes.beforeMarksChange();
@@ -419,11 +411,6 @@ public final class Book {
      */
     public Pass sweep(Listener crossed) {
         return surveys.sweep(crossed);
-    }
-
-    /** After a sweep or a list: a mask with every feed that some account depends on, and seldom any other. */
-    public long feedsInUse() {
-        return engine.feedsInUse();
     }
 
     /** Whether the last sweep to reach the account found it in shortfall. */

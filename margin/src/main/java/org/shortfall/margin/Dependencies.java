@@ -29,7 +29,6 @@ final class Dependencies {
         usesByFeed[feed] += uses;
         if ((usesByFeed[feed] > 0) != ((feedMask >>> feed & 1) != 0)) {
             feedMask ^= 1L << feed;
-            instruments.feedUsers.count(feed, uses);
         }
         overriddenUses += instruments.isOverridden(instrument) ? uses : 0;
     }

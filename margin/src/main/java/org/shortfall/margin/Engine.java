@@ -42,7 +42,6 @@ final class Engine {
 
     /** An engine that follows nobody yet, for rules under which every charge may differ. This one is then of no use. */
     Engine afresh(BitSet accounts) {
-        instruments.feedUsers.clear();
         Engine engine = new Engine(instruments);
         engine.inShortfall.or(inShortfall);
         accounts.stream().forEach(engine::forget);
@@ -126,10 +125,6 @@ final class Engine {
 
     Exposure followed(int account) {
         return Objects.requireNonNull(exposures[account]);
-    }
-
-    long feedsInUse() {
-        return unfollowed.isEmpty() ? instruments.feedUsers.feeds() | instruments.feedsOfCurrencies() : ~0L;
     }
 
     ByInstrument index() {

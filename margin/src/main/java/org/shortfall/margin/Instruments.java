@@ -25,7 +25,6 @@ final class Instruments implements Market {
     static final int END = -1;
 
     final BookDoubts doubts = new BookDoubts(this);
-    final FeedUsers feedUsers = new FeedUsers();
     private final ClassGroups groups = new ClassGroups();
     private final Int2ObjectHashMap<IntHashSet> namingClass = new Int2ObjectHashMap<>();
     private final BitSet defined = new BitSet();
@@ -78,15 +77,6 @@ final class Instruments implements Market {
 
     void usedAsCurrency(int instrument) {
         currencies.add(instrument);
-    }
-
-    /** Of the currencies that any account has used. */
-    long feedsOfCurrencies() {
-        long feeds = 0;
-        for (int currency : currencies) {
-            feeds |= isDefined(currency) ? 1L << terms(currency).feed() : 0;
-        }
-        return feeds;
     }
 
     /** Those that any account has used. It is not a copy. */

@@ -1,6 +1,5 @@
 package org.shortfall.margin;
 
-import java.math.BigDecimal;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Quantity;
 
@@ -61,11 +60,5 @@ record Mixed(long whole, long part) {
 
     double roughly() {
         return whole + ONE_PART * part;
-    }
-
-    BigDecimal exact() {
-        return part == 0
-                ? BigDecimal.valueOf(whole)
-                : BigDecimal.valueOf(part, PLACES).add(BigDecimal.valueOf(whole));
     }
 }

@@ -46,12 +46,6 @@ public final class Pass {
         }
     }
 
-    /** Leaves the remaining accounts unvisited. */
-    public void cancel() {
-        remaining.clear();
-        usingMarks.clear();
-    }
-
     public boolean isDone() {
         return remaining.isEmpty();
     }

@@ -175,10 +175,6 @@ final class Rules {
         return isShort ? CLASS_MINIMUM : Math.clamp(mark, 0, CLASS_MINIMUM);
     }
 
-    static Margin margin(Collection<Breakdown.Currency> currencies, boolean incomplete, boolean overridden) {
-        return margin(currencies, ONE, incomplete, overridden);
-    }
-
     /** Converts each currency's exact totals, then rounds equity down and the requirement up, to no less than zero. */
     static Margin margin(
             Collection<Breakdown.Currency> currencies, long houseMultiplier, boolean incomplete, boolean overridden) {

@@ -10,7 +10,7 @@ import org.shortfall.client.Consistency;
 import org.shortfall.client.Seen;
 import org.shortfall.client.ShardSender;
 import org.shortfall.cluster.NodeConfig;
-import org.shortfall.ledger.state.Carriage;
+import org.shortfall.ledger.state.Propagation;
 import org.shortfall.protocol.Carried;
 import org.shortfall.protocol.Delivered;
 import org.shortfall.protocol.service.Receipt;
@@ -63,9 +63,9 @@ final class Courier implements AutoCloseable {
      * Journals how far every shard has taken the outbox. A lost report needs no retry, because the next one includes
      * it.
      */
-    private void reportDelivered(Carriage carriage) {
+    private void reportDelivered(Propagation propagation) {
         long delivered = rounds.stream().mapToLong(round -> round.taken).min().orElseThrow();
-        if (carriage.after(0).stream().limit(1).anyMatch(oldest -> oldest.number() <= delivered)) {
+        if (propagation.after(0).stream().limit(1).anyMatch(oldest -> oldest.number() <= delivered)) {
             replica.service().submit(new Delivered(delivered), false, Reply.of(_ -> {}, _ -> {}));
         }
     }
@@ -100,9 +100,10 @@ final class Courier implements AutoCloseable {
         }
 
         private void carryAll() throws InterruptedException {
-            for (Carriage carriage; (carriage = replica.carriageIfLeading()) != null; ) {
-                reportDelivered(carriage);
-                List<Carried> batches = carriage.toSend(taken)
+            for (Propagation propagation; (propagation = replica.propagationIfLeading()) != null; ) {
+                reportDelivered(propagation);
+                List<Carried> batches = propagation
+                        .toSend(taken)
                         .limit(answering ? MOST_IN_FLIGHT : 1)
                         .toList();
                 if (batches.isEmpty()) {

@@ -12,9 +12,9 @@ import org.shortfall.client.Consistency;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.model.FirmOrder;
-import org.shortfall.protocol.service.CarriageStatus;
+import org.shortfall.protocol.service.PropagationStatus;
 import org.shortfall.protocol.service.Query;
-import org.shortfall.replica.CarriageLag;
+import org.shortfall.replica.PropagationLag;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,13 +29,13 @@ final class LagWatch implements AutoCloseable {
 
     private final ShortfallClient client;
     private final int shard;
-    private final CarriageLag lag;
+    private final PropagationLag lag;
     private final Thread thread;
 
     /** What the other shards last said, by shard. */
-    private final Map<Integer, CarriageStatus> heard = new ConcurrentHashMap<>();
+    private final Map<Integer, PropagationStatus> heard = new ConcurrentHashMap<>();
 
-    LagWatch(ShortfallClient client, NodeConfig node, CarriageLag lag) {
+    LagWatch(ShortfallClient client, NodeConfig node, PropagationLag lag) {
         this.client = client;
         this.lag = lag;
         shard = node.shard();
@@ -77,7 +77,7 @@ final class LagWatch implements AutoCloseable {
     private void ask(IntStream shards) throws InterruptedException {
         CompletableFuture<?>[] replies = shards.mapToObj(other -> client.query(
                                 other,
-                                new Query.Carriage(lag.taken(other).orElse(Long.MAX_VALUE)),
+                                new Query.Propagation(lag.taken(other).orElse(Long.MAX_VALUE)),
                                 Consistency.STALE_OK)
                         .thenAccept(status -> heard.put(other, status.value())))
                 .toArray(CompletableFuture<?>[]::new);
@@ -89,7 +89,7 @@ final class LagWatch implements AutoCloseable {
     }
 
     private void doubtIfBehind() {
-        CarriageStatus deciding = heard.get(FirmOrder.DECIDING_SHARD);
+        PropagationStatus deciding = heard.get(FirmOrder.DECIDING_SHARD);
         if (deciding != null) {
             lag.doubt(deciding.awaited());
         }

@@ -7,10 +7,10 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import org.shortfall.ledger.Lender;
+import org.shortfall.ledger.CallerRunsExecutor;
 
 /** Runs tasks one at a time and in order: on its own thread, or on that of a caller who borrows a turn. */
-final class StageThread implements Lender, AutoCloseable {
+final class StageThread implements CallerRunsExecutor, AutoCloseable {
     private static final Runnable LAST = () -> {};
 
     private final Consumer<Runnable> runner;

@@ -106,9 +106,9 @@ final class Queries {
     private void read(Query<?> query, Call call) {
         Ledger ledger = call.ledger;
         switch (query) {
-            case Query.Carriage(long after) ->
-                ledger.carriageStatus(
-                        call.then(status -> status.awaiting(ledger.carriage().instrumentsAfter(after))));
+            case Query.Propagation(long after) ->
+                ledger.propagationStatus(
+                        call.then(status -> status.awaiting(ledger.propagation().instrumentsAfter(after))));
             case Query.Revoked(String hash) -> call.finish(() -> ledger.isRevoked(hash));
             case Query.Tokens _ -> ledger.apiTokens(call.then(TokenList::new));
             case Query.Export _ ->
@@ -130,7 +130,8 @@ final class Queries {
                                     + " have been forgotten, so use a later statement");
                 });
             case Query.Holdings held ->
-                ledger.stocktake(held.accounts(), held.cutOffNs(), call.then(taken -> taken.inventory(past::gather)));
+                ledger.frozenHoldings(
+                        held.accounts(), held.cutOffNs(), call.then(taken -> taken.inventory(past::gather)));
             case Query.WhatIf whatIf -> whatIf(whatIf, call);
             case Query.Shock shock ->
                 call.afterLateTicks(() -> ledger.copyEveryone(call.then(copies -> stress(shock, copies, call))));

@@ -102,7 +102,7 @@ final class ReadGates {
             return;
         }
         long position = ledger.applied().position();
-        long taken = ledger.carriage().taken(FirmOrder.DECIDING_SHARD);
+        long taken = ledger.propagation().taken(FirmOrder.DECIDING_SHARD);
         for (int left = waiting.size(); left > 0; left--) {
             Waiter waiter = waiting.remove();
             boolean carried = waiter.gate.mode() == Gate.Mode.CARRIED;

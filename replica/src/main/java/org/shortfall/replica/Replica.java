@@ -16,7 +16,7 @@ import org.shortfall.consensus.Settings;
 import org.shortfall.consensus.Snapshot;
 import org.shortfall.ledger.Ledger;
 import org.shortfall.ledger.StateDigest;
-import org.shortfall.ledger.state.Carriage;
+import org.shortfall.ledger.state.Propagation;
 import org.shortfall.model.Clock;
 import org.shortfall.model.Grant;
 import org.shortfall.model.InvalidInputException;
@@ -78,7 +78,7 @@ public final class Replica {
     private final ShardService service;
 
     private volatile Runnable outboxListener = () -> {};
-    private volatile @Nullable Carriage ledCarriage;
+    private volatile @Nullable Propagation ledPropagation;
     private long announcedBatch;
     private boolean stepScheduled;
     private boolean busy;
@@ -217,13 +217,13 @@ public final class Replica {
         return forks;
     }
 
-    public CarriageLag carriageLag() {
-        return new CarriageLag(progress);
+    public PropagationLag propagationLag() {
+        return new PropagationLag(progress);
     }
 
     /** Null unless this replica leads. Safe on any thread. */
-    public @Nullable Carriage carriageIfLeading() {
-        return ledCarriage;
+    public @Nullable Propagation propagationIfLeading() {
+        return ledPropagation;
     }
 
     /** {@code ask} puts a query to each of the other shards. Safe on any thread. */
@@ -231,7 +231,7 @@ public final class Replica {
         vetting.reachOtherShardsBy(ask);
     }
 
-    /** The listener hears when {@link #carriageIfLeading} may have more to carry, and must not block. */
+    /** The listener hears when {@link #propagationIfLeading} may have more to carry, and must not block. */
     public void whenOutboxChanges(Runnable listener) {
         outboxListener = listener;
         listener.run();
@@ -348,10 +348,10 @@ public final class Replica {
 
     private void announceOutbox() {
         Ledger ledger = progress.readable();
-        Carriage carriage = ledger != null && sequencer.isLeader() ? ledger.carriage() : null;
-        long batch = carriage == null ? 0 : carriage.accepted();
-        if (!Objects.equals(carriage, ledCarriage) || batch != announcedBatch) {
-            ledCarriage = carriage;
+        Propagation propagation = ledger != null && sequencer.isLeader() ? ledger.propagation() : null;
+        long batch = propagation == null ? 0 : propagation.accepted();
+        if (!Objects.equals(propagation, ledPropagation) || batch != announcedBatch) {
+            ledPropagation = propagation;
             announcedBatch = batch;
             outboxListener.run();
         }

@@ -93,7 +93,7 @@ final class ReplicaState {
         warm = true;
     }
 
-    /** See {@link CarriageLag}. */
+    /** See {@link PropagationLag}. */
     boolean awaitsOtherShards() {
         return awaitsOtherShards;
     }

@@ -132,7 +132,8 @@ final class StatusReport {
         gauges.put("paired", core.partner() == Sequencer.NOBODY ? 0L : 1L);
         gauges.put("waiting_input_bytes", intake.waitingBytes());
         Ledger ledger = progress.latest();
-        gauges.put("undelivered_inputs", ledger == null ? 0L : ledger.carriage().undeliveredInputs());
+        gauges.put(
+                "undelivered_inputs", ledger == null ? 0L : ledger.propagation().undeliveredInputs());
         environment.measure(totals, gauges);
         withCounts(counts -> desk.status(prices -> {
             gauges.put("accounts", (long) counts.accounts());

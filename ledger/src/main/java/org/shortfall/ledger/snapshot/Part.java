@@ -33,7 +33,7 @@ public enum Part {
     CONTENTS(10),
     REQUESTS(11),
     STAMPS(60),
-    CARRIAGE(61),
+    PROPAGATION(61),
     SPLIT_AGREEMENT(62),
     SUSPENSE(12),
     FORGOTTEN(50),

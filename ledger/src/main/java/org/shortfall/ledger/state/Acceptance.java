@@ -25,7 +25,7 @@ final class Acceptance {
 
     /** Only a revocation passes a full outbox. */
     boolean hasRoomFor(Input input) {
-        return !FirmOrder.isOrdered(input) || !state.carriage.isFull();
+        return !FirmOrder.isOrdered(input) || !state.propagation.isFull();
     }
 
     /**
@@ -61,8 +61,8 @@ final class Acceptance {
 
     /** Returns the batch that every shard must have before the inputs are acknowledged, or 0. */
     long finish() {
-        state.carriage.accept(shard, state.calendar.bodyNs(), state.versions.active(), inputs);
-        return anyHolds && shard == FirmOrder.DECIDING_SHARD ? state.carriage.accepted() : 0;
+        state.propagation.accept(shard, state.calendar.bodyNs(), state.versions.active(), inputs);
+        return anyHolds && shard == FirmOrder.DECIDING_SHARD ? state.propagation.accepted() : 0;
     }
 
     private void addSplitsInEffect() {

@@ -44,7 +44,7 @@ public final class Actions {
         } else if (instruments.refusesPrice(id, expiry.price())) {
             return instruments.negativePrice(id);
         }
-        String misprint = state.versions.has(RuleChange.CHECKED_SETTLEMENTS) && !state.carriage.isTaking()
+        String misprint = state.versions.has(RuleChange.CHECKED_SETTLEMENTS) && !state.propagation.isTaking()
                 ? new PayoutCheck(state).ofSettlement(id, expiry.price())
                 : null;
         if (misprint != null) {
@@ -141,7 +141,7 @@ public final class Actions {
         boolean followsUnderlying = given.kind().isOption()
                 && adjustments.isSettled(instruments.get(id).terms().underlying());
         Validator.settlement(given.instrument(), given.kind());
-        return isEarly && !followsUnderlying && !state.carriage.isTaking()
+        return isEarly && !followsUnderlying && !state.propagation.isTaking()
                 ? "%s does not expire until %s. If that date is wrong, change its expiry first"
                         .formatted(given.instrument(), expiry)
                 : null;

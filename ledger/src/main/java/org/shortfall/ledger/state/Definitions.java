@@ -89,7 +89,7 @@ final class Definitions {
 
     /** This shard's own fills can't keep out terms that the deciding shard has accepted. */
     private boolean lacksRoom() {
-        return suspense.isFull() && !state.carriage.isTaking();
+        return suspense.isFull() && !state.propagation.isTaking();
     }
 
     Verdict instrument(Instrument sent) {

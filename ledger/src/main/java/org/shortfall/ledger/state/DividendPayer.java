@@ -67,7 +67,7 @@ public final class DividendPayer {
                     && first.exTimeNs() == dividend.exTimeNs();
             return same ? Verdict.DUPLICATE : Verdict.CONFLICT;
         }
-        String refusal = state.carriage.isTaking() ? null : refusal(dividend, id);
+        String refusal = state.propagation.isTaking() ? null : refusal(dividend, id);
         if (refusal != null) {
             return Verdict.refused(refusal);
         }

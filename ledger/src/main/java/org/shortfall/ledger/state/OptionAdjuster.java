@@ -51,7 +51,7 @@ final class OptionAdjuster {
             return Verdict.DUPLICATE;
         }
         OptionAdjustment adjustment = isDated ? sent : sent.effectiveAt(usualTimeNs(option, sent.sentNs()));
-        String refusal = state.carriage.isTaking() ? null : refusal(option, adjustment, isDated);
+        String refusal = state.propagation.isTaking() ? null : refusal(option, adjustment, isDated);
         if (refusal != null) {
             return Verdict.refused(refusal);
         }

@@ -113,7 +113,7 @@ public final class Ownership implements Section {
         }
         if (fork.parent() != shard) {
             origin = new Origin(fork.parent(), state.progress.position(), state.progress.timeNs());
-            state.carriage.forkFrom(fork.parent());
+            state.propagation.forkFrom(fork.parent());
             state.splitAgreement.forkFrom(fork.parent());
         }
         state.progress.nextInput();

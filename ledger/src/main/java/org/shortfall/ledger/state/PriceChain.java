@@ -72,8 +72,8 @@ public final class PriceChain implements Section {
     /** The first item is the check, and each other is a page. Neither is written while it is all zero. */
     @Override
     public Items freeze() {
-        Pages lender = prices;
-        Pages frozen = lender.lend();
+        Pages callerRuns = prices;
+        Pages frozen = callerRuns.lend();
         int frozenCheck = check;
         return new Items(
                 1 + frozen.count(),
@@ -84,7 +84,7 @@ public final class PriceChain implements Section {
                         out.varint(item).column(frozen.read(item - 1), PAGE_SIZE);
                     }
                 },
-                lender::endLoan);
+                callerRuns::endLoan);
     }
 
     @Override

@@ -104,7 +104,7 @@ final class RecordsApplier {
                 verdict = Verdict.DUPLICATE;
                 acceptance.addCopy(input);
             } else {
-                verdict = acceptance.hasRoomFor(input) ? apply(input, subject, records.stamp()) : Carriage.FULL;
+                verdict = acceptance.hasRoomFor(input) ? apply(input, subject, records.stamp()) : Propagation.FULL;
                 acceptance.add(input, verdict);
             }
             done.set(i, subject != null && verdict.outcome() != Outcome.REFUSED);
@@ -139,13 +139,13 @@ final class RecordsApplier {
 
     /** A batch that is not the next changes nothing, but takes its positions like any repeat. */
     void take(Carried batch, Verdicts verdicts) {
-        if (state.carriage.isNext(batch) && state.versions.has(batch.version())) {
-            state.carriage.take(
+        if (state.propagation.isNext(batch) && state.versions.has(batch.version())) {
+            state.propagation.take(
                     batch, () -> judgeEach(batch, input -> applyCarried(input, batch.acceptedNs()), verdicts));
         } else {
             judgeEach(batch, _ -> Verdict.DUPLICATE, verdicts);
         }
-        verdicts.setNumber(state.carriage.taken(batch.origin()));
+        verdicts.setNumber(state.propagation.taken(batch.origin()));
     }
 
     /** An input that can't be restated, such as a change of terms that still wait, applies as it came. */

@@ -115,7 +115,7 @@ final class Renamings {
     private void requireRoomForNames(int id, int more) {
         if (names.spellingsOf(id).size() + more > MOST_NAMES
                 && state.versions.has(RuleChange.LIMITED_NAMES)
-                && !state.carriage.isTaking()) {
+                && !state.propagation.isTaking()) {
             throw new InvalidInputException("%s would have more than %d names".formatted(names.name(id), MOST_NAMES));
         }
     }
@@ -136,7 +136,7 @@ final class Renamings {
         }
         if (!isMerger) {
             new Converter(state, effects).doubt(target, Phrase.of(Wording.MERGED_AT_OTHER_PRICE, names.name(buyer)));
-        } else if (!state.carriage.isTaking()) {
+        } else if (!state.propagation.isTaking()) {
             throw new InvalidInputException(
                     "%1$s is marked at %3$s and %2$s at %4$s: first send the merger's ratio as a split of %1$s, or bring its price up to date"
                             .formatted(

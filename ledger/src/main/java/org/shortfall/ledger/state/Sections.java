@@ -52,7 +52,7 @@ public final class Sections {
     public final ExpiredInstruments expired;
     final SplitAgreement splitAgreement;
     final Stamps stamps = new Stamps(names);
-    public final Carriage carriage = new Carriage();
+    public final Propagation propagation = new Propagation();
 
     /** What inputs in suspense may have been waiting for. It is empty between bodies. */
     final Queue<Need> met = new ArrayDeque<>();
@@ -112,7 +112,7 @@ public final class Sections {
         sections.put(Part.CONTENTS, identities.contents());
         sections.put(Part.REQUESTS, requests);
         sections.put(Part.STAMPS, stamps);
-        sections.put(Part.CARRIAGE, carriage);
+        sections.put(Part.PROPAGATION, propagation);
         sections.put(Part.SPLIT_AGREEMENT, splitAgreement);
         sections.put(Part.SUSPENSE, suspense);
         sections.put(Part.FORGOTTEN, identities.forgotten());

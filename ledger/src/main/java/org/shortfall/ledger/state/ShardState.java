@@ -199,7 +199,7 @@ public final class ShardState {
             case Carried batch -> recordsApplier.take(batch, verdicts);
             case EntryTime(long timeNs) -> sections.progress.nextEntry(timeNs);
             case Fork fork -> sections.ownership.begin(fork);
-            case Delivered(long number) -> sections.carriage.delivered(number);
+            case Delivered(long number) -> sections.propagation.delivered(number);
             case Comparisons comparisons -> recordsApplier.apply(comparisons, verdicts);
             case HeldDeliveries held -> deliveries.book(held, verdicts);
             case Activation activation -> sections.versions.activate(activation.version());

@@ -52,7 +52,7 @@ public final class Splits {
     Verdict take(Split sent) {
         Split split = sent.of(state.names.instruments().symbol(sent.instrument()));
         Split earlier = calendar.find(split);
-        if (state.carriage.isTaking()) {
+        if (state.propagation.isTaking()) {
             return takeCarried(split, earlier);
         }
         if (earlier != null) {
@@ -175,7 +175,9 @@ public final class Splits {
     boolean reachIfCredible(int instrument, long timeNs) {
         if (isDue(instrument, timeNs)) {
             // The deciding shard has checked a carried input's time.
-            reach(instrument, state.carriage.isTaking() ? timeNs : Math.min(timeNs, calendar.nowNs() + CLOCK_LEAD_NS));
+            reach(
+                    instrument,
+                    state.propagation.isTaking() ? timeNs : Math.min(timeNs, calendar.nowNs() + CLOCK_LEAD_NS));
         }
         return !isDue(instrument, timeNs);
     }

@@ -101,7 +101,7 @@ final class SuspectMarks {
             state.doubts.endOnInstrument(id, Reason.Cause.UNDATED_PRICE);
         }
         boolean endedNone = state.doubts.onInstruments.of(id).size() == doubts;
-        String obstacle = endedNone && !state.carriage.isTaking() ? obstacleToConfirming(id) : null;
+        String obstacle = endedNone && !state.propagation.isTaking() ? obstacleToConfirming(id) : null;
         return obstacle == null
                 ? Verdict.SAVED
                 : Verdict.refused(confirmation.instrument() + "'s mark can't be confirmed, as " + obstacle);

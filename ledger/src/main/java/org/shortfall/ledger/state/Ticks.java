@@ -86,7 +86,7 @@ public final class Ticks {
 
     private boolean isMarkedByItsFeed(int id) {
         return state.versions.has(RuleChange.MANUAL_PRICES_AGE)
-                && !state.carriage.isTaking()
+                && !state.propagation.isTaking()
                 && !adjustments.isSettled(id)
                 && state.prices.unmentioned.isFed(id);
     }

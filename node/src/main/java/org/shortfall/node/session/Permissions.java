@@ -27,7 +27,7 @@ record Permissions(Supplier<Grant> grant) {
     Failure refusalOf(Request request) {
         Grant held = grant.get();
         // Whoever may send a firm-wide input waits for it to arrive.
-        if (request instanceof Request.Ask ask && ask.query() instanceof Query.Carriage) {
+        if (request instanceof Request.Ask ask && ask.query() instanceof Query.Propagation) {
             return refusalOfToken();
         }
         // Whoever sends fills or prices checks them against the instruments first.

@@ -145,7 +145,7 @@ public sealed interface Query<R> {
     record Instruments() implements Heavy<Catalogue> {}
 
     /** How far firm-wide inputs have come, and which instruments the shard's own batches after {@code after} concern. */
-    record Carriage(long after) implements Query<CarriageStatus> {}
+    record Propagation(long after) implements Query<PropagationStatus> {}
 
     /** Whether the shard has revoked the API token whose secret has this hash. */
     record Revoked(String hash) implements Command<Boolean> {}

@@ -10,8 +10,8 @@ import java.util.List;
  * @param accepted its own last batch for the other shards
  * @param awaited the instruments that the asker's missing batches name
  */
-public record CarriageStatus(long position, long taken, long accepted, List<String> awaited) {
-    public CarriageStatus awaiting(List<String> instruments) {
-        return new CarriageStatus(position, taken, accepted, instruments);
+public record PropagationStatus(long position, long taken, long accepted, List<String> awaited) {
+    public PropagationStatus awaiting(List<String> instruments) {
+        return new PropagationStatus(position, taken, accepted, instruments);
     }
 }

@@ -42,7 +42,7 @@ import org.shortfall.protocol.service.Inventory.Use;
  * Accounts frozen at one position, as for a snapshot, with what it takes to state them as of a cut-off. Making the
  * {@link #inventory} takes long, so do it away from the ledger's executors.
  */
-public final class Stocktake {
+public final class FrozenHoldings {
     /** A book can't drop an account, so the scratch one is replaced after this many. */
     private static final int ACCOUNTS_PER_SCRATCH = 256;
 
@@ -75,7 +75,7 @@ public final class Stocktake {
     private final Queue<Frozen> frozen = new ConcurrentLinkedQueue<>();
 
     /** On the apply thread. Null asks for every account. */
-    Stocktake(Sections state, @Nullable List<String> accounts, long cutOffNs) {
+    FrozenHoldings(Sections state, @Nullable List<String> accounts, long cutOffNs) {
         this.cutOffNs = cutOffNs;
         tag = state.progress.tag();
         names = new NameTables(

@@ -11,11 +11,11 @@ import org.shortfall.margin.InstrumentReason;
 import org.shortfall.model.Reason;
 
 /** What a replica makes of the word that other shards have accepted inputs which it lacks. Safe on any thread. */
-public final class CarriageLag {
+public final class PropagationLag {
     private final ReplicaState progress;
     private int[] doubted = new int[0];
 
-    CarriageLag(ReplicaState progress) {
+    PropagationLag(ReplicaState progress) {
         this.progress = progress;
     }
 
@@ -29,7 +29,7 @@ public final class CarriageLag {
         Ledger ledger = progress.readable();
         return ledger == null
                 ? OptionalLong.empty()
-                : OptionalLong.of(ledger.carriage().taken(origin));
+                : OptionalLong.of(ledger.propagation().taken(origin));
     }
 
     /** Makes stale the answers that use these instruments, in place of those that were doubted before. */

@@ -19,7 +19,7 @@ import org.shortfall.model.Tag;
  * Finds what a shard's own holdings and fills have against firm-wide inputs. Once such an input is in the order every
  * shard must take it, so they are asked before.
  */
-record Objector(Sections state, Partitions partitions) {
+record FirmInputCheck(Sections state, Partitions partitions) {
     /** On the apply thread. {@code done} runs on any of the ledger's executors. */
     void find(List<Input> inputs, Consumer<List<String>> done) {
         Map<Integer, String> objections = new ConcurrentSkipListMap<>();

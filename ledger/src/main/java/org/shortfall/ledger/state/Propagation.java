@@ -25,7 +25,7 @@ import org.shortfall.protocol.Records;
  * The firm-wide inputs that this shard has accepted and some other may still lack, and how far it has taken those of
  * each of the others. The apply thread writes it, and any thread may call its public methods.
  */
-public final class Carriage implements Section {
+public final class Propagation implements Section {
     /** Two loads of a large firm's instruments and vectors, at a few hundred bytes each. */
     public static final int MOST_INPUTS = 1 << 18;
 
@@ -42,7 +42,7 @@ public final class Carriage implements Section {
     private volatile int undeliveredInputs;
     private boolean taking;
 
-    Carriage() {}
+    Propagation() {}
 
     /** The number of this shard's last batch. */
     public long accepted() {

@@ -11,7 +11,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.shortfall.ledger.state.Carriage;
+import org.shortfall.ledger.state.Propagation;
 import org.shortfall.margin.RiskVector;
 import org.shortfall.model.CloseSource;
 import org.shortfall.model.Dismissal;
@@ -33,7 +33,7 @@ import org.shortfall.protocol.Records;
 import org.shortfall.protocol.Timed;
 
 /** Two shards with one account each, alike, and the test as the courier between them. */
-class CarriageTest {
+class PropagationTest {
     private final Desk first = shard();
     private final Desk second = shard();
     private long requests;
@@ -76,10 +76,10 @@ class CarriageTest {
     void aShardThatTookWhatTheDecidingOneLostInADisasterTakesWhatComesNext() {
         Desk lost = shard();
         lost.rig.apply(new Timed(SECOND, new Records(90, Records.UNSTAMPED, true, List.of(rate(10)))));
-        lost.rig.ledger.carriage().toSend(0).forEach(second.rig::apply);
+        lost.rig.ledger.propagation().toSend(0).forEach(second.rig::apply);
 
         first.rig.apply(new Timed(2 * SECOND, new Records(91, Records.UNSTAMPED, true, List.of(rate(50)))));
-        first.rig.ledger.carriage().toSend(0).forEach(second.rig::apply);
+        first.rig.ledger.propagation().toSend(0).forEach(second.rig::apply);
 
         assertThat(second.rig.margin("A").requirement()).isEqualByComparingTo("5000");
     }
@@ -89,7 +89,7 @@ class CarriageTest {
         first.rig.apply(new Delivered(decide(rate(10)).number()));
         decide(rate(50));
 
-        first.rig.ledger.carriage().toSend(0).forEach(second.rig::apply);
+        first.rig.ledger.propagation().toSend(0).forEach(second.rig::apply);
 
         assertThat(second.rig.margin("A").requirement()).isEqualByComparingTo("5000");
     }
@@ -186,7 +186,7 @@ class CarriageTest {
     void aFullOutboxRefusesAllButRevocations() {
         Input[] ticks = new Input[Records.MAX_INPUTS];
         Arrays.fill(ticks, new Tick("X", ONE, 1));
-        for (int sent = 0; sent < Carriage.MOST_INPUTS; sent += ticks.length) {
+        for (int sent = 0; sent < Propagation.MOST_INPUTS; sent += ticks.length) {
             decide(ticks);
         }
         assertThat(decide(rate(50), new RevokeToken("leaver")).outcomes())
@@ -210,7 +210,7 @@ class CarriageTest {
     }
 
     private List<Carried> outbox() {
-        return List.copyOf(first.rig.ledger.carriage().after(0));
+        return List.copyOf(first.rig.ledger.propagation().after(0));
     }
 
     private void carry() {
