@@ -8,6 +8,7 @@ import static org.shortfall.ledger.Rows.terms;
 import static org.shortfall.model.Reason.Cause.AWAITED_DELIVERY;
 import static org.shortfall.model.Reason.Cause.SUSPENSE;
 
+import java.math.BigDecimal;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,6 +103,25 @@ class DeliveriesTest {
         desk.send(new Expiry("PUT", 0));
         assertThat(causes("A")).isEqualTo(doubted ? List.of(AWAITED_DELIVERY) : List.of());
         assertThat(desk.quantity("A", "PUT")).isEqualTo(doubted ? -100 : 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"V3, 0.01, true", "V3, 14.29, true", "V3, 14.30, false", "V3, 30, false", "V2, 0.01, false"})
+    void aSettlementFarUnderIntrinsicValueAwaitsDeliveriesAndThenPaysItsPrice(
+            Version version, String settledAt, boolean doubted) {
+        desk = desk(version);
+        desk.send(new Expiry("PUT", price(settledAt)));
+        desk.restart();
+        assertThat(causes("A")).isEqualTo(doubted ? List.of(AWAITED_DELIVERY) : List.of());
+
+        desk.send(assignment(1, 100));
+        assertThat(causes("A")).isEmpty();
+        assertThat(desk.cash("A")).isEqualByComparingTo("-650000");
+
+        desk.send(new PriceConfirmation("PUT", "kim", "not assigned", SECOND));
+        assertThat(causes("B")).isEmpty();
+        assertThat(desk.cash("B").add(new BigDecimal(settledAt).movePointRight(4)))
+                .isEqualByComparingTo("350000");
     }
 
     @ParameterizedTest

@@ -65,9 +65,9 @@ public record Anchor(Terms option, Terms underlying, long underlyingMark, long m
         return most > 0 ? Math.min(most, Limits.MAX_PRICE) : Limits.MAX_PRICE;
     }
 
-    /** Whether the option is in the money by more than a lag of its underlying's mark could explain. */
-    public boolean isWellInTheMoney() {
-        return Rules.leastOptionValue(option, underlyingMark) > 0;
+    /** Whether the price is under half of what the option is in the money by, after allowing for a lag of the mark. */
+    public boolean isFarUnderIntrinsic(long price) {
+        return 2 * price < Rules.leastOptionValue(option, underlyingMark);
     }
 
     /** How far the underlying's mark may move either way. */

@@ -41,7 +41,8 @@ public enum RuleChange {
             V3, "A price that is set by hand turns stale after four days, and needs a time to replace a feed's."),
 
     // Expiry.
-    CHECKED_DELIVERIES(V3, "A lapse in the money awaits a delivery, and no more is delivered than was held."),
+    CHECKED_DELIVERIES(
+            V3, "A settlement far under intrinsic value awaits a delivery, and no more is delivered than was held."),
 
     // Corporate actions and adjusted contracts.
     STATED_ADJUSTMENTS(

@@ -8,17 +8,16 @@ import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
 
 /**
- * Doubts an option that lapses at zero while it is well in the money, as nearly all of those are exercised. Its positions
+ * Doubts an option that is settled at far less than it is in the money by, as nearly all of those are exercised. Its positions
  * stay open, so the doubt flags each holder for just as long as a delivery or a trade has not closed theirs. It counts as
  * settled in every other way, since shards may judge it differently and must still forget it together.
  */
 record Lapses(Sections state, Effects effects) {
     /** Whether the positions must stay open if the instrument is settled at this price. */
     boolean isDoubtful(int id, long price) {
-        return price == 0
-                && state.versions.has(RuleChange.CHECKED_DELIVERIES)
+        return state.versions.has(RuleChange.CHECKED_DELIVERIES)
                 && state.instruments.isOption(id)
-                && Anchor.of(state.instruments.presentMarket(), id).isWellInTheMoney();
+                && Anchor.of(state.instruments.presentMarket(), id).isFarUnderIntrinsic(price);
     }
 
     void raise(int option) {
