@@ -51,9 +51,9 @@ record Guard(int place, String heading, Rule rule, boolean isOfASide) {
     /** Each has the headings that it is for, and the values that change nothing. */
     enum Rule {
         TIME(
-                "(?!.*(settle|pay|record|expir|matur|issue|coupon|call|next)).*(date|time|asof|executed|posted|edat|edon)",
+                "(?!.*(expir|matur|issue|coupon|call|next)).*(date|time|asof|executed|posted|edat|edon|[elt]dt)",
                 "(?!.*([0-9][-/. ][0-9a-z]{1,3}[-/. ][0-9]|[0-9]{8}|[0-9], [0-9]{4})).*",
-                "may be the row's time, and without one it is dated now: name that column with --column"),
+                "may be the row's time, or follow it, and without one it is dated now: give a time, or name its column with --column"),
         SCALE(
                 "price(scale|scalingfactor|factor|multiplier|divisor|per)|(quote|display|scaling)factor|scale|factor",
                 "1([.,]0*)?",
@@ -62,6 +62,10 @@ record Guard(int place, String heading, Rule rule, boolean isOfASide) {
                 ".*factor|.*(index|indexation|inflation)ratio",
                 "1([.,]0*)?|-|n/a",
                 "scales the bond's principal: multiply the instrument's multiplier by it"),
+        CURRENT_FACE(
+                "(current|curr?|remaining|outstanding|amorti[sz]ed|factored|adj(usted)?)(face|par|principal|nominal).*",
+                "-|n/a",
+                "is not the quantity, so the bond has a factor: multiply the instrument's multiplier by it"),
         PRICE_TYPE(
                 "(price|px|quote)(type|basis|unit|units|notation)|quotation",
                 "[12%]|(per ?)?(unit|share|contract)|pct|percent(age)?( of par)?|per 100|price|decimal|clean|close"
@@ -118,7 +122,7 @@ record Guard(int place, String heading, Rule rule, boolean isOfASide) {
             return switch (this) {
                 case TIME -> (Qualifier.has(layout, "time") || Qualifier.has(layout, "effective")) && !amends;
                 case SCALE, BOND_FACTOR, PRICE_TYPE -> Qualifier.has(layout, "price");
-                case QUANTITY_TYPE -> Qualifier.has(layout, "quantity");
+                case QUANTITY_TYPE, CURRENT_FACE -> Qualifier.has(layout, "quantity");
                 case CHARGE -> Qualifier.has(layout, "source") && Qualifier.hasFigure(layout) && !amends;
                 case STATUS, FLAG -> (Qualifier.has(layout, "quantity") || Qualifier.has(layout, "amount")) && !amends;
                 case SALE_FLAG, PURCHASE_FLAG, LEVEL -> Qualifier.hasFigure(layout) && !amends;
@@ -146,7 +150,7 @@ record Guard(int place, String heading, Rule rule, boolean isOfASide) {
             return;
         }
         if (rule != Rule.OTHER) {
-            if (!rule.harmless.matcher(value).matches() && matters(row)) {
+            if (!rule.harmless.matcher(value).matches() && matters(value, row)) {
                 throw refusal(value, rule.effect);
             }
         } else if (value.length() <= LONGEST_TEXT && (isOfASide || value.chars().anyMatch(Character::isLetter))) {
@@ -154,11 +158,19 @@ record Guard(int place, String heading, Rule rule, boolean isOfASide) {
         }
     }
 
-    private boolean matters(QualifiedRow row) {
+    private boolean matters(String value, QualifiedRow row) {
         return switch (rule) {
             case TIME -> Stream.of("time", "effective", "date", "trade_date").noneMatch(row::has);
             case SALE_FLAG, PURCHASE_FLAG -> row.isPositiveByDefault();
             case BOND_FACTOR -> row.kind() == null || row.kind() == Kind.BOND;
+            case CURRENT_FACE ->
+                (row.kind() == null || row.kind() == Kind.BOND)
+                        && row.row()
+                                        .numbers()
+                                        .money(heading, value)
+                                        .abs()
+                                        .compareTo(row.count("quantity").abs())
+                                != 0;
             case ACCOUNTS_CURRENCY ->
                 row.has("cash") && !row.has("currency") && row.money("cash").signum() != 0;
             default -> true;

@@ -55,7 +55,10 @@ class BrokerExportsTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            FILLS       | Settle Date=2027-01-06; Posted=Y                 | 10 OAK 80
+            FILLS       | Date=2027-01-04; Settle Date=2027-01-06          | 10 OAK 80
+            FILLS       | Posted=Y                                         | 10 OAK 80
+            POSITIONS   | instrument=UST; Current Face=10.00               | 10 UST
+            POSITIONS   | Current Face=0                                   | 10 OAK
             FILLS       | Trade Date=2027-01-04; Order Date=2027-01-02     | 10 OAK 80
             POSITIONS   | instrument=UST; Market Value=800                 | 10 UST
             FILLS       | side=sell                                        | -10 OAK 80
@@ -112,6 +115,11 @@ class BrokerExportsTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             FILLS       | side=buy; quantity=-10          | quantity -10 is negative, but side is 'buy'
             FILLS       | Executed At=2027-01-02T10:00:00Z | may be the row's time
+            FILLS       | Settle Date=2027-01-06          | may be the row's time, or follow it
+            FILLS       | SettlDt=20270106                | may be the row's time, or follow it
+            CASH        | Payment Date=2027-01-02         | may be the row's time
+            POSITIONS   | instrument=UST; Current Face=4.5 | is not the quantity
+            FILLS       | instrument=UST; Remaining Par Value=0 | is not the quantity
             CASH        | Value Date=02-Jan-27            | may be the row's time
             SPLITS      | new_shares=2; Ex Date=20270102  | may be the row's time
             PRICES      | As Of=1/2/2027                  | may be the row's time
