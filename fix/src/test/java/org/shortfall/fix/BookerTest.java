@@ -342,6 +342,30 @@ class BookerTest {
         assertFlagged("ACME 10");
     }
 
+    @ParameterizedTest
+    @CsvSource({"17=F, true", "17=F, false", "17=, true"})
+    void aCaptureThatRepeatsATradeIdUnderAnotherNameIsRejected(String execId, boolean restarts) {
+        String first = capture("571=1|17=E|1003=T");
+        if (restarts) {
+            book(first);
+            restart();
+        }
+        assertThat(book(restarts ? report("150=0") : first, capture("571=2|1003=T|" + execId)))
+                .endsWith(REJECTED);
+        assertFlagged("ACME 10");
+    }
+
+    @Test
+    void aTradeIdMayComeAgainWithItsExecIdOrInAnotherInstrument() {
+        assertThat(book(
+                        capture("571=1|17=E|1003=T"),
+                        capture("571=2|17=E|1003=T"),
+                        capture("571=3|17=F|1003=T|55=BETA|31=20"),
+                        capture("571=4|17=T|1003=U")))
+                .containsExactly(SAVED, DUPLICATE, SAVED, SAVED);
+        assertHolds("ACME 20", "BETA 10");
+    }
+
     @Test
     void aCaptureThatWasSavedUnderItsReportIdIsNotBookedAgain() {
         ExecutionId id = new ExecutionId("venue", dayZero, "T1", account, Side.BUY);

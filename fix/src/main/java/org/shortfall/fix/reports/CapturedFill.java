@@ -10,11 +10,19 @@ import org.shortfall.model.Side;
 
 /**
  * One fill in a trade capture. It is saved under its ExecID, like the same trade in any other report, and the
- * TradeReportID becomes an alias. The legs of a summary add their numbers to both.
+ * TradeReportID and TradeID become aliases. The legs of a summary add their numbers to each.
  */
 record CapturedFill(Notice.Capture capture, Execution fill) {
-    ExecutionAlias alias() {
-        return new ExecutionAlias(named(capture.alias()), fill.id().execId());
+    Stream<ExecutionAlias> aliases() {
+        return otherNames()
+                .map(name -> new ExecutionAlias(named(name), fill.id().execId()));
+    }
+
+    /** The legs of a spread may share a TradeID, and some venues number each instrument's trades apart. */
+    private Stream<String> otherNames() {
+        return capture.tradeId().isEmpty()
+                ? Stream.of(capture.alias())
+                : Stream.of(capture.alias(), "trade " + capture.tradeId() + " in " + fill.instrument());
     }
 
     List<ExecutionId> toLookUp() {
@@ -48,7 +56,7 @@ record CapturedFill(Notice.Capture capture, Execution fill) {
     }
 
     private List<ExecutionId> earlier() {
-        return Stream.concat(Stream.of(capture.alias()), capture.earlier().stream())
+        return Stream.concat(otherNames(), capture.earlier().stream())
                 .map(this::named)
                 .toList();
     }

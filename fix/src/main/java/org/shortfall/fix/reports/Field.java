@@ -18,6 +18,8 @@ record Field(String name, int tag) {
     static final Field SIDE = new Field("Side", 54);
     static final Field SYMBOL = new Field("Symbol", 55);
     static final Field TRANSACT_TIME = new Field("TransactTime", 60);
+    static final Field SETTL_TYPE = new Field("SettlType", 63);
+    static final Field SETTL_DATE = new Field("SettlDate", 64);
     static final Field SYMBOL_SFX = new Field("SymbolSfx", 65);
     static final Field TRADE_DATE = new Field("TradeDate", 75);
     static final Field ALLOC_ACCOUNT = new Field("AllocAccount", 79);
@@ -40,6 +42,7 @@ record Field(String name, int tag) {
     static final Field PARTY_ID = new Field("PartyID", 448);
     static final Field PARTY_ROLE = new Field("PartyRole", 452);
     static final Field NO_PARTY_IDS = new Field("NoPartyIDs", 453);
+    static final Field PRODUCT = new Field("Product", 460);
     static final Field CFI_CODE = new Field("CFICode", 461);
     static final Field TRADE_REPORT_TRANS_TYPE = new Field("TradeReportTransType", 487);
     static final Field NESTED_PARTY_ID = new Field("NestedPartyID", 524);
@@ -68,10 +71,12 @@ record Field(String name, int tag) {
     static final Field LEG_ALLOC_ACCOUNT = new Field("LegAllocAccount", 671);
     static final Field LEG_PRICE_TYPE = new Field("LegPriceType", 686);
     static final Field LEG_QTY = new Field("LegQty", 687);
+    static final Field SECURITY_SUB_TYPE = new Field("SecuritySubType", 762);
     static final Field TRADE_LINK_ID = new Field("TradeLinkID", 820);
     static final Field QTY_TYPE = new Field("QtyType", 854);
     static final Field TRADE_REPORT_TYPE = new Field("TradeReportType", 856);
     static final Field TRD_RPT_STATUS = new Field("TrdRptStatus", 939);
+    static final Field TRADE_ID = new Field("TradeID", 1003);
     static final Field LEG_PUT_OR_CALL = new Field("LegPutOrCall", 1358);
     static final Field LEG_LAST_QTY = new Field("LegLastQty", 1418);
     static final Field LEG_ACCOUNT = new Field("LegAccount", 2680);

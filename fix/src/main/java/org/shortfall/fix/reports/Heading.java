@@ -79,6 +79,7 @@ record Heading(FixSession session, Form form, Tags report, Tags own) {
                 execId(),
                 givenId(),
                 ofReport(givenId()),
+                report.text(Field.TRADE_ID),
                 report.find(Field.TRADE_REPORT_REF_ID).stream()
                         .flatMap(ref -> Stream.of(ofReport(ref), ref))
                         .toList(),

@@ -66,6 +66,7 @@ sealed interface Notice {
      *
      * @param execId the name of its trade
      * @param alias the name by which later captures refer to this one
+     * @param tradeId empty if it gives none
      * @param earlier the names of an earlier capture that it refers to
      * @param isBareRepeat it says that its trade was reported before, and gives no ExecID
      */
@@ -73,6 +74,7 @@ sealed interface Notice {
             String execId,
             String reportId,
             String alias,
+            String tradeId,
             List<String> earlier,
             boolean isBareRepeat,
             boolean isTimed) {}

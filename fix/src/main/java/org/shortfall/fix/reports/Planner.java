@@ -126,6 +126,6 @@ final class Planner {
             case Notice.Amended amended -> targets.amendment(amended);
             case Notice.SpreadAmended amended -> targets.amendment(amended);
         };
-        return step.and(captured.stream().map(CapturedFill::alias).toList());
+        return step.and(captured.stream().flatMap(CapturedFill::aliases).toList());
     }
 }

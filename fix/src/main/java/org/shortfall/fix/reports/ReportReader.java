@@ -124,8 +124,9 @@ final class ReportReader {
             return new Notice.Amended(target(heading, heading.id().side()), null);
         }
         InstrumentFields block = InstrumentFields.REPORT;
-        String name = event == Event.TRADE || securities.namesOne(report, block) ? securities.name(report, block) : "";
         ExecutionId id = heading.id();
+        boolean isNamed = event == Event.TRADE || securities.namesOne(report, block);
+        String name = isNamed ? securities.name(report, block, id.tradeDate()) : "";
         Quantity size = Quantity.of(Field.LAST_QTY.toString(), report.number(Field.LAST_QTY));
         if (size.signum() < 0 || (size.signum() == 0 && event == Event.TRADE)) {
             throw report.invalid(Field.LAST_QTY, "positive");

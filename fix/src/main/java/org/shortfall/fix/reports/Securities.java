@@ -3,6 +3,7 @@ package org.shortfall.fix.reports;
 import static java.util.Objects.requireNonNullElse;
 
 import java.math.BigDecimal;
+import java.time.LocalDate;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +47,7 @@ record Securities(FixSession session, Directory directory, Map<String, Set<Strin
         return tags.has(nameField(block));
     }
 
-    String name(Tags tags, InstrumentFields block) {
+    String name(Tags tags, InstrumentFields block, LocalDate tradeDate) {
         Field field = nameField(block);
         boolean bySymbol = field.equals(block.symbol());
         String name = tags.required(field)
@@ -80,9 +81,12 @@ record Securities(FixSession session, Directory directory, Map<String, Set<Strin
         String chosen = found.getFirst();
         requireSameById(tags.first(block.id()), chosen);
         Kind kind = described.kinds().iterator().next();
+        Instrument defined = directory.findLately(chosen);
         if (described.kinds().size() == 1 && !kind.isOption() && directory.find(chosen) == null) {
             claim(chosen, Claims.of(kind));
         }
+        Set<Kind> stated = Symbols.isOsi(chosen) ? Description.OPTIONS : described.kinds();
+        SecurityKinds.requirePlain(tags, chosen, defined == null ? stated : Set.of(defined.kind()), tradeDate);
         return chosen;
     }
 

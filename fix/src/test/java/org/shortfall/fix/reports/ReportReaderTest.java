@@ -197,6 +197,14 @@ class ReportReaderTest {
             55=ZNH7|231=100000|854=0;                        ZNH7
             55=ZNH7|231=1000|854=1|32=2000;                  ZNH7
             55=UST|541=20360215;                             UST
+            460=5|762=Common|63=0|64=00000000;               ACME
+            167=ETF|460=2|762=Bank Loan;                     ACME
+            55=UST|460=6|63=6|64=20260317;                   UST
+            55=EUR|460=4|63=C;                               EUR
+            55=NEW|460=3;                                    NEW
+            65=WI|63=7;                                      ACME.WI
+            55=CLH7|460=2|63=6|64=20270222;                  CLH7
+            55=ACME270305C00051000|460=5|64=20270305;        ACME270305C00051000
             """)
     void aContractIsKnownByItsTerms(String fields, String name) {
         assertThat(booked(fields).instrument()).isEqualTo(name);
@@ -375,6 +383,17 @@ class ReportReaderTest {
             167=CORP;     ACME is defined as a stock, not a bond
             167=REPO;     is not an outright trade
             167=CFD;      is not an outright trade
+            762=CFD;      SecuritySubType (762) 'CFD' is not an outright trade
+            762=Equity Swap;                  SecuritySubType (762)
+            55=UST|762=Reverse Repo;          SecuritySubType (762)
+            460=3;        Product (460) '3' is not that of an outright trade in ACME
+            55=CL|460=2;  Product (460)
+            55=UST|460=5; Product (460)
+            55=NEW|460=13;                    Product (460)
+            55=UST|63=7|64=20260305;          SettlType (63) '7' is not a regular settlement
+            63=6;         SettlType (63)
+            55=EUR|63=M3; SettlType (63)
+            63=0|64=20260318;                 SettlDate (64) '20260318' is not within 14 days
             461=SESTXC;   is not an outright trade
             461=LRSTXD;   is not an outright trade
             461=HESAVC;   is not an outright trade
