@@ -48,6 +48,8 @@ The other form was at first passed over unread. That lost legs that no summary c
 now paired by its figures and saved as an alias of the booked one, and one with no pair flags its account. Pairing is in memory. Numbering equal
 legs in the cluster would outlast a restart, but costs a look-up for each earlier equal leg; it was not built. Any fill with an OrderID
 may be an unmarked leg, so each batch asks its own site whether those orders are booked from summaries.
+Saving a choice for every order's first fill would nearly double a drop copy's inputs, so it was not built. A restarted node instead reads
+the copy of the last report that it asks for after each Logon.
 
 ## Trade captures
 

@@ -20,6 +20,8 @@ import org.shortfall.cluster.FixHealth;
 import org.shortfall.cluster.FixHealth.State;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.cluster.NodeConfig;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Instrument;
 
 /** Counterparties that misbehave. Each session's source is also its account, whose equity counts the fills booked. */
 class GapTest {
@@ -29,7 +31,7 @@ class GapTest {
 
     @BeforeAll
     static void start(@TempDir Path folder) {
-        var sessions = Stream.of("LOGOUT", "SKIP", "RESET", "BROKEN", "MUTE", "AGAIN", "HUGE", "ORDER", "WRONG")
+        var sessions = Stream.of("LOGOUT", "SKIP", "RESET", "BROKEN", "MUTE", "AGAIN", "HUGE", "ORDER", "WRONG", "LEG")
                 .map(GapTest::session)
                 .toList();
         cluster = new FixCluster(folder, false, sessions);
@@ -115,6 +117,32 @@ class GapTest {
         }
         assertBooked("ORDER", 0, 0);
         assertThat(cluster.gateway.count("ORDER", Result.SAVED)).isEqualTo(2);
+    }
+
+    @Test
+    void anUnmarkedLegIsNotBookedAgainFromASummaryThatFollowsARestart() throws Exception {
+        cluster.client.submit(Instrument.stock("BETA", 50 * Decimals.ONE)).join();
+        String first = "37=O|" + fill("LEG", "1");
+        try (RawVenue venue = logOn("LEG")) {
+            venue.send(2, "8", first);
+            venue.awaitSaved(3);
+        }
+        cluster.gateway.close();
+        cluster.startGateway();
+        try (RawVenue venue = new RawVenue(cluster, session("LEG"), 4, "")) {
+            String legs = "555=2|600=ACME|624=1|687=1|637=49|600=BETA|624=1|687=1|637=49|";
+            venue.send(5, "8", "37=O|442=3|" + fill("LEG", "S") + legs);
+            assertThat(venue.await("2")).contains("|7=2|");
+            venue.send(2, "8", "43=Y|" + first);
+            venue.send(3, "4", "43=Y|123=Y|36=4|");
+            venue.awaitSaved(6);
+            assertBooked("LEG", 1, 0);
+            assertThat(cluster.margin("LEG").incomplete()).isTrue();
+            venue.send(7, "8", "37=O|" + fill("LEG", "2").replace("ACME", "BETA"));
+            venue.awaitSaved(8);
+        }
+        assertBooked("LEG", 2, 0);
+        assertThat(cluster.margin("LEG").incomplete()).isFalse();
     }
 
     @Test

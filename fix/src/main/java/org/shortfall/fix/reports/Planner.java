@@ -2,6 +2,8 @@ package org.shortfall.fix.reports;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.shortfall.client.Consistency;
 import org.shortfall.cluster.FixSession;
@@ -22,6 +24,7 @@ final class Planner {
         }
     }
 
+    final AtomicReference<String> recalled = new AtomicReference<>("");
     private final ClusterDirectory directory;
     private final Sightings sightings;
     private final ReportReader translator;
@@ -37,12 +40,22 @@ final class Planner {
     }
 
     synchronized List<Plan> plan(List<String> messages) {
-        List<Meaning> meanings = translate(messages);
         sightings.beginBatch();
+        recall(recalled.getAndSet(""));
+        List<Meaning> meanings = translate(messages);
         sightings.fetch(notices(meanings).flatMap(Planner::toLookUp).toList(), Consistency.CONFIRMED);
         // Nearly every fill has an order, and a round trip to the leader for each batch would slow them all.
         sightings.fetch(notices(meanings).flatMap(Planner::ofPlainFill).toList(), Consistency.SESSION);
         return meanings.stream().map(this::plan).toList();
+    }
+
+    private void recall(String message) {
+        try {
+            notices(message.isEmpty() ? List.of() : translate(List.of(message))).forEach(spreads::recall);
+        } catch (CompletionException e) {
+            recalled.compareAndSet("", message);
+            throw e;
+        }
     }
 
     private List<Meaning> translate(List<String> messages) {

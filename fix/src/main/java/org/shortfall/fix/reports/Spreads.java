@@ -67,6 +67,15 @@ final class Spreads {
         });
     }
 
+    /** An order's first fill saves no choice unless it is marked as a leg, so after a restart only its copy can tell. */
+    void recall(Notice notice) {
+        if (notice instanceof Notice.Traded traded
+                && sightings.has(traded.execution().id())
+                && !sightings.has(fromSummaries(traded.execution().id(), traded.order()))) {
+            var _ = fill(traded);
+        }
+    }
+
     Step summary(Notice.Spread spread) {
         ExecutionId fromReports = fromReports(spread.id(), spread.order());
         ExecutionId fromSummaries = fromSummaries(spread.id(), spread.order());
