@@ -121,4 +121,6 @@ site. Callers are not blocked by this: the rest waits in the client, up to `maxI
 - Where epochs leave the workers little time, an overload still makes a few percent of answers stale.
 - A follower that can't keep up with the epochs alone turns stale. The leader paces them by its own workers.
 - The window counts bytes, and some inputs cost far more for each byte than fills do.
+- After a run of cheap inputs the window is too wide until the rate fades. In the simulator, 200 ms of them at a third of the cost made no answer
+  stale, and at a fifth 108 of 612. The second design's ceiling, 64 MB/s or more, lay far above both rates, and was dropped.
 - Repeats of text identities, such as FIX fills, are still journaled, as a backlog.

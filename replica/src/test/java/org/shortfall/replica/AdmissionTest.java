@@ -21,7 +21,8 @@ class AdmissionTest {
     @Test
     void theWindowIsTheLedgersQueuePlusTheWaitForACommit() {
         measureRate();
-        assertThat(admission.roomBytes(LIVE)).isEqualTo(bytesIn(QUEUE_NS));
+        assertThat(admission.roomBytes(LIVE)).isEqualTo(bytesIn(16 * MS));
+        assertThat(admission.roomBytes(BACKLOG)).isEqualTo(bytesIn(16 * MS));
 
         admission.onProposed(1, bytesIn(QUEUE_NS), 0);
         assertThat(admission.roomBytes(LIVE)).isZero();
@@ -53,7 +54,8 @@ class AdmissionTest {
     @Test
     void theWindowNeverCloses() {
         admission.onProgress(0, 0, 0, 0);
-        assertThat(admission.roomBytes(BACKLOG)).isEqualTo(Admission.LEAST_WINDOW_BYTES);
+        assertThat(admission.roomBytes(LIVE)).isEqualTo(32_768);
+        assertThat(admission.roomBytes(BACKLOG)).isEqualTo(32_768);
     }
 
     @Test

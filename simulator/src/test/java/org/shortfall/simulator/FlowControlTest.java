@@ -25,6 +25,19 @@ class FlowControlTest {
         });
     }
 
+    /** Repeats are cheaper than new fills, so a run of them overstates the ledger's rate. Five times does turn answers stale. */
+    @Test
+    void aRunOfInputsAtAThirdOfTheCostDoesNotOpenTheWindowUntilPricesAreStale() {
+        play(s -> {
+            s.simulation.machines.forEach(machine -> machine.inputCostNs = COST_NS / 3);
+            venue(s, 1, s.a).send(420_000, 3 * CAPACITY_PER_MS);
+            s.run(200);
+            s.simulation.machines.forEach(machine -> machine.inputCostNs = COST_NS);
+            s.run(1500);
+            assertThat(s.judge.longestGapNs).isLessThan(70 * MS);
+        });
+    }
+
     @Test
     void aShardGoesAtThePaceOfASlowFollowerWhichStaysFreshAndSaysSo() {
         play(s -> {
