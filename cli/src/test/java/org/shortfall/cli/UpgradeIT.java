@@ -29,7 +29,7 @@ import org.shortfall.provision.Topologies;
 import quickfix.Message;
 import quickfix.field.MsgType;
 
-/** Today's nodes on a folder that each release wrote, with no step by an operator. See the README beside it. */
+/** This build's nodes on a folder that each release wrote, with no step by an operator. See the README beside it. */
 @Timeout(240)
 class UpgradeIT {
     private static final Path RELEASES = Shell.ROOT.resolve("cli/src/test/resources/released-cluster");

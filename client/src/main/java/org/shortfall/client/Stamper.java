@@ -97,8 +97,8 @@ final class Stamper {
         long sinceNs = held.element().sinceNs;
         long askedNs = System.nanoTime();
         var _ = request(sinceNs)
-                // Slow stamps may date from any moment of the wait, so dating them back could put them long before the
-                // call.
+                // Slow stamps may date from any moment of the wait, so dating them back
+                // could put them long before the call.
                 .thenCompose(run -> run.givenNs - askedNs > Sending.HELD_UP_NS
                         ? request(sinceNs)
                         : CompletableFuture.completedFuture(run))

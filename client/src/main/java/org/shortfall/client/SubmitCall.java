@@ -105,8 +105,8 @@ final class SubmitCall extends Call {
 
     @Override
     void fail(ShortfallException failure) {
-        // An earlier copy may have been saved by another node, so a refusal for overload can't promise that nothing
-        // changed.
+        // An earlier copy may have been saved by another node, so a refusal for
+        // overload can't promise that nothing changed.
         boolean mayBeSaved = copies > 1 && failure.reason() == ShortfallException.Reason.OVERLOADED;
         waiters.failAll(
                 mayBeSaved

@@ -200,8 +200,7 @@ final class Partnership {
             announce();
         }
         // A voter that was cut off itself, and hears one peer before the other, must not take the second for dark. One
-        // that
-        // is stopping does not wait, as its promise costs nothing and lets it start again.
+        // that is stopping does not wait, as its promise costs nothing and lets it start again.
         boolean thirdIsAway = holdsNoMore ? !third.inTouch() : dark[third.peer()] && heard[id].missesThird();
         boolean needed = offer == null && thirdIsAway && peer.audible();
         // The promise waits until this voter's log has an entry of the current term. From then on, no vote that it gave

@@ -83,8 +83,8 @@ public final class Freshness {
         if (asOf == null) {
             return Answer.UNKNOWN_AGE;
         }
-        // A watermark from before a definition holds until the new instrument is mentioned: its holders are stale
-        // anyway.
+        // A watermark from before a definition holds until the new instrument is
+        // mentioned: its holders are stale anyway.
         boolean mayBeOutdated = epoch > asOf.epoch && (epochOfLastMention > asOf.epoch || epoch > appliedEpoch);
         return ageMs(asOf, feeds, mayBeOutdated, Math.max(asOf.appliedAtNs, valuedSinceNs));
     }

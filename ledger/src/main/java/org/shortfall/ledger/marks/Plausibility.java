@@ -58,8 +58,8 @@ public final class Plausibility {
         long move = Math.abs(to - from);
         return switch (terms.kind()) {
             case FUTURE -> move <= smallMoveOfFuture(terms);
-            // A low exchange rate only means that the currency's unit is small, so a small move in it can still be a
-            // misprint.
+            // A low exchange rate only means that the currency's unit is small, so a
+            // small move in it can still be a misprint.
             case FX -> false;
             default -> move <= SMALL_MOVE && (from == 0 || isWithinTenfold(from, to));
         };
