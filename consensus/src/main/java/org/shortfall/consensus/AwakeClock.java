@@ -2,7 +2,7 @@ package org.shortfall.consensus;
 
 /**
  * The time that this node has been awake. A jump between two calls means that the node itself was paused, and says
- * nothing about its peers, so every timer runs on this clock. Only stamps, which bound staleness, use real time.
+ * nothing about its peers, so timers run on this clock. Stamps, which bound staleness, and the wait for a pair use real time.
  */
 final class AwakeClock {
     static final long MS = 1_000_000;
@@ -34,6 +34,11 @@ final class AwakeClock {
 
     long now() {
         return awakeNs;
+    }
+
+    /** The real time since this node started, pauses included. */
+    long upNs() {
+        return realNs - startNs;
     }
 
     long since(long awakeAtNs) {

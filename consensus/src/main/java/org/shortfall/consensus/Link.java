@@ -39,7 +39,7 @@ final class Link {
     private long greetedAt = AwakeClock.NEVER;
     private boolean peerAble;
     private boolean saidAble;
-    private long inTouchAt;
+    private long inTouchAtUpNs;
     private long newsAt = AwakeClock.NEVER;
     private long sentUrgentAt = AwakeClock.NEVER;
 
@@ -117,7 +117,7 @@ final class Link {
             return false;
         }
         heardAt = clock.now();
-        inTouchAt = peerAble ? heardAt : inTouchAt;
+        inTouchAtUpNs = peerAble ? clock.upNs() : inTouchAtUpNs;
         return true;
     }
 
@@ -168,9 +168,9 @@ final class Link {
         return peerAble && audible();
     }
 
-    /** The time since the peer last spoke while it was in touch, or else since this node started. */
+    /** The real time since the peer was last in touch, or else since this node started. A pause alone counts as none. */
     long outOfTouchNs() {
-        return clock.since(inTouchAt);
+        return inTouch() ? 0 : clock.upNs() - inTouchAtUpNs;
     }
 
     boolean everHeard() {

@@ -27,6 +27,30 @@ class BeforeThePairTest {
         assertThat(cluster.status(B).partner()).isEqualTo(A);
     }
 
+    @Test
+    void theTenSecondsCountOnABusyMachineToo() {
+        for (int pauses = 0; pauses < 102; pauses++) {
+            cluster.node(A).pause(40 * AwakeClock.MS);
+            cluster.node(B).pause(40 * AwakeClock.MS);
+            cluster.runMs(100);
+        }
+        assertThat(cluster.status(A).partner()).isEqualTo(B);
+        assertThat(cluster.status(B).partner()).isEqualTo(A);
+    }
+
+    @Test
+    void twoThatWerePausedDoNotTakeTheThirdForDark() {
+        cluster.network.heal();
+        cluster.runMs(1000);
+        cluster.node(A).pause(11_000 * AwakeClock.MS);
+        cluster.node(B).pause(11_000 * AwakeClock.MS);
+        for (int ms = 0; ms < 12_000; ms++) {
+            cluster.runMs(1);
+            assertThat(cluster.status(A).partner()).isEqualTo(NOBODY);
+            assertThat(cluster.status(B).partner()).isEqualTo(NOBODY);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {A, B})
     void aSiteThatWasAwayForSecondsStandsInForOneThatIsLostAsItReturns(int lost) {
