@@ -48,18 +48,24 @@ whose speed varied by half from run to run, so only the pairs marked as on one m
 
 In those last two pairs an epoch's longest step had a p99 of 10 and 14 ms, against 33 and 59. Epochs were 16% cheaper, and fills with their answers 46% dearer.
 
-Then in nodes, on three sites, with `--scale 1 --seed 7311 --seconds 40`. Site A is sent most of the fills, and leads.
+Then in nodes, on three sites, with `--scale 1 --seed 7311`. Site A leads, and is sent 278,000 of the 400,000 fills a second. The first set of machines was slow,
+and one of its clocks may have drifted. Both sets changed speed from minute to minute.
 
-| Engine | Fills a second at A | Fill to answer at A, p99 | Stale at A; B; C |
-|---|---|---|---|
-| Push | 273,000 | 13 s | 0.03%; 0.6%; 1.4% |
-| Step 5 | 58,000 | | |
-| Step 6 | 40,000 | 72 s | 3%; 13%; 17% |
-| Step 6, with epochs allowed for in the leader's window | 51,000 | 77 s | 5%; 23%; 28% |
+| Machines | Engine | Fills a second at A | Fill to answer at A, p99 | Stale at A; B; C |
+|---|---|---|---|---|
+| First | Push, three runs | 273,000; 150,000; 135,000 | 13, 42 and 29 s | Up to 1%; 15%; 11% |
+| | Step 5 | 58,000 | | |
+| | Step 6 | 40,000 | 72 s | 3%; 13%; 17% |
+| | Step 6, with epochs allowed for in the leader's window | 51,000 | 77 s | 5%; 23%; 28% |
+| Second | Push | All | 0.47 s | 0; 0; 0.015% |
+| | Push, in three trials of other settings | All | 0.31, 0.34 and 5.6 s | Up to 3.8%; 0.5%; 1.8% |
+| | Step 6, with that window | 201,000 | 17 s | 1.8%; 0.6%; 0.3% |
+
+The last run's figures were checked against the fills sent and against recomputation, and none was wrong.
 
 ## The choice
 
-Push stays. The hybrid saved no CPU alone, and in a node it left fills a fifth of the workers' time. There an epoch took about 17 ms of each worker, against 9 alone.
+Push stays. The hybrid saved no CPU alone, and was slower in every run in nodes. On the first machines an epoch took about 17 ms of each worker, against 9 alone.
 A profile put 66 to 80% of the workers' time in epochs, about evenly in pushing large accounts and in valuing small ones whose certificates had run out.
 Why a node doubles that is not known. The other threads may evict the sheet from the cache, and the barrier makes all five workers wait for the slowest.
 
@@ -74,5 +80,11 @@ Why a node doubles that is not known. The other threads may evict the sheet from
 
 ## What would be tried next
 
+With push, epochs take 65% of the workers' time at the peak, even in rounds of 50 ms. The profile is flat, and mostly waits for memory. The busiest worker has 40% more
+to do than the idlest. Seven workers in place of five, one epoch in a round, rounds of 100 ms and a longer queue were each tried once, and no gain stood out from the noise.
+
 Pushing is cheap for each leg (2.5 ns against 10 pulled), and its cost follows the ticks. The engine's waste is that each of five workers works out the same
 figures for every family. A shared sheet under the present engine would keep the cheap answers and remove that. It has not been tried.
+
+Large groups are a second problem. With all 15,000 stocks in 11 groups, a net of long and short stocks is worked out again whenever any stock of its group ticks.
+An epoch of 6,000 such accounts went from 0.46 ms to 7.2 or more, and fusing the loops saved only 14 to 26%. Such a net should keep a sum for each class, and follow only the classes that moved.
