@@ -84,5 +84,6 @@ Each file has one decision: the problem, the options that were tried, and why on
 - [benchmark-method.md](benchmark-method.md): How the benchmark makes its load and judges a run.
 - [interface-timings.md](interface-timings.md): Timing every interface.
 - [figures-of-0.1.md](figures-of-0.1.md): The figures of release 0.1.0, to compare with.
+- [figures-of-0.2.md](figures-of-0.2.md): The figures of release 0.2.0, with its runs under random faults.
 
 [prototypes/](prototypes) has the code of options that were tried and not chosen.

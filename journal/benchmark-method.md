@@ -112,5 +112,5 @@ too. The floor uses one TCP connection for each hop, so under loss it has stalls
 
 ## The commits of the published runs
 
-In [performance.md](../docs/performance.md), seeds 43, 45 and 46 ran at `39c5dfa4`, and seed 44 at `0406d77b`. Both runs of seed 41 were at `f3f36306`, whose book gave
-every option loan value. The long one's final figures were checked at `0406d77b`, which [mended the check](#an-untidy-workload).
+In [performance.md](../docs/performance.md), seeds 8101 to 8108 ran at `7279fd42`, before the leader's window allowed for only part of its epochs. Seeds 8111 to 8118 ran at `799f9fcd`.
+The runs of seeds 7311 and 7312 were of builds between `202e7334` and `7279fd42`. Release 0.2.0 is `864bc48e`.
