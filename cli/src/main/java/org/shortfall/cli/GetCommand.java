@@ -1,7 +1,6 @@
 package org.shortfall.cli;
 
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.client.Seen;
 import org.shortfall.commands.Subcommand;
@@ -79,13 +78,10 @@ final class GetCommand extends Subcommand {
         List<AccountDetail.Stake> stakes = detail == null ? List.of() : detail.stakes();
         Margin ifTrusted = detail == null ? null : detail.ifTrusted();
         if (json) {
-            Map<String, Object> fields = JsonViews.answer(answer);
-            if (ifTrusted != null) {
-                fields.put("stakes", stakes);
-                fields.put("if_trusted", ifTrusted);
-            }
-            fields.put("token", seen.token());
-            printJson(fields);
+            printJson(JsonViews.answer(answer)
+                    .with("stakes", ifTrusted == null ? null : stakes)
+                    .with("if_trusted", ifTrusted)
+                    .with("token", seen.token()));
             return;
         }
         out().println(AnswerText.title(answer));

@@ -2,7 +2,6 @@ package org.shortfall.cli;
 
 import java.math.BigDecimal;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import org.shortfall.client.Seen;
 import org.shortfall.client.ShortfallPage;
@@ -36,9 +35,7 @@ final class ShortfallsCommand extends Subcommand {
                 reads.ask((cluster, consistency) -> cluster.shortfallsWithin(share, 0, list.limit(), consistency));
         ShortfallPage page = seen.value();
         if (list.isJson()) {
-            Map<String, Object> fields = JsonViews.shortfalls(page, 0);
-            fields.put("token", seen.token());
-            printJson(fields);
+            printJson(JsonViews.shortfalls(page, 0).with("token", seen.token()));
             return;
         }
         boolean withNear = share.signum() > 0;

@@ -33,9 +33,9 @@ final class EventEncoder {
         switch (event) {
             case StreamEvent.Listed listed -> {
                 id.finished(listed.tag().shard(), event.cursor());
-                Map<String, Object> data = JsonViews.tag(listed.tag());
-                data.put("accounts", agedAsWritten(listed.accounts(), waitedMs));
-                data.put("doubtful", agedAsWritten(listed.doubtful(), waitedMs));
+                JsonObject data = JsonViews.tag(listed.tag())
+                        .with("accounts", agedAsWritten(listed.accounts(), waitedMs))
+                        .with("doubtful", agedAsWritten(listed.doubtful(), waitedMs));
                 write("list", data, event);
             }
             case StreamEvent.Changed changed
@@ -56,7 +56,7 @@ final class EventEncoder {
             }
             case StreamEvent.Gap gap -> {
                 id.finished(gap.shard(), event.cursor());
-                write("gap", Json.object("shard", gap.shard(), "reason", gap.reason()), event);
+                write("gap", Json.object("shard", gap.shard()).with("reason", gap.reason()), event);
             }
             case StreamEvent.Ended ended -> throw HttpFailure.of(ended.cause());
         }

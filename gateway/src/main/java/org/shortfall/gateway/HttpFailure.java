@@ -76,10 +76,7 @@ final class HttpFailure extends RuntimeException {
     }
 
     HttpReply reply() {
-        Map<String, Object> body = Json.object("error", String.valueOf(getMessage()));
-        if (row != NO_ROW) {
-            body.put("row", row);
-        }
+        JsonObject body = Json.object("error", String.valueOf(getMessage())).with("row", row == NO_ROW ? null : row);
         return new HttpReply.Whole(
                 HttpResponseStatus.valueOf(status),
                 HttpHeaderValues.APPLICATION_JSON,

@@ -129,14 +129,14 @@ record InputEndpoints(
 
     private static HttpReply replyTo(List<Ack> acks, Token after) {
         Token token = after;
-        Map<String, Object> body = Json.object();
+        Map<String, Object> body = new JsonObject();
         List<Map<String, Object>> results = new ArrayList<>(acks.size());
         for (Ack ack : acks) {
             token = token.merge(ack.token());
             boolean refused = ack.outcome() == Outcome.REFUSED;
             results.add(
                     !ack.reason().isEmpty()
-                            ? Json.object("status", ack.outcome(), "reason", ack.reason())
+                            ? Json.object("status", ack.outcome()).with("reason", ack.reason())
                             : Map.of("status", ack.outcome()));
             if (refused && body.isEmpty()) {
                 body.put("error", "row " + results.size() + ": " + ack.reason());
@@ -169,7 +169,8 @@ record InputEndpoints(
 
     private static HttpReply replyTo(FeedOutcome outcome, Token after) {
         return switch (outcome.status()) {
-            case ACCEPTED -> HttpReply.ok(Json.object("status", outcome.status(), "token", after));
+            case ACCEPTED ->
+                HttpReply.ok(Json.object("status", outcome.status()).with("token", after));
             case GAP -> new HttpFailure(HttpResponseStatus.CONFLICT, outcome.cause()).reply();
             case REFUSED -> new HttpFailure(HttpResponseStatus.BAD_REQUEST, outcome.cause()).reply();
         };

@@ -1,9 +1,6 @@
 package org.shortfall.gateway;
 
 import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import org.shortfall.model.Decimals;
 import org.shortfall.model.Fill;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InstrumentChange;
@@ -19,94 +16,70 @@ import org.shortfall.model.rows.RowKind;
 final class InputViews {
     private InputViews() {}
 
-    static Map<String, Object> fill(Fill fill) {
-        return Json.object(
-                "source",
-                fill.source(),
-                "sequence",
-                fill.sequence(),
-                "account",
-                fill.account(),
-                "book",
-                fill.book(),
-                "instrument",
-                fill.instrument(),
-                "quantity",
-                fill.exactQuantity(),
-                "price",
-                Decimals.format(fill.price()),
-                "time",
-                time(fill.timeNs()));
+    static JsonObject fill(Fill fill) {
+        return Json.object("source", fill.source())
+                .with("sequence", fill.sequence())
+                .with("account", fill.account())
+                .with("book", fill.book())
+                .with("instrument", fill.instrument())
+                .with("quantity", fill.exactQuantity())
+                .withDecimal("price", fill.price())
+                .with("time", Times.toInstant(fill.timeNs()));
     }
 
-    static Map<String, Object> tick(Tick tick) {
-        return Json.object(
-                "instrument", tick.instrument(), "price", Decimals.format(tick.price()), "time", time(tick.timeNs()));
+    static JsonObject tick(Tick tick) {
+        return Json.object("instrument", tick.instrument())
+                .withDecimal("price", tick.price())
+                .with("time", Times.toInstant(tick.timeNs()));
     }
 
-    static Map<String, Object> scenarios(Scenarios vector) {
-        Map<String, Object> fields = Json.object("instrument", vector.instrument());
+    static JsonObject scenarios(Scenarios vector) {
+        JsonObject fields = Json.object("instrument", vector.instrument());
         List<String> columns = RowKind.SCENARIOS.required();
         for (int point = 0; point < Scenarios.POINTS; point++) {
-            fields.put(columns.get(1 + point), Decimals.format(vector.gains().get(point)));
+            fields.withDecimal(columns.get(1 + point), vector.gains().get(point));
         }
-        if (vector.underlyingPrice() != null) {
-            fields.put("underlying_price", Decimals.format(vector.underlyingPrice()));
-        }
-        return fields;
+        return fields.withDecimal("underlying_price", vector.underlyingPrice());
     }
 
-    static Map<String, Object> instrument(Instrument terms) {
+    static JsonObject instrument(Instrument terms) {
         Rates rates = terms.rates().inForce(terms.kind());
-        Map<String, Object> fields = Json.object("instrument", terms.instrument(), "kind", terms.kind());
-        fields.put("price", Decimals.format(terms.price()));
-        fields.put("multiplier", terms.exactMultiplier());
-        if (terms.deliverable() != null) {
-            fields.put("deliverable", terms.deliverable());
-        }
-        if (terms.underlying() != null) {
-            fields.put("underlying", terms.underlying());
-        }
-        if (terms.expiry() != null) {
-            fields.put("expiry", terms.expiry());
-        }
-        if (terms.liquidQuantity() != Instrument.ALWAYS_LIQUID) {
-            fields.put("liquid_quantity", terms.liquidQuantity());
-        }
-        fields.put("strike", Decimals.format(terms.strike()));
-        fields.put("contract_margin", Decimals.format(terms.contractMargin()));
-        fields.put("long_rate", Decimals.format(rates.longRate()));
-        fields.put("short_rate", Decimals.format(rates.shortRate()));
-        fields.put("option_rate", Decimals.format(rates.optionRate()));
-        fields.put("move_down", Decimals.format(rates.moveDown()));
-        fields.put("move_up", Decimals.format(rates.moveUp()));
-        fields.put("addon_rate", Decimals.format(rates.addonRate()));
-        fields.put("max_move", Decimals.format(rates.maxMove(terms.kind(), Version.CURRENT)));
-        fields.put("currency", terms.currency());
-        fields.put("feed", terms.feed());
         RiskTerms risk = terms.risk();
-        fields.put("leverage", Decimals.format(rates.leverage()));
-        putIfStated(fields, "class", risk.riskClass());
-        putIfStated(fields, "group", risk.group());
-        putIfStated(fields, "offset", risk.offset());
-        putIfStated(fields, "spread_margin", risk.spreadMargin());
-        putIfStated(fields, "volatility", risk.volatility());
-        putIfStated(fields, "interest_rate", risk.interestRate());
-        putIfStated(fields, "yield", risk.dividendYield());
-        putIfStated(fields, "settles", risk.settles());
-        return fields;
-    }
-
-    private static void putIfStated(Map<String, Object> fields, String name, @Nullable Object term) {
-        if (term != null) {
-            fields.put(name, term instanceof Long decimal ? Decimals.format(decimal) : term);
-        }
+        boolean isThin = terms.liquidQuantity() != Instrument.ALWAYS_LIQUID;
+        return Json.object("instrument", terms.instrument())
+                .with("kind", terms.kind())
+                .withDecimal("price", terms.price())
+                .with("multiplier", terms.exactMultiplier())
+                .with("deliverable", terms.deliverable())
+                .with("underlying", terms.underlying())
+                .with("expiry", terms.expiry())
+                .with("liquid_quantity", isThin ? terms.liquidQuantity() : null)
+                .withDecimal("strike", terms.strike())
+                .withDecimal("contract_margin", terms.contractMargin())
+                .withDecimal("long_rate", rates.longRate())
+                .withDecimal("short_rate", rates.shortRate())
+                .withDecimal("option_rate", rates.optionRate())
+                .withDecimal("move_down", rates.moveDown())
+                .withDecimal("move_up", rates.moveUp())
+                .withDecimal("addon_rate", rates.addonRate())
+                .withDecimal("max_move", rates.maxMove(terms.kind(), Version.CURRENT))
+                .with("currency", terms.currency())
+                .with("feed", terms.feed())
+                .withDecimal("leverage", rates.leverage())
+                .with("class", risk.riskClass())
+                .with("group", risk.group())
+                .withDecimal("offset", risk.offset())
+                .withDecimal("spread_margin", risk.spreadMargin())
+                .withDecimal("volatility", risk.volatility())
+                .withDecimal("interest_rate", risk.interestRate())
+                .withDecimal("yield", risk.dividendYield())
+                .with("settles", risk.settles());
     }
 
     /** Only a new option waits in suspense as a change, and its underlying decides the terms that are left out. */
-    static Map<String, Object> instrumentChange(InstrumentChange change) {
+    static JsonObject instrumentChange(InstrumentChange change) {
         Instrument terms = change.applyTo(null, _ -> null);
-        Map<String, Object> fields = instrument(terms);
+        JsonObject fields = instrument(terms);
         if (change.multiplier() == null) {
             fields.remove("multiplier");
         }
@@ -114,9 +87,5 @@ final class InputViews {
             fields.remove("currency");
         }
         return fields;
-    }
-
-    private static String time(long timeNs) {
-        return Times.toInstant(timeNs).toString();
     }
 }

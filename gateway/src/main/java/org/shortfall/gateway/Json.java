@@ -3,7 +3,6 @@ package org.shortfall.gateway;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.StreamReadFeature;
-import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -16,8 +15,6 @@ import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.shortfall.model.Amendment;
@@ -84,18 +81,13 @@ public final class Json {
         }
     }
 
-    /** Names and values in turn. More may be added to the result. */
-    static Map<String, Object> object(Object... namesAndValues) {
-        Map<String, Object> fields = LinkedHashMap.newLinkedHashMap(namesAndValues.length + 12);
-        for (int i = 0; i < namesAndValues.length; i += 2) {
-            fields.put((String) namesAndValues[i], namesAndValues[i + 1]);
-        }
-        return fields;
+    static JsonObject object(String name, Object value) {
+        return new JsonObject().with(name, value);
     }
 
     /** A view's fields, to which more may be added. */
-    static Map<String, Object> fields(Consumer<Fields> view) {
-        Map<String, Object> fields = object();
+    static JsonObject fields(Consumer<Fields> view) {
+        JsonObject fields = new JsonObject();
         view.accept(fields::put);
         return fields;
     }
@@ -112,8 +104,8 @@ public final class Json {
     }
 
     /** A record's fields, to which more may be added. */
-    static Map<String, Object> fieldsOf(Record value) {
-        return MAPPER.convertValue(value, new TypeReference<LinkedHashMap<String, Object>>() {});
+    static JsonObject fieldsOf(Record value) {
+        return MAPPER.convertValue(value, JsonObject.class);
     }
 
     private static <T> JsonSerializer<T> as(Function<T, Object> view) {

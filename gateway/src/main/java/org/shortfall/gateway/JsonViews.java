@@ -1,7 +1,6 @@
 package org.shortfall.gateway;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.shortfall.client.FirmDoubts;
 import org.shortfall.client.NodeReport;
@@ -21,7 +20,7 @@ import org.shortfall.protocol.service.DoubtList;
 public final class JsonViews {
     private JsonViews() {}
 
-    public static Map<String, Object> answer(Answer answer) {
+    public static JsonObject answer(Answer answer) {
         return Json.fields(field -> answer(answer, field));
     }
 
@@ -44,133 +43,96 @@ public final class JsonViews {
         field.add("reasons", reasons(margin.reasons()));
     }
 
-    static List<Map<String, Object>> reasons(List<Reason> reasons) {
+    static List<JsonObject> reasons(List<Reason> reasons) {
         return reasons.isEmpty()
                 ? List.of()
                 : reasons.stream().map(JsonViews::reason).toList();
     }
 
-    static Map<String, Object> reason(Reason reason) {
-        Map<String, Object> fields = Json.object(
-                "reason",
-                reason.cause().label(),
-                "flag",
-                reason.flag().label(),
-                "instrument",
-                reason.instrument(),
-                "feed",
-                reason.feed(),
-                "input",
-                reason.input(),
-                "message",
-                reason.message());
+    static JsonObject reason(Reason reason) {
+        JsonObject fields = Json.object("reason", reason.cause().label())
+                .with("flag", reason.flag().label())
+                .with("instrument", reason.instrument())
+                .with("feed", reason.feed())
+                .with("input", reason.input())
+                .with("message", reason.message());
         fields.values().removeIf(""::equals);
         return fields;
     }
 
-    public static Map<String, Object> status(ClusterConfig cluster, List<NodeReport> reports) {
+    public static JsonObject status(ClusterConfig cluster, List<NodeReport> reports) {
         return Json.object(
                 "nodes", reports.stream().map(report -> node(cluster, report)).toList());
     }
 
-    static Map<String, Object> age(long ageMs, boolean stale, List<Reason> reasons) {
-        return Json.object(
-                "price_age_ms",
-                Math.min(ageMs, Answer.UNKNOWN_AGE),
-                "stale",
-                stale || ageMs > Limits.FRESH_MS,
-                "reasons",
-                reasons(Reason.atAge(ageMs, reasons)));
+    static JsonObject age(long ageMs, boolean stale, List<Reason> reasons) {
+        return Json.object("price_age_ms", Math.min(ageMs, Answer.UNKNOWN_AGE))
+                .with("stale", stale || ageMs > Limits.FRESH_MS)
+                .with("reasons", reasons(Reason.atAge(ageMs, reasons)));
     }
 
-    static Map<String, Object> list(ShortfallPage page, long waitedMs) {
-        Map<String, Object> fields = Json.object(
-                "accounts", Answer.agedBy(page.accounts(), waitedMs),
-                "total", page.total(),
-                "tags", page.tags());
-        fields.putAll(age(page.priceAgeMs() + waitedMs, page.stale(), page.reasons()));
-        fields.put("incomplete", page.incomplete());
-        fields.put("time", Times.format(page.timeNs()));
-        return fields;
+    static JsonObject list(ShortfallPage page, long waitedMs) {
+        return Json.object("accounts", Answer.agedBy(page.accounts(), waitedMs))
+                .with("total", page.total())
+                .with("tags", page.tags())
+                .withAll(age(page.priceAgeMs() + waitedMs, page.stale(), page.reasons()))
+                .with("incomplete", page.incomplete())
+                .with("time", Times.format(page.timeNs()));
     }
 
-    public static Map<String, Object> shortfalls(ShortfallPage page, long waitedMs) {
-        Map<String, Object> fields = list(page, waitedMs);
-        fields.put("doubtful", Answer.agedBy(page.doubtful(), waitedMs));
-        fields.put("doubtful_total", page.doubtfulTotal());
-        return fields;
+    public static JsonObject shortfalls(ShortfallPage page, long waitedMs) {
+        return list(page, waitedMs)
+                .with("doubtful", Answer.agedBy(page.doubtful(), waitedMs))
+                .with("doubtful_total", page.doubtfulTotal());
     }
 
-    public static Map<String, Object> movement(Movement movement) {
-        Map<String, Object> fields = Json.fieldsOf(movement);
-        fields.put("time", Times.format(movement.to().timeNs()));
-        return fields;
+    public static JsonObject movement(Movement movement) {
+        return Json.fieldsOf(movement).with("time", Times.format(movement.to().timeNs()));
     }
 
-    public static Map<String, Object> activity(Activity activity) {
-        return Json.object(
-                "account",
-                activity.account(),
-                "from",
-                activity.from(),
-                "to",
-                activity.to(),
-                "time",
-                Times.format(activity.to().timeNs()),
-                "total",
-                activity.total(),
-                "items",
-                activity.items().stream().map(JsonViews::booking).toList(),
-                "cash_before",
-                activity.cashBefore(),
-                "cash_after",
-                activity.cashAfter());
+    public static JsonObject activity(Activity activity) {
+        return Json.object("account", activity.account())
+                .with("from", activity.from())
+                .with("to", activity.to())
+                .with("time", Times.format(activity.to().timeNs()))
+                .with("total", activity.total())
+                .with("items", activity.items().stream().map(JsonViews::booking).toList())
+                .with("cash_before", activity.cashBefore())
+                .with("cash_after", activity.cashAfter());
     }
 
-    private static Map<String, Object> booking(Activity.Item item) {
-        Map<String, Object> fields = Json.object(
-                "position",
-                item.tag().position(),
-                "time",
-                Times.format(item.tag().timeNs()),
-                "kind",
-                item.type());
+    private static JsonObject booking(Activity.Item item) {
+        JsonObject fields = Json.object("position", item.tag().position())
+                .with("time", Times.format(item.tag().timeNs()))
+                .with("kind", item.type());
         fields.putAll(Json.fieldsOf(item));
         fields.keySet().removeAll(List.of("tag", "type"));
         fields.values().removeIf(Objects::isNull);
         return fields;
     }
 
-    public static Map<String, Object> doubts(FirmDoubts firm) {
+    public static JsonObject doubts(FirmDoubts firm) {
         return Json.object(
-                "doubts",
-                firm.doubts().stream().map(JsonViews::doubt).toList(),
-                "total",
-                firm.total(),
-                "tags",
-                firm.tags());
+                        "doubts", firm.doubts().stream().map(JsonViews::doubt).toList())
+                .with("total", firm.total())
+                .with("tags", firm.tags());
     }
 
-    private static Map<String, Object> doubt(FirmDoubts.Doubt doubt) {
+    private static JsonObject doubt(FirmDoubts.Doubt doubt) {
         DoubtList.Item item = doubt.item();
-        Map<String, Object> fields = reason(item.reason());
-        fields.put("shard", doubt.shard());
-        if (item.position() > 0) {
-            fields.put("position", item.position());
-        }
-        if (item.account() != null) {
-            fields.put("account", item.account());
-        }
-        fields.put("holders", item.holders());
-        fields.put("holder_count", item.holderCount());
+        JsonObject fields = reason(item.reason())
+                .with("shard", doubt.shard())
+                .with("position", item.position() > 0 ? item.position() : null)
+                .with("account", item.account())
+                .with("holders", item.holders())
+                .with("holder_count", item.holderCount());
         DoubtList.Stake stake = item.stake();
-        if (stake != null) {
-            fields.put("at_stake", stake.amount());
-            fields.put("trusted_price", stake.trustedPrice());
-            fields.put("short_if_trusted", stake.shortAccounts());
-            fields.put("short_if_trusted_count", stake.shortCount());
-        }
-        return fields;
+        return stake == null
+                ? fields
+                : fields.with("at_stake", stake.amount())
+                        .with("trusted_price", stake.trustedPrice())
+                        .with("short_if_trusted", stake.shortAccounts())
+                        .with("short_if_trusted_count", stake.shortCount());
     }
 
     static void margin(Margin margin, Json.Fields field) {
@@ -180,10 +142,8 @@ public final class JsonViews {
         field.add("shortfall", margin.shortfall());
     }
 
-    static Map<String, Object> tag(Tag tag) {
-        Map<String, Object> fields = Json.fields(field -> tag(tag, field));
-        fields.put("time", Times.format(tag.timeNs()));
-        return fields;
+    static JsonObject tag(Tag tag) {
+        return Json.fields(field -> tag(tag, field)).with("time", Times.format(tag.timeNs()));
     }
 
     private static void tag(Tag tag, Json.Fields field) {
@@ -192,17 +152,13 @@ public final class JsonViews {
         field.add("epoch", tag.epoch());
     }
 
-    private static Map<String, Object> node(ClusterConfig cluster, NodeReport report) {
-        Map<String, Object> fields = Json.object(
-                "name", report.node().name(),
-                "site", report.node().site(),
-                "shard", report.node().shard(),
-                "url", cluster.url(report.node()),
-                "up", report.isUp(),
-                "shards", report.status() == null ? List.of() : List.of(report.status()));
-        if (!report.isUp()) {
-            fields.put("problem", report.problem());
-        }
-        return fields;
+    private static JsonObject node(ClusterConfig cluster, NodeReport report) {
+        return Json.object("name", report.node().name())
+                .with("site", report.node().site())
+                .with("shard", report.node().shard())
+                .with("url", cluster.url(report.node()))
+                .with("up", report.isUp())
+                .with("shards", report.status() == null ? List.of() : List.of(report.status()))
+                .with("problem", report.isUp() ? null : report.problem());
     }
 }

@@ -2,7 +2,6 @@ package org.shortfall.gateway;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -61,14 +60,9 @@ record OperationsEndpoints(ShortfallClient client, String node, Metrics metrics,
             return unavailable(troubles);
         }
         boolean sound = sessions.stream().allMatch(session -> session.state().isSound());
-        Map<String, Object> body = Json.object("status", sound && shortage.isEmpty() ? "ready" : "degraded");
-        if (!shortage.isEmpty()) {
-            body.put("reason", shortage);
-        }
-        if (!sessions.isEmpty()) {
-            body.put("fix", sessions);
-        }
-        return HttpReply.ok(body);
+        return HttpReply.ok(Json.object("status", sound && shortage.isEmpty() ? "ready" : "degraded")
+                .with("reason", shortage.isEmpty() ? null : shortage)
+                .with("fix", sessions.isEmpty() ? null : sessions));
     }
 
     private static HttpReply unavailable(String reason) {

@@ -21,7 +21,6 @@ import org.shortfall.model.Answer;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Reason;
-import org.shortfall.model.Token;
 import org.shortfall.protocol.service.Forecast;
 import org.shortfall.protocol.service.NameSearch;
 import org.shortfall.protocol.service.Query;
@@ -73,11 +72,8 @@ final class ReadEndpoints {
                     missing.addAll(none.reasons());
                     return new NameSearch.Found(List.of(), 0);
                 })
-                .thenApply(seen -> {
-                    Map<String, Object> fields = Json.fieldsOf(query.search().merge(seen.value(), query.limit()));
-                    fields.put("reasons", JsonViews.reasons(missing));
-                    return HttpReply.ok(withToken(fields, seen.token()));
-                });
+                .thenApply(replying(found -> Json.fieldsOf(query.search().merge(found, query.limit()))
+                        .with("reasons", JsonViews.reasons(missing))));
     }
 
     private static NameSearch search(HttpCall call) {
@@ -112,18 +108,17 @@ final class ReadEndpoints {
                 call.whole("limit", DEFAULT_LIMIT, MAX_LIMIT));
         return askAbout(call, query)
                 .thenApply(seen -> HttpReply.aging(ms -> {
-                    Map<String, Object> fields =
-                            JsonViews.answer(seen.value().answer().agedBy(ms));
-                    fields.putAll(Json.fieldsOf(seen.value()));
+                    JsonObject fields =
+                            JsonViews.answer(seen.value().answer().agedBy(ms)).withAll(Json.fieldsOf(seen.value()));
                     fields.remove("answer");
-                    return withToken(fields, seen.token());
+                    return fields.with("token", seen.token());
                 }));
     }
 
     private CompletableFuture<HttpReply> why(HttpCall call) {
         return client.past(call.consistency())
                 .why(call.named("account"), call.moment("from"), call.momentOrNow("to"))
-                .thenApply(seen -> HttpReply.ok(withToken(JsonViews.movement(seen.value()), seen.token())));
+                .thenApply(replying(JsonViews::movement));
     }
 
     private CompletableFuture<HttpReply> activity(HttpCall call) {
@@ -133,14 +128,14 @@ final class ReadEndpoints {
                         call.moment("from"),
                         call.momentOrNow("to"),
                         call.whole("limit", DEFAULT_LIMIT, MAX_LIMIT))
-                .thenApply(seen -> HttpReply.ok(withToken(JsonViews.activity(seen.value()), seen.token())));
+                .thenApply(replying(JsonViews::activity));
     }
 
     private CompletableFuture<HttpReply> whatIf(HttpCall call) {
         String account = call.named("account");
         Supposition supposition = SuppositionBody.read(call);
         Function<Seen<Forecast>, HttpReply> reply = seen ->
-                HttpReply.aging(ms -> withToken(Json.fieldsOf(seen.value().agedBy(ms)), seen.token()));
+                HttpReply.aging(ms -> Json.fieldsOf(seen.value().agedBy(ms)).with("token", seen.token()));
         return call.parameter("at") == null
                 ? askAbout(call, new Query.WhatIf(account, null, supposition)).thenApply(reply)
                 : costly(() -> client.past(call.consistency())
@@ -175,20 +170,14 @@ final class ReadEndpoints {
             List<Map<String, Object>> items = new ArrayList<>();
             for (int shard = 1; shard <= seen.value().size(); shard++) {
                 for (SuspenseList.Item item : seen.value().get(shard - 1).items()) {
-                    items.add(Json.object(
-                            "shard",
-                            shard,
-                            "position",
-                            item.position(),
-                            "waits_for",
-                            item.waitsFor(),
-                            "type",
-                            Json.typeOf(item.input()),
-                            "input",
-                            item.input()));
+                    items.add(Json.object("shard", shard)
+                            .with("position", item.position())
+                            .with("waits_for", item.waitsFor())
+                            .with("type", Json.typeOf(item.input()))
+                            .with("input", item.input()));
                 }
             }
-            return HttpReply.ok(withToken(Json.object("items", items), seen.token()));
+            return HttpReply.ok(Json.object("items", items).with("token", seen.token()));
         });
     }
 
@@ -197,12 +186,10 @@ final class ReadEndpoints {
         return client.shortfallsWithin(
                         call.share("within"), offset, call.whole("limit", DEFAULT_LIMIT, MAX_LIMIT), call.consistency())
                 .thenApply(seen -> HttpReply.aging(ms -> {
-                    ShortfallPage page = seen.value();
-                    Map<String, Object> fields = JsonViews.shortfalls(page, ms);
-                    if (offset + page.accounts().size() < page.total()) {
-                        fields.put("next_offset", offset + page.accounts().size());
-                    }
-                    return withToken(fields, seen.token());
+                    int next = offset + seen.value().accounts().size();
+                    return JsonViews.shortfalls(seen.value(), ms)
+                            .with("next_offset", next < seen.value().total() ? next : null)
+                            .with("token", seen.token());
                 }));
     }
 
@@ -210,26 +197,23 @@ final class ReadEndpoints {
         return (call.parameter("at") == null
                         ? client.export(call.consistency())
                         : client.past(call.consistency()).export(call.moment("at")))
-                .thenApply(seen -> HttpReply.aging(
-                        ms -> withToken(JsonViews.list(ShortfallPage.joining(seen.value()), ms), seen.token())));
+                .thenApply(seen -> HttpReply.aging(ms ->
+                        JsonViews.list(ShortfallPage.joining(seen.value()), ms).with("token", seen.token())));
     }
 
     private CompletableFuture<HttpReply> doubts(HttpCall call) {
         int holders = call.whole("holders", DEFAULT_LIMIT, MAX_LIMIT);
         return client.doubts(call.whole("limit", DEFAULT_LIMIT, MAX_LIMIT), holders, call.consistency())
-                .thenApply(seen -> HttpReply.ok(
-                        withToken(JsonViews.doubts(FirmDoubts.merge(seen.value(), holders)), seen.token())));
+                .thenApply(replying(shards -> JsonViews.doubts(FirmDoubts.merge(shards, holders))));
     }
 
     private CompletableFuture<HttpReply> actions(HttpCall call) {
-        return client.queryEveryShard(new Query.Actions(), call.consistency())
-                .thenApply(seen -> HttpReply.ok(withToken(ActionViews.of(seen.value()), seen.token())));
+        return client.queryEveryShard(new Query.Actions(), call.consistency()).thenApply(replying(ActionViews::of));
     }
 
     private CompletableFuture<HttpReply> instruments(HttpCall call) {
         return client.query(ownShard, new Query.Instruments(), call.consistency())
-                .thenApply(seen -> HttpReply.ok(
-                        withToken(Json.object("instruments", seen.value().instruments()), seen.token())));
+                .thenApply(replying(catalogue -> Json.object("instruments", catalogue.instruments())));
     }
 
     private <R> CompletableFuture<Seen<R>> askAbout(HttpCall call, Query<R> query) {
@@ -263,8 +247,7 @@ final class ReadEndpoints {
                 .whenComplete((_, _) -> taken.release());
     }
 
-    private static Map<String, Object> withToken(Map<String, Object> fields, Token token) {
-        fields.put("token", token);
-        return fields;
+    private static <T> Function<Seen<T>, HttpReply> replying(Function<T, JsonObject> view) {
+        return seen -> HttpReply.ok(view.apply(seen.value()).with("token", seen.token()));
     }
 }

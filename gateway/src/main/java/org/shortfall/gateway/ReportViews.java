@@ -1,8 +1,6 @@
 package org.shortfall.gateway;
 
-import java.util.Map;
 import org.shortfall.model.Amendment;
-import org.shortfall.model.Decimals;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionCorrection;
 import org.shortfall.model.ExecutionId;
@@ -14,47 +12,42 @@ import org.shortfall.model.Times;
 final class ReportViews {
     private ReportViews() {}
 
-    static Map<String, Object> execution(Execution trade) {
-        Map<String, Object> fields = identity(trade.id());
-        fields.put("book", trade.book());
-        addFigures(fields, trade.instrument(), trade.exactSize(), trade.price(), trade.timeNs());
-        return fields;
+    static JsonObject execution(Execution trade) {
+        return identity(trade.id())
+                .with("book", trade.book())
+                .withAll(figures(trade.instrument(), trade.exactSize(), trade.price(), trade.timeNs()));
     }
 
-    static Map<String, Object> ofExecution(Amendment.OfExecution amendment) {
-        Map<String, Object> fields = identity(amendment.id());
-        fields.put("ref_exec_id", amendment.refExecId());
-        if (amendment instanceof ExecutionCorrection change) {
-            addFigures(fields, change.instrument(), change.exactSize(), change.price(), change.timeNs());
-        }
-        return fields;
+    static JsonObject ofExecution(Amendment.OfExecution amendment) {
+        JsonObject fields = identity(amendment.id()).with("ref_exec_id", amendment.refExecId());
+        return amendment instanceof ExecutionCorrection change
+                ? fields.withAll(figures(change.instrument(), change.exactSize(), change.price(), change.timeNs()))
+                : fields;
     }
 
-    static Map<String, Object> ofFill(Amendment.OfFill amendment) {
-        Map<String, Object> fields = InputViews.fill(amendment.fill());
+    static JsonObject ofFill(Amendment.OfFill amendment) {
+        JsonObject fields = InputViews.fill(amendment.fill());
         fields.put("fill_source", fields.put("source", amendment.source()));
         fields.put("fill_sequence", fields.put("sequence", amendment.sequence()));
         fields.put("fill_time", fields.remove("time"));
         if (amendment instanceof FillCorrection change) {
-            fields.put("new_quantity", change.exactQuantity());
-            fields.put("new_price", Decimals.format(change.price()));
+            fields.with("new_quantity", change.exactQuantity()).withDecimal("new_price", change.price());
         }
         return fields;
     }
 
-    private static Map<String, Object> identity(ExecutionId id) {
-        Map<String, Object> fields = Json.object("source", id.source(), "trade_date", id.tradeDate());
-        fields.put("exec_id", id.execId());
-        fields.put("account", id.account());
-        fields.put("side", id.side());
-        return fields;
+    private static JsonObject identity(ExecutionId id) {
+        return Json.object("source", id.source())
+                .with("trade_date", id.tradeDate())
+                .with("exec_id", id.execId())
+                .with("account", id.account())
+                .with("side", id.side());
     }
 
-    private static void addFigures(
-            Map<String, Object> fields, String instrument, Quantity size, long price, long timeNs) {
-        fields.put("instrument", instrument);
-        fields.put("quantity", size);
-        fields.put("price", Decimals.format(price));
-        fields.put("time", Times.toInstant(timeNs).toString());
+    private static JsonObject figures(String instrument, Quantity size, long price, long timeNs) {
+        return Json.object("instrument", instrument)
+                .with("quantity", size)
+                .withDecimal("price", price)
+                .with("time", Times.toInstant(timeNs));
     }
 }

@@ -68,7 +68,9 @@ record StatementEndpoints(
                             List<?> tags = seen.value().stream()
                                     .map(shard -> shard.tag())
                                     .toList();
-                            Object export = Json.object(name, objects, "tags", tags, "token", seen.token());
+                            Object export = Json.object(name, objects)
+                                    .with("tags", tags)
+                                    .with("token", seen.token());
                             long packedBytes = seen.value().stream()
                                     .flatMap(shard -> shard.accounts().stream())
                                     .mapToLong(account -> account.bytes().length)
@@ -104,19 +106,16 @@ record StatementEndpoints(
         List<Object> objects = breaks.value().stream()
                 .map(found -> object(StatementViews.BREAK_FIELDS, StatementViews.cells(found)))
                 .toList();
-        return HttpReply.ok(Json.object(
-                "as_of",
-                sent.cutOff.toString(),
-                "breaks",
-                objects,
-                "held_back",
-                breaks.value().stream()
-                        .filter(Break::heldBack)
-                        .map(Break::account)
-                        .distinct()
-                        .toList(),
-                "token",
-                call.after().merge(breaks.token())));
+        return HttpReply.ok(Json.object("as_of", sent.cutOff.toString())
+                .with("breaks", objects)
+                .with(
+                        "held_back",
+                        breaks.value().stream()
+                                .filter(Break::heldBack)
+                                .map(Break::account)
+                                .distinct()
+                                .toList())
+                .with("token", call.after().merge(breaks.token())));
     }
 
     /** The statement has books if any of its rows has that field, even empty. */

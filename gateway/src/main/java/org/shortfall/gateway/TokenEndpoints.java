@@ -42,6 +42,7 @@ record TokenEndpoints(ApiTokens tokens, String adminToken) {
     private CompletableFuture<HttpReply> revoke(HttpCall call) {
         String name = call.named("name");
         return (name.equals(RevokeToken.ADMIN_TOKEN) ? tokens.revokeAdminToken(adminToken) : tokens.revoke(name))
-                .thenApply(silent -> HttpReply.ok(Json.object("status", "revoked", "unconfirmed_nodes", silent)));
+                .thenApply(
+                        silent -> HttpReply.ok(Json.object("status", "revoked").with("unconfirmed_nodes", silent)));
     }
 }

@@ -21,9 +21,7 @@ paths:
           application/json:
             schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/Fill"}}
       responses:
-        "200":
-          description: Every row is durable at two sites
-          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "200": {$ref: "#/components/responses/Saved"}
         "422": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
   /v1/busts:
@@ -38,9 +36,7 @@ paths:
           application/json:
             schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/Bust"}}
       responses:
-        "200":
-          description: Every row is durable at two sites
-          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "200": {$ref: "#/components/responses/Saved"}
         "422": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
   /v1/corrections:
@@ -55,9 +51,7 @@ paths:
           application/json:
             schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/Correction"}}
       responses:
-        "200":
-          description: Every row is durable at two sites
-          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "200": {$ref: "#/components/responses/Saved"}
         "422": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
   /v1/executions:
@@ -72,9 +66,7 @@ paths:
           application/json:
             schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/Execution"}}
       responses:
-        "200":
-          description: Every row is durable at two sites
-          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "200": {$ref: "#/components/responses/Saved"}
         "422": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
   /v1/execution-busts:
@@ -89,9 +81,7 @@ paths:
           application/json:
             schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/ExecutionBust"}}
       responses:
-        "200":
-          description: Every row is durable at two sites
-          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "200": {$ref: "#/components/responses/Saved"}
         "422": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
   /v1/execution-corrections:
@@ -106,9 +96,7 @@ paths:
           application/json:
             schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/ExecutionCorrection"}}
       responses:
-        "200":
-          description: Every row is durable at two sites
-          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "200": {$ref: "#/components/responses/Saved"}
         "422": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
   /v1/cash:
@@ -123,9 +111,7 @@ paths:
           application/json:
             schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/Cash"}}
       responses:
-        "200":
-          description: Every row is durable at two sites
-          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "200": {$ref: "#/components/responses/Saved"}
         "422": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
   /v1/tokens:
@@ -229,9 +215,7 @@ paths:
           application/json:
             schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/Mark"}}
       responses:
-        "200":
-          description: Every row is durable at two sites
-          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "200": {$ref: "#/components/responses/Saved"}
         "422": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
   /v1/accounts:
@@ -268,9 +252,7 @@ paths:
           application/json:
             schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/Account"}}
       responses:
-        "200":
-          description: Every row is durable at two sites
-          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "200": {$ref: "#/components/responses/Saved"}
         "422": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
   /v1/positions:
@@ -285,9 +267,7 @@ paths:
           application/json:
             schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/Position"}}
       responses:
-        "200":
-          description: Every row is durable at two sites
-          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "200": {$ref: "#/components/responses/Saved"}
         "422": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
   /v1/scenarios:
@@ -302,9 +282,7 @@ paths:
           application/json:
             schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/Scenarios"}}
       responses:
-        "200":
-          description: Every row is durable at two sites
-          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "200": {$ref: "#/components/responses/Saved"}
         "422": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
   /v1/splits:
@@ -319,9 +297,7 @@ paths:
           application/json:
             schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/Split"}}
       responses:
-        "200":
-          description: Every row is durable at two sites
-          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "200": {$ref: "#/components/responses/Saved"}
         "422": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
   /v1/adjustments:
@@ -336,9 +312,7 @@ paths:
           application/json:
             schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/OptionAdjustment"}}
       responses:
-        "200":
-          description: Every row is durable at two sites
-          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "200": {$ref: "#/components/responses/Saved"}
         "422": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
   /v1/symbol-changes:
@@ -353,9 +327,7 @@ paths:
           application/json:
             schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/SymbolChange"}}
       responses:
-        "200":
-          description: Every row is durable at two sites
-          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "200": {$ref: "#/components/responses/Saved"}
         "422": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
   /v1/aliases:
@@ -370,9 +342,7 @@ paths:
           application/json:
             schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/Alias"}}
       responses:
-        "200":
-          description: Every row is durable at two sites
-          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "200": {$ref: "#/components/responses/Saved"}
         "422": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
   /v1/dividends:
@@ -387,9 +357,7 @@ paths:
           application/json:
             schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/Dividend"}}
       responses:
-        "200":
-          description: Every row is durable at two sites
-          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "200": {$ref: "#/components/responses/Saved"}
         "422": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
   /v1/exercises:
@@ -404,9 +372,7 @@ paths:
           application/json:
             schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/Delivery"}}
       responses:
-        "200":
-          description: Every row is durable at two sites
-          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "200": {$ref: "#/components/responses/Saved"}
         "422": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
   /v1/assignments:
@@ -421,9 +387,7 @@ paths:
           application/json:
             schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/Delivery"}}
       responses:
-        "200":
-          description: Every row is durable at two sites
-          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "200": {$ref: "#/components/responses/Saved"}
         "422": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
   /v1/expiries:
@@ -438,9 +402,7 @@ paths:
           application/json:
             schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/Expiry"}}
       responses:
-        "200":
-          description: Every row is durable at two sites
-          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "200": {$ref: "#/components/responses/Saved"}
         "422": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
   /v1/overrides:
@@ -455,9 +417,7 @@ paths:
           application/json:
             schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/Override"}}
       responses:
-        "200":
-          description: Every row is durable at two sites
-          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "200": {$ref: "#/components/responses/Saved"}
         "422": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
   /v1/releases:
@@ -472,9 +432,7 @@ paths:
           application/json:
             schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/Release"}}
       responses:
-        "200":
-          description: Every row is durable at two sites
-          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "200": {$ref: "#/components/responses/Saved"}
         "422": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
   /v1/unbooked-reports:
@@ -489,9 +447,7 @@ paths:
           application/json:
             schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/UnbookedReport"}}
       responses:
-        "200":
-          description: Every row is durable at two sites
-          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "200": {$ref: "#/components/responses/Saved"}
         "422": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
   /v1/dismissals:
@@ -506,9 +462,7 @@ paths:
           application/json:
             schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/Dismissal"}}
       responses:
-        "200":
-          description: Every row is durable at two sites
-          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "200": {$ref: "#/components/responses/Saved"}
         "422": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
   /v1/confirmations:
@@ -523,9 +477,7 @@ paths:
           application/json:
             schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/Release"}}
       responses:
-        "200":
-          description: Every row is durable at two sites
-          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "200": {$ref: "#/components/responses/Saved"}
         "422": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
   /v1/actions:
@@ -552,9 +504,7 @@ paths:
           application/json:
             schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/Instrument"}}
       responses:
-        "200":
-          description: Every row is durable at two sites
-          content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
+        "200": {$ref: "#/components/responses/Saved"}
         "422": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
     get:
@@ -621,7 +571,7 @@ paths:
         - $ref: "#/components/parameters/account"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
-        - {name: limit, in: query, description: "The first so many", schema: {type: integer, minimum: 0, maximum: 100000, default: 100}}
+        - {name: limit, in: query, description: "The latest so many", schema: {type: integer, minimum: 0, maximum: 100000, default: 100}}
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/stale"
       responses:
@@ -872,6 +822,9 @@ components:
       description: >-
         A 4xx call changed nothing. After a 503, an input's outcome is unknown: send it again, anywhere.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    Saved:
+      description: Every row is durable at two sites
+      content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
     Refused:
       description: Some rows can never be applied. The results say which, and the others are saved.
       content: {application/json: {schema: {$ref: "#/components/schemas/Results"}}}
