@@ -38,21 +38,18 @@ public final class AccountCopies {
         Runnable arrive = Partitions.afterAll(2 * partitions.all().size(), done);
         for (int index = 0; index < partitions.all().size(); index++) {
             Partition partition = partitions.all().get(index);
-            Book.Listener listener = values.listenerFor(index, partition);
+            Book.Listener listener = values.listenerFor(index);
             partition.submit(tag, tag, false, book -> {
                 IntPredicate chosen = choice.apply(book);
                 partition.value(
-                        book.valueEveryone((local, value) -> {
-                            if (chosen.test(local)) {
-                                listener.valued(local, value);
+                        book.valueEveryone((account, value) -> {
+                            if (chosen.test(account)) {
+                                listener.valued(account, value);
                             }
                         }),
                         arrive);
                 partition.value(
-                        book.visit(
-                                chosen,
-                                local -> frozen.add(new Frozen(partition.accountId(local), book.freeze(local)))),
-                        arrive);
+                        book.visit(chosen, account -> frozen.add(new Frozen(account, book.freeze(account)))), arrive);
             });
         }
     }

@@ -62,17 +62,17 @@ final class Findings extends AbstractList<TaggedValuation> implements RandomAcce
         this.flaggedParts = flaggedParts;
     }
 
-    Book.Listener listenerFor(int index, Partition partition) {
+    Book.Listener listenerFor(int index) {
         Part part = parts[index];
         return new Book.Listener() {
             @Override
-            public void valued(int local, org.shortfall.margin.Valuation value) {
-                add(part, partition.accountId(local), value);
+            public void valued(int account, org.shortfall.margin.Valuation value) {
+                add(part, account, value);
             }
 
             @Override
-            public void flagged(int local, org.shortfall.margin.Valuation value) {
-                add(flaggedParts[index], partition.accountId(local), value);
+            public void flagged(int account, org.shortfall.margin.Valuation value) {
+                add(flaggedParts[index], account, value);
             }
 
             @Override

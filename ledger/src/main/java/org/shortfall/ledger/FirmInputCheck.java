@@ -56,7 +56,7 @@ record FirmInputCheck(Sections state, Partitions partitions) {
                             _ -> "%s is held, by account %s for one, so its kind, multiplier and currency can't change"
                                     .formatted(
                                             state.names.instruments().name(id),
-                                            state.names.accounts().name(partition.accountId(holder.account()))));
+                                            state.names.accounts().name(holder.account())));
                 }
                 arrive.run();
             });

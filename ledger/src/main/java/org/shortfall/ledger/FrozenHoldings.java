@@ -105,9 +105,7 @@ public final class FrozenHoldings {
         Runnable arrive = Partitions.afterAll(partitions.all().size(), done);
         for (Partition partition : partitions.all()) {
             partition.submit(tag, tag, false, book -> {
-                Pass pass = book.visit(
-                        local -> chosen.get(partition.accountId(local)),
-                        local -> frozen.add(new Frozen(partition.accountId(local), book.freeze(local))));
+                Pass pass = book.visit(chosen::get, account -> frozen.add(new Frozen(account, book.freeze(account))));
                 partition.value(pass, arrive);
             });
         }

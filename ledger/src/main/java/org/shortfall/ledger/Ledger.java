@@ -312,7 +312,6 @@ public final class Ledger {
             Tag tag = partitions.reached();
             FrozenMarket market = state.frozenMarket().withDoubts(localDoubts.frozen());
             List<Reason> doubts = state.doubtsOf(id);
-            int local = partitions.localId(id);
             partitions
                     .all()
                     .get(partitions.indexOf(id))
@@ -321,8 +320,8 @@ public final class Ledger {
                             tag,
                             false,
                             book -> done.accept(
-                                    book.hasAccount(local)
-                                            ? new AccountCopy(tag, book.freeze(local), doubts, market, names())
+                                    book.hasAccount(id)
+                                            ? new AccountCopy(tag, book.freeze(id), doubts, market, names())
                                             : null));
         });
     }

@@ -52,12 +52,10 @@ public final class OpenDoubts {
     private final class Share implements HolderListener {
         final Map<Integer, Holders> byInstrument = new HashMap<>();
         final Map<Integer, Holders> byFeed = new HashMap<>();
-        private final Partition partition;
         private final Book book;
         private final BitSet copied = new BitSet();
 
-        Share(Partition partition, Book book) {
-            this.partition = partition;
+        Share(Book book) {
             this.book = book;
         }
 
@@ -66,7 +64,7 @@ public final class OpenDoubts {
             add(byInstrument, instrument, account);
             if (stakes != null && suspect.get(instrument) && !copied.get(account)) {
                 copied.set(account);
-                stakes.add(accounts.name(partition.accountId(account)), book, account);
+                stakes.add(accounts.name(account), book, account);
             }
         }
 
@@ -80,7 +78,7 @@ public final class OpenDoubts {
         private void add(Map<Integer, Holders> index, int key, int account) {
             Holders holders = index.computeIfAbsent(key, _ -> new Holders());
             if (holders.count++ < query.holders()) {
-                holders.first.addInt(partition.accountId(account));
+                holders.first.addInt(account);
             }
         }
     }
@@ -129,7 +127,7 @@ public final class OpenDoubts {
         Runnable arrive = Partitions.afterAll(partitions.all().size(), () -> done.accept(this));
         for (Partition partition : partitions.all()) {
             partition.submit(tag, tag, false, book -> {
-                Share share = new Share(partition, book);
+                Share share = new Share(book);
                 shares.add(share);
                 partition.value(book.findHolders(lateFeeds, share), arrive);
             });

@@ -42,8 +42,6 @@ final class Partition {
     final Stopwatch epochWork;
 
     private final Executor executor;
-    private final int index;
-    private final int partitionCount;
     private final Book book = new Book();
     private final Queue<Queue<Step>> runs = new ArrayDeque<>();
     private final Queue<Read> reads = new PriorityQueue<>(Comparator.comparingLong(Read::atLeastPosition));
@@ -65,19 +63,12 @@ final class Partition {
     private @Nullable Tag beforeTrades;
 
     /** @param onFirstHeld must see to a later call of {@link #handOver} */
-    Partition(Executor executor, int index, int partitionCount, Tag start, Runnable onFirstHeld, Stopwatch epochWork) {
+    Partition(Executor executor, Tag start, Runnable onFirstHeld, Stopwatch epochWork) {
         this.epochWork = epochWork;
         this.onFirstHeld = onFirstHeld;
         heldUpTo = start;
         this.executor = executor;
-        this.index = index;
-        this.partitionCount = partitionCount;
         received = start;
-    }
-
-    /** The shard's id of an account that this partition's book knows as {@code local}. */
-    int accountId(int local) {
-        return local * partitionCount + index;
     }
 
     /**

@@ -5,9 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.IntUnaryOperator;
 import java.util.function.ObjIntConsumer;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayList;
@@ -114,13 +112,13 @@ final class PartitionEffects implements Effects {
 
     @Override
     public void account(int account, Method method) {
-        changesOf(account).toAccount(book -> book.defineAccount(partitions.localId(account), method));
+        changesOf(account).toAccount(book -> book.defineAccount(account, method));
     }
 
     @Override
     public void removed(int account) {
         changesOf(account).toAccount(book -> {
-            if (book.removeAccount(partitions.localId(account))) {
+            if (book.removeAccount(account)) {
                 onRemovedInShortfall.run();
             }
         });
@@ -128,28 +126,28 @@ final class PartitionEffects implements Effects {
 
     @Override
     public void incomplete(int account, boolean incomplete) {
-        changesOf(account).toAccount(book -> BookEffects.incomplete(book, partitions.localId(account), incomplete));
+        changesOf(account).toAccount(book -> BookEffects.incomplete(book, account, incomplete));
     }
 
     @Override
     public void cash(int account, int currency, BigDecimal amount) {
-        changesOf(account).toAccount(book -> book.addCash(partitions.localId(account), currency, amount));
+        changesOf(account).toAccount(book -> book.addCash(account, currency, amount));
     }
 
     @Override
     public void trade(int account, int book, int instrument, long millionths, long price) {
-        changesOf(account).trade(partitions.localId(account), book, instrument, millionths, price);
+        changesOf(account).trade(account, book, instrument, millionths, price);
     }
 
     @Override
     public void opening(int account, int book, int instrument, long millionths) {
         hasOpenings = true;
-        changesOf(account).opening(input, partitions.localId(account), book, instrument, millionths);
+        changesOf(account).opening(input, account, book, instrument, millionths);
     }
 
     @Override
     public void restored(int account, ByteBuffer holdings) {
-        changesOf(account).toAccount(book -> book.read(partitions.localId(account), holdings));
+        changesOf(account).toAccount(book -> book.read(account, holdings));
     }
 
     @Override
@@ -210,16 +208,8 @@ final class PartitionEffects implements Effects {
     }
 
     @Override
-    public void toHoldersById(BiConsumer<Book, IntUnaryOperator> change) {
-        for (int index = 0; index < changes.length; index++) {
-            IntUnaryOperator ids = partitions.all().get(index)::accountId;
-            changes[index].toMarket(book -> change.accept(book, ids));
-        }
-    }
-
-    @Override
     public void toAccount(int account, ObjIntConsumer<Book> change) {
-        changesOf(account).toAccount(book -> change.accept(book, partitions.localId(account)));
+        changesOf(account).toAccount(book -> change.accept(book, account));
     }
 
     @Override
@@ -227,8 +217,8 @@ final class PartitionEffects implements Effects {
         hasOpenings = true;
         int judged = input;
         changesOf(account)
-                .toVerdicts((book, verdicts) ->
-                        verdicts.overrule(judged, Openings.verdict(change.applyTo(book, partitions.localId(account)))));
+                .toVerdicts(
+                        (book, verdicts) -> verdicts.overrule(judged, Openings.verdict(change.applyTo(book, account))));
     }
 
     @Override

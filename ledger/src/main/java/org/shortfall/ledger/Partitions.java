@@ -6,7 +6,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 import org.shortfall.ledger.state.Names;
 import org.shortfall.margin.Book;
 import org.shortfall.margin.Pass;
@@ -43,9 +42,8 @@ final class Partitions {
         }
         reached = start;
         sent = start;
-        all = IntStream.range(0, count)
-                .mapToObj(index -> new Partition(
-                        executors.get(index), index, count, start, this::handOverSoon, new Stopwatch(monotonicNs)))
+        all = executors.stream()
+                .map(executor -> new Partition(executor, start, this::handOverSoon, new Stopwatch(monotonicNs)))
                 .toList();
         scheduledHandOver = () -> {
             handOverScheduled = false;
@@ -59,11 +57,6 @@ final class Partitions {
 
     int indexOf(int account) {
         return account % count;
-    }
-
-    /** The account's id in its partition's book. */
-    int localId(int account) {
-        return account / count;
     }
 
     /** On the apply thread: every step up to this tag has been submitted. */
@@ -147,7 +140,7 @@ final class Partitions {
         Runnable arrive = afterAll(count, () -> done.accept(found));
         for (int index = 0; index < count; index++) {
             Partition partition = all.get(index);
-            Book.Listener listener = found.listenerFor(index, partition);
+            Book.Listener listener = found.listenerFor(index);
             partition.submit(now, now, false, book -> partition.value(start.apply(book, listener), arrive));
         }
     }

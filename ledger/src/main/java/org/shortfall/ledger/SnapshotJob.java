@@ -147,7 +147,7 @@ final class SnapshotJob {
 
         Share(Partition partition, Book book) {
             this.partition = partition;
-            pass = book.visitEveryone(local -> frozen.add(new Frozen(partition.accountId(local), book.freeze(local))));
+            pass = book.visitEveryone(account -> frozen.add(new Frozen(account, book.freeze(account))));
         }
 
         void slice() {

@@ -9,16 +9,13 @@ import org.shortfall.model.Margin;
 
 /** Hashes one partition's valuations. The hash is a sum, so it does not depend on how the accounts are shared out. */
 final class ValuationHash implements Book.Listener {
-    private final Partition partition;
     private long sum;
 
-    private ValuationHash(Partition partition) {
-        this.partition = partition;
-    }
+    private ValuationHash() {}
 
     /** From within a step of the partition. {@code done} runs on its executor. */
     static void start(Partition partition, Book book, LongConsumer done) {
-        ValuationHash hash = new ValuationHash(partition);
+        ValuationHash hash = new ValuationHash();
         partition.value(book.valueEveryone(hash), () -> done.accept(hash.sum));
     }
 
@@ -26,9 +23,7 @@ final class ValuationHash implements Book.Listener {
     public void valued(int account, org.shortfall.margin.Valuation valuation) {
         Margin margin = valuation.margin();
         long flags = (margin.incomplete() ? 1 : 0) | (margin.overridden() ? 2 : 0);
-        sum += mix(
-                mix(mix(mix(0, partition.accountId(account)), cents(margin.equity())), cents(margin.requirement())),
-                flags);
+        sum += mix(mix(mix(mix(0, account), cents(margin.equity())), cents(margin.requirement())), flags);
     }
 
     /** The low 64 bits, which is enough for a hash. */

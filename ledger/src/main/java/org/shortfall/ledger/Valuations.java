@@ -44,7 +44,7 @@ public final class Valuations extends AbstractList<@Nullable TaggedValuation> im
         for (int row = 0; row < accounts.length; row++) {
             int account = accounts[row];
             if (account != Names.UNKNOWN) {
-                shares[partitions.indexOf(account)].add(row, partitions.localId(account));
+                shares[partitions.indexOf(account)].add(row, account);
             }
         }
     }
@@ -99,14 +99,14 @@ public final class Valuations extends AbstractList<@Nullable TaggedValuation> im
         private static final int FEW = 32;
 
         private final int[] rows;
-        private final int[] locals;
+        private final int[] ids;
         private int size;
         private @Nullable PackedMargins margins;
         private @Nullable Tag tag;
 
         private Share(int capacity) {
             rows = new int[capacity];
-            locals = new int[capacity];
+            ids = new int[capacity];
         }
 
         int size() {
@@ -119,7 +119,7 @@ public final class Valuations extends AbstractList<@Nullable TaggedValuation> im
 
         boolean isQuickToValue(Book book) {
             for (int i = 0; i < size; i++) {
-                if (book.hasAccount(locals[i]) && !book.isQuickToValue(locals[i])) {
+                if (book.hasAccount(ids[i]) && !book.isQuickToValue(ids[i])) {
                     return false;
                 }
             }
@@ -130,30 +130,30 @@ public final class Valuations extends AbstractList<@Nullable TaggedValuation> im
         void value(Book book, Tag at) {
             size = 0;
             for (int i = 0; i < rows.length; i++) {
-                if (book.hasAccount(locals[i])) {
-                    add(rows[i], locals[i]);
+                if (book.hasAccount(ids[i])) {
+                    add(rows[i], ids[i]);
                 }
             }
-            book.prefetchValues(locals, size);
+            book.prefetchValues(ids, size);
             PackedMargins values = new PackedMargins(size, 1);
             int[] recent = new int[RECENT];
             for (int i = 0; i < size; i++) {
-                int earlier = recent[locals[i] % RECENT];
-                if (earlier < i && locals[earlier] == locals[i]) {
+                int earlier = recent[ids[i] % RECENT];
+                if (earlier < i && ids[earlier] == ids[i]) {
                     values.set(i, values, earlier);
                     values.setNote(i, FEEDS, values.note(earlier, FEEDS));
                 } else {
-                    values.setNote(i, FEEDS, book.value(locals[i], values, i));
-                    recent[locals[i] % RECENT] = i;
+                    values.setNote(i, FEEDS, book.value(ids[i], values, i));
+                    recent[ids[i] % RECENT] = i;
                 }
             }
             margins = values;
             tag = at;
         }
 
-        private void add(int row, int local) {
+        private void add(int row, int account) {
             rows[size] = row;
-            locals[size++] = local;
+            ids[size++] = account;
         }
 
         private void addTo(AnswerRows answers, Ages ages) {

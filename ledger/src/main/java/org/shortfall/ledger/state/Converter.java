@@ -46,8 +46,8 @@ record Converter(Sections state, Effects effects) {
             state.met.add(Need.instrument(id));
         });
         IntFunction<Closed> cutOffs = state.statements.cutOffsOver(effectiveNs);
-        effects.toHoldersById((book, ids) -> Payouts.split(
-                book, payouts, holder -> cutOffs.apply(ids.applyAsInt(holder)).coversTrade(effectiveNs)));
+        effects.toHolders(book ->
+                Payouts.split(book, payouts, holder -> cutOffs.apply(holder).coversTrade(effectiveNs)));
         early.forEach(trade -> book(trade, trade.millionths()));
         return early;
     }

@@ -152,11 +152,11 @@ public final class DividendPayer {
                 .min()
                 .orElseThrow();
         IntFunction<Closed> cutOffs = state.statements.cutOffsOver(firstNs);
-        effects.toHoldersById((book, ids) -> {
+        effects.toHolders(book -> {
             for (Book.Holder holder : book.holders(paying)) {
                 Payment payment =
                         Objects.requireNonNull(payments.get(holder.lot().instrument()));
-                Closed closed = cutOffs.apply(ids.applyAsInt(holder.account()));
+                Closed closed = cutOffs.apply(holder.account());
                 book.addCash(
                         holder.account(),
                         payment.currency,

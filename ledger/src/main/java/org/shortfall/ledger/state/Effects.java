@@ -4,9 +4,7 @@ import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.IntUnaryOperator;
 import java.util.function.ObjIntConsumer;
 import org.shortfall.ledger.actions.Settlement;
 import org.shortfall.margin.Book;
@@ -81,12 +79,7 @@ public interface Effects {
     /** A split's change to whichever accounts it concerns. It is run on each book of accounts. */
     void toHolders(Consumer<Book> change);
 
-    /** The same, where the change is also given the shard's id for each of the book's accounts. */
-    default void toHoldersById(BiConsumer<Book, IntUnaryOperator> change) {
-        toHolders(book -> change.accept(book, IntUnaryOperator.identity()));
-    }
-
-    /** A change that depends on what the account holds. It is given the account's book, and its id there. */
+    /** A change that depends on what the account holds. It is given the account's book and id. */
     void toAccount(int account, ObjIntConsumer<Book> change);
 
     /** The same, where the change also decides the present input's outcome. */
