@@ -57,6 +57,7 @@ public final class Ledger {
     private final PartitionEffects dispatcher;
     private final ShardState state;
     private final Sweeps stream;
+    private final Balancer balancer;
     private final Valuations noAnswers;
     private final LocalDoubts localDoubts;
     private final FirstCopies firstCopies = new FirstCopies();
@@ -68,6 +69,7 @@ public final class Ledger {
         dispatcher = new PartitionEffects(this.partitions, listener, () -> applyThread.execute(this::uncountShortfall));
         state = new ShardState(shard, dispatcher, spill);
         stream = new Sweeps(applyThread, this.partitions, state.names().accounts(), listener);
+        balancer = new Balancer(applyThread, this.partitions, listener::monotonicNs);
         localDoubts = new LocalDoubts(applyThread, this.partitions);
         noAnswers = new Valuations(state.names().accounts(), new int[0], this.partitions);
     }
@@ -159,6 +161,7 @@ public final class Ledger {
                 stream.skip();
             } else {
                 stream.sweep(after);
+                balancer.review();
             }
         }
         return provisional;

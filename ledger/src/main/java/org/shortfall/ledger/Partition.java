@@ -7,9 +7,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.state.Verdicts;
@@ -25,9 +29,11 @@ import org.shortfall.model.Tag;
 final class Partition {
     /**
      * @param before the last tag for which the book is right until this step has ended
+     * @param needed what it waits for from another partition
      * @param advance does some of it, and says whether that was all
      */
-    private record Step(Tag before, boolean movesMarket, BooleanSupplier advance) {}
+    private record Step(
+            Tag before, boolean movesMarket, @Nullable Future<?> needed, BooleanSupplier advance) {}
 
     private record Read(Tag sent, long atLeastPosition, Valuations.Share share, Runnable valued) {}
 
@@ -40,6 +46,8 @@ final class Partition {
 
     /** Times each slice of the work that an epoch causes. The leader paces epochs by it. */
     final Stopwatch epochWork;
+    /** Times trades, answers and epochs. Accounts are balanced by it. */
+    final Stopwatch allWork;
 
     private final Executor executor;
     private final Book book = new Book();
@@ -63,8 +71,9 @@ final class Partition {
     private @Nullable Tag beforeTrades;
 
     /** @param onFirstHeld must see to a later call of {@link #handOver} */
-    Partition(Executor executor, Tag start, Runnable onFirstHeld, Stopwatch epochWork) {
-        this.epochWork = epochWork;
+    Partition(Executor executor, Tag start, Runnable onFirstHeld, LongSupplier monotonicNs) {
+        epochWork = new Stopwatch(monotonicNs);
+        allWork = new Stopwatch(monotonicNs);
         this.onFirstHeld = onFirstHeld;
         heldUpTo = start;
         this.executor = executor;
@@ -75,7 +84,17 @@ final class Partition {
      * From the apply thread: a step that takes the book from one tag to another. Bodies that don't touch it send none.
      */
     void submit(Tag before, Tag after, boolean movesMarket, Consumer<Book> action) {
-        submit(after, new Step(before, movesMarket, () -> {
+        submit(before, after, movesMarket, null, action);
+    }
+
+    /** From the apply thread: a step that needs something from another partition. Later steps wait with it. */
+    <T> void submitWhen(Tag now, CompletableFuture<T> needed, BiConsumer<Book, T> action) {
+        submit(now, now, false, needed, book -> action.accept(book, needed.join()));
+        var _ = needed.thenRun(() -> executor.execute(this::scheduleWork));
+    }
+
+    private void submit(Tag before, Tag after, boolean movesMarket, @Nullable Future<?> needed, Consumer<Book> action) {
+        submit(after, new Step(before, movesMarket, needed, () -> {
             action.accept(book);
             return true;
         }));
@@ -86,7 +105,7 @@ final class Partition {
      * at the tag before it go between its slices.
      */
     void reprice(Tag before, Tag after, Predicate<Book> slice) {
-        submit(after, new Step(before, true, () -> epochWork.time(() -> slice.test(book))));
+        submit(after, new Step(before, true, null, () -> allWork.time(() -> epochWork.time(() -> slice.test(book)))));
     }
 
     /**
@@ -120,14 +139,18 @@ final class Partition {
         Tag after = heldUpTo;
         beforeTrades = null;
         answers = new ArrayList<>();
-        hold().add(new Step(before, false, () -> {
-            booked.applyTo(book, NO_VERDICTS);
-            for (Answer answer : due) {
-                answer.share.value(book, after);
-                answer.valued.run();
-            }
-            return true;
-        }));
+        hold().add(new Step(
+                before,
+                false,
+                null,
+                () -> allWork.time(() -> {
+                    booked.applyTo(book, NO_VERDICTS);
+                    for (Answer answer : due) {
+                        answer.share.value(book, after);
+                        answer.valued.run();
+                    }
+                    return true;
+                })));
     }
 
     private void submit(Tag after, Step step) {
@@ -258,7 +281,7 @@ final class Partition {
 
     private boolean canWork() {
         Step next = nextStep();
-        return next != null && !(next.movesMarket && isUsingMarks());
+        return next != null && !(next.movesMarket && isUsingMarks()) && (next.needed == null || next.needed.isDone());
     }
 
     private boolean isUsingMarks() {

@@ -1,6 +1,8 @@
 package org.shortfall.ledger;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
@@ -8,11 +10,12 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.shortfall.ledger.state.Names;
 import org.shortfall.margin.Book;
+import org.shortfall.margin.MovedAccount;
 import org.shortfall.margin.Pass;
 import org.shortfall.model.Tag;
 
 /**
- * Shares accounts out by id, asks the partitions together and joins their answers. Waking a thread costs as much as
+ * Knows where each account is, asks the partitions together and joins their answers. Waking a thread costs as much as
  * dozens of fills, so the steps of all the bodies that reached the apply thread together are handed over together.
  */
 final class Partitions {
@@ -33,17 +36,19 @@ final class Partitions {
     private boolean handOverScheduled;
     private Tag reached;
     private volatile Tag sent;
+    /** Each account's partition plus one, or zero if it has never moved. Other threads may see an outdated one. */
+    private volatile byte[] movedTo = {};
 
     Partitions(Executor applyThread, List<Executor> executors, Tag start, LongSupplier monotonicNs) {
         this.applyThread = applyThread;
         count = executors.size();
-        if (count == 0) {
-            throw new IllegalArgumentException("a ledger needs at least one partition");
+        if (count == 0 || count > Byte.MAX_VALUE) {
+            throw new IllegalArgumentException("a ledger needs from 1 to " + Byte.MAX_VALUE + " partitions");
         }
         reached = start;
         sent = start;
         all = executors.stream()
-                .map(executor -> new Partition(executor, start, this::handOverSoon, new Stopwatch(monotonicNs)))
+                .map(executor -> new Partition(executor, start, this::handOverSoon, monotonicNs))
                 .toList();
         scheduledHandOver = () -> {
             handOverScheduled = false;
@@ -55,8 +60,30 @@ final class Partitions {
         return all;
     }
 
+    /** On any thread but the apply thread, the account may have left that partition, or be yet to reach it. */
     int indexOf(int account) {
-        return account % count;
+        byte[] moved = movedTo;
+        int plusOne = account < moved.length ? moved[account] : 0;
+        return plusOne == 0 ? account % count : plusOne - 1;
+    }
+
+    /** From the apply thread, between bodies. */
+    void move(int[] accounts, int from, int to) {
+        for (int account : accounts) {
+            if (account >= movedTo.length) {
+                movedTo = Arrays.copyOf(movedTo, 2 * account + 1);
+            }
+            movedTo[account] = (byte) (to + 1);
+        }
+        CompletableFuture<List<MovedAccount>> moved = new CompletableFuture<>();
+        all.get(from)
+                .submit(
+                        reached,
+                        reached,
+                        false,
+                        book -> moved.complete(
+                                Arrays.stream(accounts).mapToObj(book::moveOut).toList()));
+        all.get(to).submitWhen(reached, moved, (book, arrived) -> arrived.forEach(book::moveIn));
     }
 
     /** On the apply thread: every step up to this tag has been submitted. */
@@ -105,9 +132,23 @@ final class Partitions {
         ask(names, accounts, done, (partition, share, valued) -> partition.answer(now, share, valued));
     }
 
-    /** From any thread, which has seen {@code known} as {@link #sent}. */
+    /**
+     * From any thread, which has seen {@code known} as {@link #sent}. An account that is not found may be on its way between
+     * partitions, so the read is then made again in the journal's order.
+     */
     void read(Names names, int[] accounts, Tag known, long atLeastPosition, Consumer<? super Valuations> done) {
-        ask(names, accounts, done, (partition, share, valued) -> partition.read(known, atLeastPosition, share, valued));
+        Consumer<Valuations> checked = values -> {
+            if (values.missedAny() && movedTo.length > 0) {
+                applyThread.execute(() -> answer(names, accounts, reached, done));
+            } else {
+                done.accept(values);
+            }
+        };
+        ask(
+                names,
+                accounts,
+                checked,
+                (partition, share, valued) -> partition.read(known, atLeastPosition, share, valued));
     }
 
     private void ask(Names names, int[] accounts, Consumer<? super Valuations> done, Asker asker) {

@@ -34,9 +34,12 @@ public final class Valuations extends AbstractList<@Nullable TaggedValuation> im
         this.names = names;
         this.accounts = accounts;
         int[] sizes = new int[partitions.all().size()];
-        for (int account : accounts) {
-            if (account != Names.UNKNOWN) {
-                sizes[partitions.indexOf(account)]++;
+        // Each is looked up once, as it may move meanwhile.
+        byte[] places = new byte[accounts.length];
+        for (int row = 0; row < accounts.length; row++) {
+            if (accounts[row] != Names.UNKNOWN) {
+                places[row] = (byte) partitions.indexOf(accounts[row]);
+                sizes[places[row]]++;
             }
         }
         shares = new Share[sizes.length];
@@ -44,7 +47,7 @@ public final class Valuations extends AbstractList<@Nullable TaggedValuation> im
         for (int row = 0; row < accounts.length; row++) {
             int account = accounts[row];
             if (account != Names.UNKNOWN) {
-                shares[partitions.indexOf(account)].add(row, account);
+                shares[places[row]].add(row, account);
             }
         }
     }
@@ -55,6 +58,16 @@ public final class Valuations extends AbstractList<@Nullable TaggedValuation> im
 
     Share share(int partition) {
         return shares[partition];
+    }
+
+    /** Whether a partition lacked an account that it was asked for. */
+    boolean missedAny() {
+        for (Share share : shares) {
+            if (share.size < share.rows.length) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public AnswerRows answers(Ages ages) {

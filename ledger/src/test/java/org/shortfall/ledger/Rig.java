@@ -31,6 +31,7 @@ public final class Rig implements LedgerListener {
     private final List<Queue<Runnable>> queues = new ArrayList<>();
     private final Random random;
     private boolean stepping;
+    private long nowNs;
 
     /** Keeps a snapshot, and takes its chunks at once unless it is stalled. */
     public static final class Saved implements SnapshotSink {
@@ -205,6 +206,13 @@ public final class Rig implements LedgerListener {
     @Override
     public void epochNeededAt(long timeNs) {
         epochNeededAtNs = timeNs;
+    }
+
+    /** Work takes a long and random time, so that accounts keep moving between partitions. */
+    @Override
+    public long monotonicNs() {
+        nowNs += random.nextLong(1_000_000_000);
+        return nowNs;
     }
 
     @Override
