@@ -106,8 +106,7 @@ final class CsvOptions {
         try {
             return cluster.read(name, Consistency.CONFIRMED).join().value().isPresent();
         } catch (CompletionException e) {
-            if (e.getCause() instanceof ShortfallException failure
-                    && failure.reason() == ShortfallException.Reason.FORBIDDEN) {
+            if (ShortfallException.is(ShortfallException.Reason.FORBIDDEN, e)) {
                 return true;
             }
             throw e;

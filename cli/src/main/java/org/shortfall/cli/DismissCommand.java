@@ -86,11 +86,7 @@ final class DismissCommand extends Subcommand {
                     .map(item -> new Dismissal(account, item.position(), signature.operator(), signature.reason()))
                     .distinct()
                     .toList();
-            for (Ack ack : cluster.submitAll(dismissals).join()) {
-                if (ack.outcome() == Outcome.REFUSED) {
-                    throw new InvalidInputException(ack.reason());
-                }
-            }
+            cluster.submitAll(dismissals).join().forEach(Ack::requireNotRefused);
             chosen.forEach(item -> out().println(
                             TextTable.printable("Dismissed " + item.reason().message())));
         }

@@ -51,27 +51,16 @@ final class ExposureCommand extends Subcommand {
                             "",
                             ""));
         }
-        table.add(
-                        "All long",
-                        new TextTable.Plain(exposure.longs().quantity()),
-                        exposure.longs().value(),
-                        "",
-                        "")
-                .add(
-                        "All short",
-                        new TextTable.Plain(exposure.shorts().quantity()),
-                        exposure.shorts().value(),
-                        "",
-                        "")
-                .add(
-                        "Net",
-                        new TextTable.Plain(exposure.net().quantity()),
-                        exposure.net().value(),
-                        "",
-                        "")
-                .print(out());
+        addSum(table, "All long", exposure.longs());
+        addSum(table, "All short", exposure.shorts());
+        addSum(table, "Net", exposure.net());
+        table.print(out());
         out().println("Holders: " + exposure.summary().total()
                 + ". Values are in USD, and the totals leave options out.");
         AnswerText.printTags(exposure.summary(), out());
+    }
+
+    private static void addSum(TextTable table, String label, HolderList.Sum sum) {
+        table.add(label, new TextTable.Plain(sum.quantity()), sum.value(), "", "");
     }
 }

@@ -4,7 +4,6 @@ import org.shortfall.client.Ack;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.commands.Subcommand;
 import org.shortfall.model.Input;
-import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Outcome;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -24,9 +23,7 @@ abstract class MarkCommand extends Subcommand {
     final void submit(Input input, String ifSaved, String ifDuplicate) {
         try (ShortfallClient cluster = client.connect()) {
             Ack ack = cluster.submit(input).join();
-            if (ack.outcome() == Outcome.REFUSED) {
-                throw new InvalidInputException(ack.reason());
-            }
+            ack.requireNotRefused();
             out().println(TextTable.printable(instrument + (ack.outcome() == Outcome.SAVED ? ifSaved : ifDuplicate)));
         }
     }

@@ -2,6 +2,7 @@ package org.shortfall.client;
 
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Answer;
+import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Token;
 
@@ -28,6 +29,13 @@ public record Ack(
     /** Its identity is taken and it was not applied, but it may differ from the original, which is no longer known. */
     public boolean isUncompared() {
         return outcome == Outcome.DUPLICATE && !reason.isEmpty();
+    }
+
+    /** Throws {@link InvalidInputException}, with the reason, if the input was refused. */
+    public void requireNotRefused() {
+        if (outcome == Outcome.REFUSED) {
+            throw new InvalidInputException(reason);
+        }
     }
 
     /** Two shards' word on one input. It is new if it was new to either, and a refusal or conflict prevails. */

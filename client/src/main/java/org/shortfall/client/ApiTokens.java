@@ -147,8 +147,7 @@ public record ApiTokens(ShortfallClient client) {
         return client.queryNode(node.name(), new Query.Tokens()).handle((list, failure) -> {
             boolean applied = failure == null
                     ? list.tokens().stream().anyMatch(test)
-                    : failure.getCause() instanceof ShortfallException cause
-                            && cause.reason() == ShortfallException.Reason.FORBIDDEN;
+                    : ShortfallException.is(ShortfallException.Reason.FORBIDDEN, failure);
             return applied ? List.of() : List.of(node.name());
         });
     }

@@ -71,6 +71,6 @@ final class FirmQuery {
     }
 
     private static boolean isUnavailable(Throwable failure) {
-        return failure instanceof ShortfallException known && known.reason() == ShortfallException.Reason.UNAVAILABLE;
+        return ShortfallException.is(ShortfallException.Reason.UNAVAILABLE, failure);
     }
 }

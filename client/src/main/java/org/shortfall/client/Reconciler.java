@@ -91,7 +91,7 @@ public final class Reconciler {
     public void cutOff(List<CutOff> cutOffs) {
         for (int from = 0; from < cutOffs.size(); from += CUT_OFFS_AT_ONCE) {
             List<CutOff> some = cutOffs.subList(from, Math.min(cutOffs.size(), from + CUT_OFFS_AT_ONCE));
-            await(client.submitAll(some)).forEach(Reconciler::requireNotRefused);
+            await(client.submitAll(some)).forEach(Ack::requireNotRefused);
         }
     }
 
@@ -203,7 +203,7 @@ public final class Reconciler {
             }
             List<Ack> acks = await(client.submitAll(adjustments.subList(from, to)));
             for (int i = 0; i < acks.size(); i++) {
-                requireNotRefused(acks.get(i));
+                acks.get(i).requireNotRefused();
                 if (acks.get(i).outcome() == Outcome.CONFLICT) {
                     inConflict.add(adjustments.get(from + i).account());
                 }
@@ -215,12 +215,6 @@ public final class Reconciler {
     private Seen<List<Break>> seen(Stream<Break> breaks) {
         Token token = client.token();
         return new Seen<>(breaks.sorted(Break.ORDER).toList(), token);
-    }
-
-    private static void requireNotRefused(Ack ack) {
-        if (ack.outcome() == Outcome.REFUSED) {
-            throw new InvalidInputException(ack.reason());
-        }
     }
 
     private static <T> T await(CompletableFuture<T> call) {

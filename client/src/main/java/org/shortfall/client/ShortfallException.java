@@ -1,5 +1,7 @@
 package org.shortfall.client;
 
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.protocol.service.Failure;
 
 /** Why a call has no result. */
@@ -29,6 +31,13 @@ public final class ShortfallException extends RuntimeException {
 
     public Reason reason() {
         return reason;
+    }
+
+    /** Whether a call failed for this reason. It sees through the wrapper that a future adds. */
+    public static boolean is(Reason reason, @Nullable Throwable failure) {
+        return (failure instanceof CompletionException ? failure.getCause() : failure)
+                        instanceof ShortfallException known
+                && known.reason == reason;
     }
 
     static ShortfallException unavailable(String message) {

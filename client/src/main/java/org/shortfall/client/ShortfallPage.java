@@ -34,10 +34,6 @@ public record ShortfallPage(
     private static final Comparator<Answer> WORST_FIRST =
             Comparator.comparing((Answer answer) -> answer.margin().excess()).thenComparing(Answer::account);
 
-    public ShortfallPage(List<Answer> accounts, int total, List<Tag> tags, int priceAgeMs, boolean stale) {
-        this(accounts, total, tags, priceAgeMs, stale, List.of(), List.of(), 0);
-    }
-
     /** Whether any account is incomplete, whether or not it is on this page. */
     public boolean incomplete() {
         return Reason.anySets(Reason.Flag.INCOMPLETE, reasons);

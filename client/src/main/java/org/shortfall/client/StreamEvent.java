@@ -20,11 +20,7 @@ public sealed interface StreamEvent {
      * @param doubtful the other accounts that are incomplete, and so may be in shortfall after all
      */
     record Listed(Tag tag, List<Answer> accounts, StreamCursor cursor, Token token, List<Answer> doubtful)
-            implements StreamEvent {
-        public Listed(Tag tag, List<Answer> accounts, StreamCursor cursor, Token token) {
-            this(tag, accounts, cursor, token, List.of());
-        }
-    }
+            implements StreamEvent {}
 
     /**
      * The accounts that entered or left shortfall at one epoch. Each one's margin says which.
@@ -43,10 +39,6 @@ public sealed interface StreamEvent {
         public Changed(Tag tag, List<Answer> accounts, StreamCursor cursor, Token token, List<Answer> flagged) {
             this(tag, accounts, cursor, token, flagged, List.of());
         }
-
-        public Changed(Tag tag, List<Answer> accounts, StreamCursor cursor, Token token) {
-            this(tag, accounts, cursor, token, List.of());
-        }
     }
 
     /**
@@ -55,15 +47,7 @@ public sealed interface StreamEvent {
      * @param timeNs every shard's events are complete up to this time in its journal; zero until each has been heard
      */
     record Heartbeat(int priceAgeMs, boolean stale, StreamCursor cursor, Token token, List<Reason> reasons, long timeNs)
-            implements StreamEvent {
-        public Heartbeat(int priceAgeMs, boolean stale, StreamCursor cursor, Token token, List<Reason> reasons) {
-            this(priceAgeMs, stale, cursor, token, reasons, 0);
-        }
-
-        public Heartbeat(int priceAgeMs, boolean stale, StreamCursor cursor, Token token) {
-            this(priceAgeMs, stale, cursor, token, List.of());
-        }
-    }
+            implements StreamEvent {}
 
     /** The shard's changes since the cursor are no longer known. Forget its accounts: a new {@link Listed} follows. */
     record Gap(int shard, String reason, StreamCursor cursor, Token token) implements StreamEvent {}

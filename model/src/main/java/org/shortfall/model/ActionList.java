@@ -14,15 +14,6 @@ public record ActionList(
         List<Dividend> dividendsPaid,
         Map<String, String> aliases) {
 
-    public ActionList(
-            int shard,
-            List<Split> splitsToCome,
-            List<Split> splitsInEffect,
-            List<Expiry> expiries,
-            List<Standing> overrides) {
-        this(shard, splitsToCome, splitsInEffect, expiries, overrides, List.of(), List.of(), Map.of());
-    }
-
     /**
      * An override that has not been released.
      *

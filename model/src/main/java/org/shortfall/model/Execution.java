@@ -42,11 +42,6 @@ public record Execution(
     }
 
     @Override
-    public Execution corrected(String newInstrument, long newQuantity, long newPrice) {
-        return corrected(newInstrument, Quantity.of(newQuantity), newPrice);
-    }
-
-    @Override
     public Execution corrected(String newInstrument, Quantity newQuantity, long newPrice) {
         return new Execution(id, book, newInstrument, id.side().signed(newQuantity), newPrice, timeNs);
     }

@@ -19,17 +19,4 @@ public record FeedStatus(
         long ticks,
         long gaps,
         long refused,
-        long lateTicks) {
-
-    public FeedStatus(
-            String feed,
-            int ageMs,
-            int localAgeMs,
-            boolean complete,
-            long sequence,
-            long ticks,
-            long gaps,
-            long refused) {
-        this(feed, ageMs, localAgeMs, complete, sequence, ticks, gaps, refused, 0);
-    }
-}
+        long lateTicks) {}

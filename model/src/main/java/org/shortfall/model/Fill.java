@@ -46,11 +46,6 @@ public record Fill(
     }
 
     @Override
-    public Fill corrected(String newInstrument, long newQuantity, long newPrice) {
-        return corrected(newInstrument, Quantity.of(newQuantity), newPrice);
-    }
-
-    @Override
     public Fill corrected(String newInstrument, Quantity newQuantity, long newPrice) {
         return new Fill(source, sequence, account, book, newInstrument, newQuantity, newPrice, timeNs);
     }

@@ -143,21 +143,7 @@ public record Instrument(
 
     /** The same terms with another multiplier, which need not be whole. */
     public Instrument withMultiplier(Multiplier multiplier) {
-        return new Instrument(
-                instrument,
-                kind,
-                price,
-                multiplier,
-                underlying,
-                strike,
-                expiry,
-                contractMargin,
-                rates,
-                liquidQuantity,
-                currency,
-                feed,
-                deliverable,
-                ownRisk);
+        return resized(price, multiplier, strike, liquidQuantity, deliverable);
     }
 
     /** The same without what this version could not store, and with its default time of settlement. Version 1 had no {@link RiskTerms}. */
@@ -167,25 +153,43 @@ public record Instrument(
         RiskTerms stored = symbol != null && symbol.settlesInTheMorning()
                 ? RiskTerms.ofSettlement(SettlementTime.AM).then(risk())
                 : ownRisk;
-        return new Instrument(
-                instrument,
-                kind,
-                price,
-                exactMultiplier,
-                underlying,
-                strike,
-                expiry,
-                contractMargin,
-                rates.asIn(version),
-                liquidQuantity,
-                currency,
-                feed,
-                deliverable,
-                version.has(RuleChange.RISK_TERMS) ? stored : null);
+        return restated(instrument, rates.asIn(version), feed, version.has(RuleChange.RISK_TERMS) ? stored : null);
     }
 
     /** The same terms under another of the instrument's names. */
     public Instrument named(String name) {
+        return restated(name, rates, feed, ownRisk);
+    }
+
+    public Instrument withRates(Rates stated) {
+        return restated(instrument, stated, feed, ownRisk);
+    }
+
+    public Instrument withFeed(String name) {
+        return restated(instrument, rates, name, ownRisk);
+    }
+
+    /** The same with other values for all that a split can change. Only an option keeps a deliverable. */
+    public Instrument resized(
+            long newPrice, Multiplier multiplier, long newStrike, long liquid, @Nullable Multiplier delivers) {
+        return new Instrument(
+                instrument,
+                kind,
+                newPrice,
+                multiplier,
+                underlying,
+                newStrike,
+                expiry,
+                contractMargin,
+                rates,
+                liquid,
+                currency,
+                feed,
+                kind.isOption() ? delivers : null,
+                ownRisk);
+    }
+
+    private Instrument restated(String name, Rates newRates, String newFeed, @Nullable RiskTerms risk) {
         return new Instrument(
                 name,
                 kind,
@@ -195,12 +199,12 @@ public record Instrument(
                 strike,
                 expiry,
                 contractMargin,
-                rates,
+                newRates,
                 liquidQuantity,
                 currency,
-                feed,
+                newFeed,
                 deliverable,
-                ownRisk);
+                risk);
     }
 
     public static Instrument stock(String name, long price) {

@@ -59,19 +59,6 @@ public record Movement(
                 largest(movers).stream().reduce(Change.between(before, after), Change::without, Change::plus));
     }
 
-    public Movement(
-            String account,
-            Tag from,
-            Tag to,
-            Margin before,
-            Margin after,
-            Change prices,
-            Change terms,
-            Change cash,
-            Change trades) {
-        this(account, from, to, before, after, prices, terms, cash, trades, List.of());
-    }
-
     private static List<Mover> largest(List<Mover> movers) {
         return movers.stream()
                 .filter(mover -> mover.equity.signum() != 0 || mover.requirement.signum() != 0)

@@ -20,8 +20,4 @@ public sealed interface Trade extends Report permits Fill, Execution {
 
     /** The same trade, at the same time, with other figures. */
     Trade corrected(String newInstrument, Quantity newQuantity, long newPrice);
-
-    default Trade corrected(String newInstrument, long newQuantity, long newPrice) {
-        return corrected(newInstrument, Quantity.of(newQuantity), newPrice);
-    }
 }

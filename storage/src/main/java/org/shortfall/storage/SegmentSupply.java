@@ -7,18 +7,10 @@ import java.util.List;
  * Makes segment files ahead of their use. Syncing over blocks that were written before needs no file system journal
  * commit, so a new file is filled with zeros first, and a dropped one is kept as a spare to save that work.
  */
-final class SegmentSupply {
+record SegmentSupply(Disk disk, StorageOptions options) {
     private static final String SPARE_PREFIX = "spare-";
     private static final int SMALLEST_BYTES = 256 * 1024;
     private static final int GROWTH = 4;
-
-    private final Disk disk;
-    private final StorageOptions options;
-
-    SegmentSupply(Disk disk, StorageOptions options) {
-        this.disk = disk;
-        this.options = options;
-    }
 
     int maxSegmentBytes() {
         return options.segmentBytes();

@@ -15,16 +15,7 @@ import org.shortfall.harness.workload.Schedule;
 import org.shortfall.harness.workload.Workload;
 
 /** The whole benchmark from one process: load the book, send every site's traffic, and check the answers. */
-public final class Bench {
-    private final Workload workload;
-    private final Schedule schedule;
-    private final Consumer<String> progress;
-
-    public Bench(Workload workload, Schedule schedule, Consumer<String> progress) {
-        this.workload = workload;
-        this.schedule = schedule;
-        this.progress = progress;
-    }
+public record Bench(Workload workload, Schedule schedule, Consumer<String> progress) {
 
     /** Against a cluster that is already running. */
     public Results on(ClusterFolder folder, @Nullable ClusterFolder floor) {

@@ -23,7 +23,7 @@ final class Failover {
         long longestNs = 0;
         long quietNs = 0;
         for (long atNs = fromNs; atNs + Timeline.SLOT_NS <= toNs; atNs += Timeline.SLOT_NS) {
-            quietNs = sum(site, Count.FILLS, atNs, atNs + Timeline.SLOT_NS) > 0 ? 0 : quietNs + Timeline.SLOT_NS;
+            quietNs = site.sum(Count.FILLS, atNs, atNs + Timeline.SLOT_NS) > 0 ? 0 : quietNs + Timeline.SLOT_NS;
             longestNs = Math.max(longestNs, quietNs);
         }
         if (quietNs > 0 && quietNs == longestNs) {
@@ -35,12 +35,6 @@ final class Failover {
                 "At site %s acknowledgements paused for about %d ms, and %,d answers were stale.",
                 site.site(),
                 (longestNs + Timeline.SLOT_NS) / 1_000_000,
-                sum(site, Count.STALE, fromNs, toNs));
-    }
-
-    private static long sum(Traffic site, Count count, long fromNs, long toNs) {
-        return site.timelines()
-                .mapToLong(timeline -> timeline.sum(count, fromNs, toNs))
-                .sum();
+                site.sum(Count.STALE, fromNs, toNs));
     }
 }

@@ -66,14 +66,12 @@ final class Lookout implements AutoCloseable {
                 site.site(),
                 roles.getOrDefault(site.site(), "starting"),
                 dark,
-                site.timelines()
-                        .mapToLong(timeline -> timeline.sum(Count.FILLS, fromNs, nowNs))
-                        .sum(),
+                site.sum(Count.FILLS, fromNs, nowNs),
                 site.timelines()
                         .mapToDouble(timeline -> timeline.longestWaitMs(fromNs, nowNs))
                         .max()
                         .orElse(0),
-                site.timelines().anyMatch(timeline -> timeline.sum(Count.STALE, fromNs, nowNs) > 0));
+                site.sum(Count.STALE, fromNs, nowNs) > 0);
     }
 
     @Override

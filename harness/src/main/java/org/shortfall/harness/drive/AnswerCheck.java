@@ -11,16 +11,14 @@ import org.shortfall.harness.workload.DoubtsDay;
 import org.shortfall.harness.workload.PatchyDay;
 import org.shortfall.harness.workload.Probes;
 import org.shortfall.model.Answer;
-import org.shortfall.model.Limits;
 import org.shortfall.model.Margin;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Reason;
+import org.shortfall.model.Timing;
 
 /** The checks that every reply gets as it comes, and the samples that are recomputed later. For one thread at a time. */
 final class AnswerCheck {
     private static final int SAMPLES = 1_000;
-
-    private static final long FRESH_NS = Limits.FRESH_MS * 1_000_000L;
 
     /** Allows for the load hosts' own clocks and pauses. */
     private static final long LEEWAY_NS = 50_000_000;
@@ -93,7 +91,7 @@ final class AnswerCheck {
         Probes probes = stage.workload().probes();
         int probe = probes.probeOf(account);
         return probe >= 0
-                && probes.isStill(probe, nowNs - FRESH_NS - LEEWAY_NS, nowNs + LEEWAY_NS)
+                && probes.isStill(probe, nowNs - Timing.FRESH_NS - LEEWAY_NS, nowNs + LEEWAY_NS)
                 && probes.isDown(probe, nowNs) != answer.margin().inShortfall();
     }
 }

@@ -13,34 +13,25 @@ import org.shortfall.client.ShortfallClient;
 import org.shortfall.client.ShortfallException;
 import org.shortfall.harness.results.Count;
 import org.shortfall.harness.results.Measure;
-import org.shortfall.harness.results.Meter;
 import org.shortfall.harness.workload.Source;
 import org.shortfall.harness.workload.WorkloadAccounts;
 import org.shortfall.model.Answer;
 import org.shortfall.protocol.service.Listing;
 
 /** Reads every account each few seconds. The sites take turns, and now and then one also asks for an export. */
-final class BookReader implements Worker, Handler<Optional<Answer>> {
+final class BookReader extends Worker implements Handler<Optional<Answer>> {
     private static final int TURNS_PER_EXPORT = 10;
 
-    private final Stage stage;
     private final WorkloadAccounts accounts;
-    private final AnswerCheck check;
     private final Semaphore replies = new Semaphore(0);
 
     BookReader(Stage stage) {
-        this.stage = stage;
+        super(stage);
         accounts = stage.workload().accounts();
-        check = new AnswerCheck(stage);
     }
 
     @Override
-    public List<Meter> meters() {
-        return List.of(check.meter());
-    }
-
-    @Override
-    public void work() {
+    void work() {
         long everyNs = stage.shape().readOfAllEveryMs() * 1_000_000L;
         long endNs = stage.schedule().endNs();
         try (ShortfallClient client = stage.openClient()) {
@@ -63,7 +54,7 @@ final class BookReader implements Worker, Handler<Optional<Answer>> {
         client.readAll(
                 IntStream.range(0, accounts.count()).mapToObj(accounts::name).toList(), this);
         replies.acquireUninterruptibly(accounts.count());
-        check.meter().time(Measure.READ_OF_ALL, dueNs, stage.clock().nowNs());
+        meter.time(Measure.READ_OF_ALL, dueNs, stage.clock().nowNs());
     }
 
     private void export(ShortfallClient client) {
@@ -81,27 +72,21 @@ final class BookReader implements Worker, Handler<Optional<Answer>> {
         for (int account = 0; account < exported.length; account++) {
             stale |= check.checkAndTellIfStale(account, exported[account], nowNs);
         }
-        check.meter().time(Measure.EXPORT, askedNs, nowNs);
-        check.meter().count(Count.EXPORTS, nowNs);
+        meter.time(Measure.EXPORT, askedNs, nowNs);
+        meter.count(Count.EXPORTS, nowNs);
         if (stale) {
-            check.meter().count(Count.STALE_EXPORTS, nowNs);
+            meter.count(Count.STALE_EXPORTS, nowNs);
         }
     }
 
     /** The client does not carry a heavy query from a node that died with it to another. That is its caller's choice. */
     private static List<Listing> exportAskingTwice(ShortfallClient client) {
         return client.export(Consistency.CONFIRMED)
-                .exceptionallyCompose(failure -> isUnavailable(failure)
+                .exceptionallyCompose(failure -> ShortfallException.is(ShortfallException.Reason.UNAVAILABLE, failure)
                         ? client.export(Consistency.CONFIRMED)
                         : CompletableFuture.failedFuture(failure))
                 .join()
                 .value();
-    }
-
-    private static boolean isUnavailable(Throwable failure) {
-        return (failure instanceof CompletionException ? failure.getCause() : failure)
-                        instanceof ShortfallException cause
-                && cause.reason() == ShortfallException.Reason.UNAVAILABLE;
     }
 
     @Override

@@ -1,11 +1,9 @@
 package org.shortfall.harness.drive;
 
-import java.util.List;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.client.StreamEvent;
 import org.shortfall.harness.results.Count;
 import org.shortfall.harness.results.Measure;
-import org.shortfall.harness.results.Meter;
 import org.shortfall.harness.results.Sample;
 import org.shortfall.harness.workload.Probes;
 import org.shortfall.harness.workload.TickStream;
@@ -16,28 +14,20 @@ import org.shortfall.model.Answer;
  * Follows the shortfall stream at one site, and times each probe's breach from the arrival of the tick that caused it.
  * If a breach is never reported, because the price had recovered by the next epoch, its wait runs on to the next.
  */
-final class BreachWatcher implements Worker {
-    private final Stage stage;
+final class BreachWatcher extends Worker {
     private final Probes probes;
-    private final Meter meter;
     private final long[] nextBreaches;
     private final long sampledEpochs;
 
     BreachWatcher(Stage stage) {
-        this.stage = stage;
+        super(stage);
         probes = stage.workload().probes();
-        meter = Meter.of(stage.schedule());
         nextBreaches = new long[probes.count()];
         sampledEpochs = stage.schedule().seconds() / 5 + 1L;
     }
 
     @Override
-    public List<Meter> meters() {
-        return List.of(meter);
-    }
-
-    @Override
-    public void work() {
+    void work() {
         try (ShortfallClient client = stage.openClient()) {
             var _ = client.subscribe(this::hear);
             stage.clock().sleepUntil(stage.graceEndNs());

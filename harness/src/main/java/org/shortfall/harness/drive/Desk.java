@@ -12,7 +12,7 @@ import org.shortfall.model.Fill;
  * Sends some venues' fills and reads through a client, open loop: each when it falls due, whatever has been answered.
  * When the client pushes back the desk falls behind, and the waits still run from the schedule.
  */
-final class Desk implements Worker {
+final class Desk extends Worker {
     /** With this many waits left open by stale answers, nothing new is sent. That bounds the memory. */
     private static final int MAX_QUEUED_REREADS = 500_000;
 
@@ -20,11 +20,9 @@ final class Desk implements Worker {
     private static final int MOST_REREADS = 16_384;
     private static final long REREAD_PAUSE_NS = Math.max(Stage.PACE_NS, 2_000_000);
 
-    private final Stage stage;
     private final ShortfallClient client;
     private final List<Venue> venues;
     private final AnswerJudge judge;
-    private final Meter sendMeter;
     private RereadRound round = new RereadRound(0);
     private long nextRereadNs;
     private long begunWaits;
@@ -32,20 +30,19 @@ final class Desk implements Worker {
     private int lastReads;
 
     Desk(Stage stage, ShortfallClient client, List<Source> sources) {
-        this.stage = stage;
+        super(stage);
         this.client = client;
         venues = sources.stream().map(source -> new Venue(stage, source)).toList();
         judge = new AnswerJudge(stage);
-        sendMeter = Meter.of(stage.schedule());
     }
 
     @Override
-    public List<Meter> meters() {
-        return List.of(judge.meter(), sendMeter);
+    List<Meter> meters() {
+        return List.of(judge.meter(), meter);
     }
 
     @Override
-    public void work() {
+    void work() {
 
         while (!judge.hasFailed() && (nextDueNs() != Long.MAX_VALUE || judge.endedWaits() < begunWaits)) {
             long nowNs = stage.clock().nowNs();
@@ -77,8 +74,7 @@ final class Desk implements Worker {
         lastFills = batch.size();
         if (batch.size() > 0) {
             begunWaits += batch.size();
-            sendMeter.time(
-                    Measure.SEND_DELAY, batch.scheduledNs(0), stage.clock().nowNs());
+            meter.time(Measure.SEND_DELAY, batch.scheduledNs(0), stage.clock().nowNs());
             client.submitAll(fills, true, judge.forFills(batch));
         }
     }

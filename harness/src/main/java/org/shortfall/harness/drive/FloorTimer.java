@@ -1,33 +1,23 @@
 package org.shortfall.harness.drive;
 
-import java.util.List;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.harness.floor.FloorClient;
 import org.shortfall.harness.results.Measure;
-import org.shortfall.harness.results.Meter;
 
 /** Times the floor from one site, open loop, beside the run. */
-final class FloorTimer implements Worker {
+final class FloorTimer extends Worker {
     /** Not a whole number of milliseconds, so as not to stay in step with anything. */
     private static final long PERIOD_NS = 4_987_000;
 
-    private final Stage stage;
     private final ClusterFolder floor;
-    private final Meter meter;
 
     FloorTimer(Stage stage, ClusterFolder floor) {
-        this.stage = stage;
+        super(stage);
         this.floor = floor;
-        meter = Meter.of(stage.schedule());
     }
 
     @Override
-    public List<Meter> meters() {
-        return List.of(meter);
-    }
-
-    @Override
-    public void work() {
+    void work() {
         try (FloorClient client = new FloorClient(
                 floor,
                 stage.part().site(),

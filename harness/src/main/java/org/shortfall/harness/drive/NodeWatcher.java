@@ -8,26 +8,19 @@ import java.util.stream.Collectors;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.NodeConfig;
-import org.shortfall.harness.results.Meter;
 import org.shortfall.harness.results.NodeReading;
 import org.shortfall.harness.workload.Schedule;
 import org.shortfall.protocol.service.NodeStatus;
 import org.shortfall.protocol.service.Query;
 
 /** Reads the status of one site's nodes at every second of the run. A node that is down leaves no reading. */
-final class NodeWatcher implements Worker {
-    private final Stage stage;
+final class NodeWatcher extends Worker {
     private final ClusterConfig config;
     private final Queue<NodeReading> readings = new ConcurrentLinkedQueue<>();
 
     NodeWatcher(Stage stage) {
-        this.stage = stage;
+        super(stage);
         config = stage.folder().config();
-    }
-
-    @Override
-    public List<Meter> meters() {
-        return List.of();
     }
 
     List<NodeReading> readings() {
@@ -35,7 +28,7 @@ final class NodeWatcher implements Worker {
     }
 
     @Override
-    public void work() {
+    void work() {
         try (ShortfallClient client = stage.openClient()) {
             for (long atNs = 0; atNs <= stage.schedule().endNs(); atNs += Schedule.NS_PER_S) {
                 stage.clock().sleepUntil(atNs);

@@ -7,35 +7,26 @@ import org.shortfall.client.Ack;
 import org.shortfall.client.Handler;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.client.ShortfallException;
-import org.shortfall.harness.results.Meter;
 import org.shortfall.harness.workload.FillStream;
 import org.shortfall.harness.workload.Schedule;
 import org.shortfall.harness.workload.TrafficShape.Resend;
 import org.shortfall.model.Fill;
 
 /** Sends sources' history again, as after a lost session. It wants no answers, and gives up at the end of the run. */
-final class Resender implements Worker, Handler<Ack> {
+final class Resender extends Worker implements Handler<Ack> {
     private static final int MOST_AT_ONCE = 512;
     private static final long PACE_NS = Math.max(Stage.PACE_NS, 1_000_000);
 
-    private final Stage stage;
     private final List<Resend> resends;
-    private final AnswerCheck check;
     private final Semaphore replies = new Semaphore(0);
 
     Resender(Stage stage, List<Resend> resends) {
-        this.stage = stage;
+        super(stage);
         this.resends = resends;
-        check = new AnswerCheck(stage);
     }
 
     @Override
-    public List<Meter> meters() {
-        return List.of(check.meter());
-    }
-
-    @Override
-    public void work() {
+    void work() {
         try (ShortfallClient client = stage.openClient()) {
             for (Resend resend : resends) {
                 replies.acquireUninterruptibly(send(client, resend));

@@ -3,27 +3,18 @@ package org.shortfall.harness.drive;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import org.shortfall.client.ShortfallClient;
-import org.shortfall.harness.results.Meter;
 import org.shortfall.harness.workload.TermsDay;
 import org.shortfall.model.Input;
 
 /** Sends a {@link TermsDay}'s changes. One load process does this for all. */
-final class TermsChanger implements Worker {
-    private final Stage stage;
-    private final AnswerCheck check;
+final class TermsChanger extends Worker {
 
     TermsChanger(Stage stage) {
-        this.stage = stage;
-        check = new AnswerCheck(stage);
+        super(stage);
     }
 
     @Override
-    public List<Meter> meters() {
-        return List.of(check.meter());
-    }
-
-    @Override
-    public void work() {
+    void work() {
         TermsDay day = stage.terms();
         try (ShortfallClient client = stage.openClient()) {
             send(

@@ -8,7 +8,6 @@ import java.util.function.LongPredicate;
 import org.shortfall.client.FeedPublisher;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.harness.results.Count;
-import org.shortfall.harness.results.Meter;
 import org.shortfall.harness.workload.FeedFaults;
 import org.shortfall.harness.workload.PatchyDay;
 import org.shortfall.harness.workload.TickStream;
@@ -18,39 +17,31 @@ import org.shortfall.harness.workload.WorkloadInstruments;
  * Publishes some feeds to one site. A run opens and closes with a tick of every instrument, so that its first and last
  * marks are known. Like a handler whose ticks have no numbers, it vouches by the clock, whatever is late or lost.
  */
-final class Ticker implements Worker {
+final class Ticker extends Worker {
     /** A ticker that has fallen behind still says how far each feed is complete after this much of it. */
     private static final long LONGEST_STRIDE_NS = 20 * Stage.PACE_NS;
 
     private record LateTick(int instrument, long timeNs, long dueNs) {}
 
-    private final Stage stage;
     private final ShortfallClient client;
     private final BooleanSupplier desksAreDone;
     private final WorkloadInstruments instruments;
     private final PatchyDay patchy;
     private final boolean isAtMetroSite;
-    private final Meter meter;
     private final List<Feed> feeds;
 
     Ticker(Stage stage, List<Integer> feedIndexes, BooleanSupplier desksAreDone) {
-        this.stage = stage;
+        super(stage);
         this.desksAreDone = desksAreDone;
         client = stage.openClient();
         instruments = stage.workload().instruments();
         patchy = new PatchyDay(stage.workload(), stage.schedule());
         isAtMetroSite = stage.isAtMetroSite();
-        meter = Meter.of(stage.schedule());
         feeds = feedIndexes.stream().map(Feed::new).toList();
     }
 
     @Override
-    public List<Meter> meters() {
-        return List.of(meter);
-    }
-
-    @Override
-    public void work() {
+    void work() {
         long closingNs = stage.schedule().closingNs();
         try (client) {
             stage.clock().sleepUntil(0);

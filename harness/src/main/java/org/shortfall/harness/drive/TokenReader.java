@@ -1,6 +1,5 @@
 package org.shortfall.harness.drive;
 
-import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletionException;
@@ -8,7 +7,6 @@ import org.shortfall.client.Consistency;
 import org.shortfall.client.Seen;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.harness.results.Measure;
-import org.shortfall.harness.results.Meter;
 import org.shortfall.harness.workload.Source;
 import org.shortfall.model.Answer;
 
@@ -16,24 +14,15 @@ import org.shortfall.model.Answer;
  * Reads an account at another site, and then at its own with the token that it was given there. The second answer must
  * be no older than the first, and the same if its tag is.
  */
-final class TokenReader implements Worker {
+final class TokenReader extends Worker {
     private static final long PAUSE_NS = Math.max(10_000_000, 10 * Stage.PACE_NS);
 
-    private final Stage stage;
-    private final AnswerCheck check;
-
     TokenReader(Stage stage) {
-        this.stage = stage;
-        check = new AnswerCheck(stage);
+        super(stage);
     }
 
     @Override
-    public List<Meter> meters() {
-        return List.of(check.meter());
-    }
-
-    @Override
-    public void work() {
+    void work() {
         SplittableRandom random = new SplittableRandom(stage.schedule().seed() + stage.siteIndex());
         try (ShortfallClient home = stage.openClient();
                 ShortfallClient away = stage.openClient((stage.siteIndex() + 1) % Source.SITES)) {
@@ -54,11 +43,11 @@ final class TokenReader implements Worker {
         Answer here =
                 home.read(name, Consistency.after(there.token())).join().value().orElse(null);
         long nowNs = stage.clock().nowNs();
-        check.meter().time(Measure.READ_WITH_FOREIGN_TOKEN, askedNs, nowNs);
+        meter.time(Measure.READ_WITH_FOREIGN_TOKEN, askedNs, nowNs);
         check.countFirst(here, nowNs);
         check.checkAndTellIfStale(account, here, nowNs);
         if (here != null && there.value().filter(first -> follows(here, first)).isEmpty()) {
-            check.meter().wrongs().add("one site answered " + there.value() + ", and with its token another " + here);
+            meter.wrongs().add("one site answered " + there.value() + ", and with its token another " + here);
         }
     }
 

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.harness.results.Count;
 import org.shortfall.harness.results.Meter;
 import org.shortfall.harness.results.Results;
 import org.shortfall.harness.results.Timeline;
@@ -120,6 +121,13 @@ public final class Traffic {
 
     public String site() {
         return stage.part().site();
+    }
+
+    /** For a live display, like {@link #timelines}. */
+    public long sum(Count count, long fromNs, long toNs) {
+        return timelines()
+                .mapToLong(timeline -> timeline.sum(count, fromNs, toNs))
+                .sum();
     }
 
     /** For a live display. The figures may trail the workers' by a moment. */

@@ -4,10 +4,22 @@ import java.util.List;
 import org.shortfall.harness.results.Meter;
 
 /** One job of a load process, with a thread to itself. */
-interface Worker {
+abstract class Worker {
+    final Stage stage;
+    final AnswerCheck check;
+    final Meter meter;
+
+    Worker(Stage stage) {
+        this.stage = stage;
+        check = new AnswerCheck(stage);
+        meter = check.meter();
+    }
+
     /** Returns once its part of the run is over and any client of its own is closed. */
-    void work();
+    abstract void work();
 
     /** They are complete once {@link #work} has returned. Until then only their timelines may be read. */
-    List<Meter> meters();
+    List<Meter> meters() {
+        return List.of(meter);
+    }
 }

@@ -23,8 +23,7 @@ public final class ReportText {
         ReportText text = new ReportText();
         BookShape book = report.run().book();
         Schedule schedule = report.run().schedule();
-        text.lines.add(String.format(
-                Locale.ROOT,
+        text.line(
                 "Scale %s, seed %d, %s day: %,d accounts, %,d positions, %,d instruments. %d s a step, after %d s of warm-up.",
                 book.scale(),
                 book.seed(),
@@ -33,7 +32,7 @@ public final class ReportText {
                 book.positions(),
                 book.instruments(),
                 schedule.stepLengthS(),
-                schedule.warmUpS()));
+                schedule.warmUpS());
         if (book.untidy()) {
             text.traffic(book, report.traffic());
         }
@@ -44,15 +43,14 @@ public final class ReportText {
     }
 
     private void traffic(BookShape book, TrafficShape traffic) {
-        lines.add(String.format(
-                Locale.ROOT,
+        line(
                 "Feeds: %d. Bursts a second: %d. Resends of history: %d. By site, fills: %s; late ticks: %s; lost: %s.",
                 book.feeds(),
                 traffic.burstsPerS(),
                 traffic.resends().size(),
                 percents(traffic, "%.0f%%", AtSite::fillShare),
                 percents(traffic, "%.2f%%", AtSite::lateTickShare),
-                percents(traffic, "%.2f%%", AtSite::lostTickShare)));
+                percents(traffic, "%.2f%%", AtSite::lostTickShare));
     }
 
     private static String percents(TrafficShape traffic, String format, ToDoubleFunction<AtSite> share) {
@@ -61,10 +59,14 @@ public final class ReportText {
                 .collect(Collectors.joining(", "));
     }
 
+    @SuppressWarnings("AnnotateFormatMethod")
+    private void line(String format, Object... arguments) {
+        lines.add(String.format(Locale.ROOT, format, arguments));
+    }
+
     private void step(StepFigures step) {
         lines.add("");
-        lines.add(String.format(
-                Locale.ROOT,
+        line(
                 "%,d fills/s of %,d offered; %,d ticks/s of %,d at each site; %,d reads/s of %,d. %s led.",
                 step.fillsPerS(),
                 step.offered().fillsPerS(),
@@ -72,52 +74,34 @@ public final class ReportText {
                 step.offered().ticksPerS(),
                 step.readsPerS(),
                 step.offered().readsPerS(),
-                step.leaderSite() == null ? "No site in these results" : "Site " + step.leaderSite()));
+                step.leaderSite() == null ? "No site in these results" : "Site " + step.leaderSite());
         step.sites().forEach(this::site);
         step.nodes().forEach(this::node);
     }
 
     private void site(String name, SiteFigures site) {
-        lines.add(String.format(
-                Locale.ROOT,
-                "  %-28s %9s %9s %9s %9s %12s",
-                "site " + name + ", ms",
-                "p50",
-                "p99",
-                "p99.9",
-                "max",
-                "count"));
+        line("  %-28s %9s %9s %9s %9s %12s", "site " + name + ", ms", "p50", "p99", "p99.9", "max", "count");
         site.waits()
-                .forEach((measure, waits) -> lines.add(String.format(
-                        Locale.ROOT,
+                .forEach((measure, waits) -> line(
                         "    %-26s %9.2f %9.2f %9.2f %9.2f %,12d",
                         measure.replace('_', ' '),
                         waits.p50Ms(),
                         waits.p99Ms(),
                         waits.p999Ms(),
                         waits.maxMs(),
-                        waits.count())));
-        lines.add(String.format(
-                Locale.ROOT,
+                        waits.count()));
+        line(
                 "    %,d of %,d answers were stale; %,d accounts crossed zero a second",
-                site.staleAnswers(),
-                site.answers(),
-                site.crossingsPerS()));
+                site.staleAnswers(), site.answers(), site.crossingsPerS());
     }
 
     private void node(String name, NodeFigures node) {
         String sent = node.farBytesPerS().entrySet().stream()
                 .map(peer -> String.format(Locale.ROOT, ", %.2f MB/s to %s", peer.getValue() / 1e6, peer.getKey()))
                 .collect(Collectors.joining());
-        lines.add(String.format(
-                Locale.ROOT,
+        line(
                 "  node %s: %.2f cores, %,d to %,d MiB (peak %,d)%s",
-                name,
-                node.cores(),
-                node.firstResidentMib(),
-                node.lastResidentMib(),
-                node.peakResidentMib(),
-                sent));
+                name, node.cores(), node.firstResidentMib(), node.lastResidentMib(), node.peakResidentMib(), sent);
     }
 
     private void events(BenchReport report) {
@@ -136,23 +120,15 @@ public final class ReportText {
                 .sorted(Comparator.comparingDouble(AckGap::lengthMs).reversed())
                 .limit(GAPS_SHOWN)
                 .sorted(Comparator.comparingDouble(AckGap::atS))
-                .forEach(gap -> lines.add(String.format(
-                        Locale.ROOT,
+                .forEach(gap -> line(
                         "  at %.3f s: %.1f ms at site %s, shard %d",
-                        gap.atS(),
-                        gap.lengthMs(),
-                        gap.site(),
-                        gap.shard())));
+                        gap.atS(), gap.lengthMs(), gap.site(), gap.shard()));
         lines.add("Leader changes: " + report.leaderChanges().size());
         report.leaderChanges()
-                .forEach(change -> lines.add(String.format(
-                        Locale.ROOT, "  by %.0f s: %s, term %d", change.seenAtS(), change.leader(), change.term())));
-        lines.add(String.format(
-                Locale.ROOT,
+                .forEach(change -> line("  by %.0f s: %s, term %d", change.seenAtS(), change.leader(), change.term()));
+        line(
                 "%,d fills acknowledged, %,d repeats answered as duplicates, %,d waits unfinished.",
-                report.acknowledgedFills(),
-                report.duplicateAcks(),
-                report.unfinishedWaits()));
+                report.acknowledgedFills(), report.duplicateAcks(), report.unfinishedWaits());
         if (!report.everyPart()) {
             lines.add("These are not all of the run's load processes, so the rates are short.");
         }
@@ -164,14 +140,13 @@ public final class ReportText {
             lines.add("Wrong: not known until the run is checked with `bench report --cluster DIR FILE...`.");
             return;
         }
-        lines.add(String.format(
-                Locale.ROOT,
+        line(
                 "Wrong: %,d. Checked %,d final answers against the fills sent, %,d samples against recomputation (%,d more were past the node's history), and %,d between sites.",
                 report.wrong(),
                 checks.finalAnswers(),
                 checks.recomputedSamples(),
                 checks.samplesPastHistory(),
-                checks.equalTagPairs()));
+                checks.equalTagPairs());
         checks.firstWrongs().forEach(what -> lines.add("  " + what));
     }
 }

@@ -89,8 +89,7 @@ final class SampleAudit {
                     .value()
                     .answers());
         } catch (CompletionException e) {
-            if (e.getCause() instanceof ShortfallException failure
-                    && failure.reason() == ShortfallException.Reason.NOT_FOUND) {
+            if (ShortfallException.is(ShortfallException.Reason.NOT_FOUND, e)) {
                 return Optional.empty();
             }
             throw e;

@@ -10,9 +10,7 @@ import java.util.stream.Stream;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
-import org.shortfall.model.Kind;
 import org.shortfall.model.PriceConfirmation;
-import org.shortfall.model.Rates;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Tick;
 
@@ -90,18 +88,7 @@ public final class DoubtsDay {
 
     private static Stream<Input> unpricedOn(String feed) {
         return IntStream.range(0, UNPRICED)
-                .mapToObj(number -> new Instrument(
-                        "UNPRICED" + number,
-                        Kind.STOCK,
-                        Decimals.ONE,
-                        1,
-                        null,
-                        0,
-                        null,
-                        0,
-                        Rates.DEFAULT,
-                        Instrument.ALWAYS_LIQUID,
-                        Instrument.BASE_CURRENCY,
-                        feed));
+                .mapToObj(number ->
+                        Instrument.stock("UNPRICED" + number, Decimals.ONE).withFeed(feed));
     }
 }

@@ -10,7 +10,7 @@ import org.shortfall.model.RiskTerms;
  * How the untidy book's instruments belong together. Options come in {@link ChainSeries chains} on stocks, indexes and
  * futures. Each index has two funds in its class, and five indexes make a group. Four months of a future make a class.
  */
-final class ListedMarket {
+record ListedMarket(Range stocks, Range futures, Range indexes, Range options, Dice dice) {
     /**
      * The first of this month. An option has either two to eight months to run from then, or over eighteen. So none expires
      * or loses its loan value within a month of loading, and no figure depends on the date.
@@ -24,20 +24,6 @@ final class ListedMarket {
     private static final int FUNDS_PER_INDEX = 2;
     private static final int INDEXES_PER_GROUP = 5;
     private static final long GROUP_OFFSET = 90_000_000;
-
-    private final Range stocks;
-    private final Range futures;
-    private final Range indexes;
-    private final Range options;
-    private final Dice dice;
-
-    ListedMarket(Range stocks, Range futures, Range indexes, Range options, Dice dice) {
-        this.stocks = stocks;
-        this.futures = futures;
-        this.indexes = indexes;
-        this.options = options;
-        this.dice = dice;
-    }
 
     /** Only the whole ones. */
     int chains() {

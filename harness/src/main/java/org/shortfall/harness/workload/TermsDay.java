@@ -167,23 +167,12 @@ public final class TermsDay {
         }
         int factor = splitFactor(index);
         boolean isAlwaysLiquid = terms.liquidQuantity() == Instrument.ALWAYS_LIQUID;
-        return factor == 1
-                ? terms
-                : new Instrument(
-                        terms.instrument(),
-                        terms.kind(),
-                        terms.price() / factor,
-                        terms.exactMultiplier(),
-                        terms.underlying(),
-                        terms.strike() / factor,
-                        terms.expiry(),
-                        terms.contractMargin(),
-                        terms.rates(),
-                        isAlwaysLiquid ? Instrument.ALWAYS_LIQUID : terms.liquidQuantity() * factor,
-                        terms.currency(),
-                        terms.feed(),
-                        terms.deliverable(),
-                        terms.ownRisk());
+        return terms.resized(
+                terms.price() / factor,
+                terms.exactMultiplier(),
+                terms.strike() / factor,
+                isAlwaysLiquid ? Instrument.ALWAYS_LIQUID : terms.liquidQuantity() * factor,
+                terms.deliverable());
     }
 
     private InstrumentChange changeOf(int stock) {

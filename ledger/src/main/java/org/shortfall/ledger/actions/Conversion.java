@@ -78,8 +78,7 @@ public record Conversion(
         }
         boolean isOption = old.kind().isOption();
         long strike = isOption ? Math.max(1, ratio.price(old.strike())) : old.strike();
-        return resized(
-                old,
+        return old.resized(
                 ratio.price(old.price()),
                 isOption ? ratio.optionMultiplier(old.exactMultiplier()) : old.exactMultiplier(),
                 inCents ? OsiSymbol.inCents(strike) : strike,
@@ -91,8 +90,7 @@ public record Conversion(
         Multiplier multiplier = multiplierAfter();
         Multiplier deliverable = Objects.requireNonNullElse(
                 adjustment.deliverable(), multiplier.equals(old.exactMultiplier()) ? delivers(old) : multiplier);
-        return resized(
-                old,
+        return old.resized(
                 ratio.price(old.price()),
                 multiplier,
                 Objects.requireNonNullElse(adjustment.strike(), old.strike()),
@@ -102,30 +100,6 @@ public record Conversion(
 
     static Multiplier delivers(Instrument option) {
         return Objects.requireNonNullElse(option.deliverable(), option.exactMultiplier());
-    }
-
-    static Instrument resized(
-            Instrument terms,
-            long price,
-            Multiplier multiplier,
-            long strike,
-            long liquidQuantity,
-            @Nullable Multiplier deliverable) {
-        return new Instrument(
-                terms.instrument(),
-                terms.kind(),
-                price,
-                multiplier,
-                terms.underlying(),
-                strike,
-                terms.expiry(),
-                terms.contractMargin(),
-                terms.rates(),
-                liquidQuantity,
-                terms.currency(),
-                terms.feed(),
-                terms.kind().isOption() ? deliverable : null,
-                terms.ownRisk());
     }
 
     /** A split changes an option's multiplier or its contracts, never both. */

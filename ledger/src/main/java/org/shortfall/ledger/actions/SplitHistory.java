@@ -152,8 +152,7 @@ public record SplitHistory(List<Conversion> conversions, List<Quote> quotes) {
         Instrument liquid = given.liquidQuantity() == present.liquidQuantity()
                 ? given
                 : restated(given, conversion -> conversion.before().liquidQuantity() == given.liquidQuantity());
-        return Conversion.resized(
-                given,
+        return given.resized(
                 present.price(),
                 version.has(RuleChange.RELOAD_KEEPS_MULTIPLIER)
                         ? inPresentShares(given.exactMultiplier(), present)

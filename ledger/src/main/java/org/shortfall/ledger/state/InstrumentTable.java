@@ -26,7 +26,6 @@ import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Limits;
-import org.shortfall.model.Rates;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Validator;
@@ -323,26 +322,11 @@ public final class InstrumentTable implements Section {
      * desk, which can only redefine an id, let go of the old terms.
      */
     void forget(int id, String feed) {
-        put(id, forgottenByFeed.computeIfAbsent(feeds.id(feed), _ -> definitionOf(placeholder(feed), null)));
+        Instrument placeholder = Instrument.stock(Instrument.FORGOTTEN, 0).withFeed(feed);
+        put(id, forgottenByFeed.computeIfAbsent(feeds.id(feed), _ -> definitionOf(placeholder, null)));
         ticks.set(id, 0, ListedInstrument.NEVER_TICKED);
         effects.listed(presentMarket().entry(id), get(id).terms());
         effects.repriced(id, 0, false);
-    }
-
-    private static Instrument placeholder(String feed) {
-        return new Instrument(
-                Instrument.FORGOTTEN,
-                Kind.STOCK,
-                0,
-                1,
-                null,
-                0,
-                null,
-                0,
-                Rates.DEFAULT,
-                Instrument.ALWAYS_LIQUID,
-                Instrument.BASE_CURRENCY,
-                feed);
     }
 
     /** For a forgotten id, which the caller defines at once. */

@@ -83,8 +83,7 @@ public record Scene(
         findings().count("calls refused or unanswered");
         findings()
                 .require(
-                        cause instanceof ShortfallException known
-                                && known.reason() == ShortfallException.Reason.UNAVAILABLE,
+                        ShortfallException.is(ShortfallException.Reason.UNAVAILABLE, cause),
                         Promise.SOUND,
                         () -> cause + where(client));
     }

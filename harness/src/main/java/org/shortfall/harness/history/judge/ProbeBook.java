@@ -15,7 +15,6 @@ import org.shortfall.model.Decimals;
 import org.shortfall.model.Fill;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
-import org.shortfall.model.Kind;
 import org.shortfall.model.Method;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Rates;
@@ -130,18 +129,8 @@ public final class ProbeBook {
     }
 
     private static Instrument stock(String name, long dollars, long rate, int feed) {
-        return new Instrument(
-                name,
-                Kind.STOCK,
-                dollars * Decimals.ONE,
-                1,
-                null,
-                0,
-                null,
-                0,
-                new Rates(rate, rate, 0, 0, 0, 0),
-                Instrument.ALWAYS_LIQUID,
-                Instrument.BASE_CURRENCY,
-                TickScript.feedName(feed));
+        return Instrument.stock(name, dollars * Decimals.ONE)
+                .withRates(new Rates(rate, rate, 0, 0, 0, 0))
+                .withFeed(TickScript.feedName(feed));
     }
 }

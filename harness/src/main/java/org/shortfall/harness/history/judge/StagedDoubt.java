@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.model.Account;
 import org.shortfall.model.CutOff;
@@ -21,12 +20,10 @@ import org.shortfall.model.Fill;
 import org.shortfall.model.FillBust;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
-import org.shortfall.model.Kind;
 import org.shortfall.model.LoadNotice;
 import org.shortfall.model.Method;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Quantity;
-import org.shortfall.model.Rates;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Side;
 import org.shortfall.model.Tick;
@@ -100,7 +97,7 @@ public final class StagedDoubt {
 
     /** Inputs that raise no doubt, in order. */
     public List<Input> opening() {
-        List<Input> inputs = new ArrayList<>(List.of(terms(name, null, Instrument.MANUAL_FEED)));
+        List<Input> inputs = new ArrayList<>(List.of(terms(name, Instrument.MANUAL_FEED)));
         for (Party party : parties) {
             // An outage can hold the opening up until after the time that its fills are given.
             inputs.add(CutOff.ofOpening(party.account, timeNs - 1));
@@ -128,15 +125,15 @@ public final class StagedDoubt {
             case FILL_FAR_FROM_THE_MARK -> forSubjects(subject -> fill(subject, name, 20 * PRICE));
             case INTERRUPTED_LOAD -> forSubjects(subject -> new LoadNotice(subject.account, timeNs, false));
             case MISPRINT -> List.of(new Tick(name, 10 * PRICE, timeNs - 1));
-            case MISSED_EXPIRY -> List.of(terms(name, today().minusDays(3), Instrument.MANUAL_FEED));
-            case WRONG_FEED -> List.of(terms(name, null, TickScript.feedName(TickScript.STEADY_FEED)));
+            case MISSED_EXPIRY -> List.of(terms(name, Instrument.MANUAL_FEED).withExpiry(today().minusDays(3)));
+            case WRONG_FEED -> List.of(terms(name, TickScript.feedName(TickScript.STEADY_FEED)));
         };
     }
 
     /** {@code listedAt} gives the position under which the list of doubts has a subject's. */
     public List<Input> ending(Function<Party, Long> listedAt) {
         return switch (script) {
-            case UNDEFINED_INSTRUMENT -> List.of(terms(undefined(), null, Instrument.MANUAL_FEED));
+            case UNDEFINED_INSTRUMENT -> List.of(terms(undefined(), Instrument.MANUAL_FEED));
             case BUST_BEFORE_ITS_TRADE, REJECTED_REPORT -> forSubjects(this::execution);
             case ALTERED_REPEAT ->
                 forSubjects(subject -> new Dismissal(subject.account, listedAt.apply(subject), "check", "staged"));
@@ -145,7 +142,7 @@ public final class StagedDoubt {
             case INTERRUPTED_LOAD -> forSubjects(subject -> new LoadNotice(subject.account, timeNs, true));
             case MISPRINT -> List.of(new Tick(name, PRICE, timeNs));
             case MISSED_EXPIRY -> List.of(new Expiry(name, PRICE));
-            case WRONG_FEED -> List.of(terms(name, null, Instrument.MANUAL_FEED));
+            case WRONG_FEED -> List.of(terms(name, Instrument.MANUAL_FEED));
         };
     }
 
@@ -189,20 +186,8 @@ public final class StagedDoubt {
     }
 
     /** A future, as that can both be misprinted and expire. */
-    private static Instrument terms(String instrument, @Nullable LocalDate expiry, String feed) {
-        return new Instrument(
-                instrument,
-                Kind.FUTURE,
-                PRICE,
-                1,
-                null,
-                0,
-                expiry,
-                10 * Decimals.ONE,
-                Rates.DEFAULT,
-                Instrument.ALWAYS_LIQUID,
-                Instrument.BASE_CURRENCY,
-                feed);
+    private static Instrument terms(String instrument, String feed) {
+        return Instrument.future(instrument, PRICE, 1, 10 * Decimals.ONE).withFeed(feed);
     }
 
     private static String nameIn(int shard, String prefix, ClusterConfig cluster) {

@@ -9,8 +9,10 @@ import org.shortfall.model.Tick;
 /**
  * The ticks that the checker's sources publish, as a function of time since the start. A share's n-th tick is published
  * on schedule whether or not any line carries it, and its price ends in n, so a price names its tick and its age.
+ *
+ * @param prefix keeps this run's names apart from all others'
  */
-public final class TickScript {
+public record TickScript(String prefix, long seed, long startWallNs) {
     public static final long MS = 1_000_000;
     public static final long SECOND = 1_000 * MS;
     public static final int FEEDS = 3;
@@ -31,17 +33,6 @@ public final class TickScript {
     private static final long QUIET_PERIOD_NS = 700 * MS;
     private static final int TICKS_PER_MOOD = 4;
 
-    private final String prefix;
-    private final long seed;
-    private final long startWallNs;
-
-    /** {@code prefix} keeps this run's names apart from all others'. */
-    public TickScript(String prefix, long seed, long startWallNs) {
-        this.prefix = prefix;
-        this.seed = seed;
-        this.startWallNs = startWallNs;
-    }
-
     /** The same in every run, since a cluster has room for few feeds. */
     public static String feedName(int feed) {
         return "check-" + feed;
@@ -61,10 +52,6 @@ public final class TickScript {
 
     public static long latestTick(int share, long timeNs) {
         return Math.max(0, timeNs) / periodNs(share);
-    }
-
-    public String prefix() {
-        return prefix;
     }
 
     public String shareName(int share) {
