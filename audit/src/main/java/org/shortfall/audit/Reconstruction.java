@@ -34,7 +34,6 @@ import org.shortfall.model.Multiplier;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Tag;
 import org.shortfall.model.Version;
-import org.shortfall.protocol.Epoch;
 import org.shortfall.storage.History;
 
 /**
@@ -302,19 +301,4 @@ final class Reconstruction implements Effects {
         closeExpired();
         toHolders(book -> book.history().forget(instruments));
     }
-
-    @Override
-    public void repriced(int instrument, long mark, boolean overridden) {}
-
-    @Override
-    public void scenarios(int instrument, List<Long> gains) {}
-
-    @Override
-    public void ticked(ListedInstrument listing) {}
-
-    @Override
-    public void mark(int instrument, long price) {}
-
-    @Override
-    public void epoch(Tag tag, Epoch epoch) {}
 }

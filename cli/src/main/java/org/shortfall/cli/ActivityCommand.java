@@ -11,7 +11,6 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "activity", description = "List an account's fills and cash between two times or positions.")
-@SuppressWarnings("NullAway.Init")
 final class ActivityCommand extends Subcommand {
     @Parameters(paramLabel = "ACCOUNT")
     private String account;

@@ -15,7 +15,6 @@ import picocli.CommandLine.Parameters;
             "Vouch that a node's disk is current, and that a partner which it can't reach has stopped.",
             "It may then go on without that member. If either is false, saved fills can be lost."
         })
-@SuppressWarnings("NullAway.Init")
 final class AttestCommand extends Subcommand {
     @Parameters(paramLabel = "NAME", description = "The node, such as a1.")
     private String name;

@@ -16,7 +16,6 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "backup",
         description = "Make a consistent copy of a node's data folder, on its host, even while it runs.")
-@SuppressWarnings("NullAway.Init")
 final class BackupCommand extends Subcommand {
     @Parameters(index = "0", paramLabel = "NODE", description = "The node, such as c1.")
     private String node;

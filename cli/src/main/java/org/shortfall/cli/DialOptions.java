@@ -13,7 +13,6 @@ import org.shortfall.model.InvalidInputException;
 import picocli.CommandLine.Option;
 
 /** The options of {@code fix-session} that make the cluster the initiator. */
-@SuppressWarnings("NullAway.Init")
 final class DialOptions {
     @Option(names = "--host", required = true, paramLabel = "HOST", description = "The counterparty's.")
     private String host;

@@ -22,7 +22,6 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "dismiss", description = "Drop an input from suspense, or end a doubt about a report or a fill.")
-@SuppressWarnings("NullAway.Init")
 final class DismissCommand extends Subcommand {
     private static final int MOST_AT_ONCE = 1_000_000;
 

@@ -11,7 +11,6 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "exposure", description = "List who holds an instrument or options on it, largest first.")
-@SuppressWarnings("NullAway.Init")
 final class ExposureCommand extends Subcommand {
     @Parameters(paramLabel = "INSTRUMENT")
     private String instrument;

@@ -16,7 +16,6 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "fix-session",
         description = "Add a FIX drop copy to the cluster's configuration. It holds from each node's next start.")
-@SuppressWarnings("NullAway.Init")
 final class FixSessionCommand extends Subcommand {
     @Parameters(paramLabel = "SOURCE", description = "Names the sender's fills. Copies of the same fills share it.")
     private String source;

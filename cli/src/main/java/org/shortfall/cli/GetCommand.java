@@ -18,7 +18,6 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "get", description = "Show one account's answer, with its largest charges.")
-@SuppressWarnings("NullAway.Init")
 final class GetCommand extends Subcommand {
     private static final int CHARGES_SHOWN = 10;
 

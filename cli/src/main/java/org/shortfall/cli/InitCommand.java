@@ -15,7 +15,6 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "init", description = "Create a cluster, on this machine or for real hosts.")
-@SuppressWarnings("NullAway.Init")
 final class InitCommand extends Subcommand {
     @Parameters(paramLabel = "DIR", description = "A new or empty folder.")
     private Path path;

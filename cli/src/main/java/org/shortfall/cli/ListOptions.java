@@ -1,12 +1,12 @@
 package org.shortfall.cli;
 
 import org.jspecify.annotations.Nullable;
+import org.shortfall.client.ShortfallPage;
 import picocli.CommandLine.Option;
 
 /** How much of a list of accounts to print, and in which form. */
 final class ListOptions {
     private static final int FOR_A_PERSON = 20;
-    private static final int ALL = 1_000_000_000;
 
     @Option(names = "--limit", paramLabel = "N", description = "How many to show. Default: 20, or with --json all.")
     private @Nullable Integer limit;
@@ -15,7 +15,7 @@ final class ListOptions {
     private boolean json;
 
     int limit() {
-        return limit != null ? limit : json ? ALL : FOR_A_PERSON;
+        return limit != null ? limit : json ? ShortfallPage.MAX_OFFSET_OR_LIMIT : FOR_A_PERSON;
     }
 
     boolean isJson() {

@@ -45,7 +45,6 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.TypeConversionException;
 
 @Command(name = "load", description = "Load a CSV file. A bad file loads nothing; loading again doubles nothing.")
-@SuppressWarnings("NullAway.Init")
 final class LoadCommand extends Subcommand {
     /** Reading a file this small once more is quicker than fetching every instrument. */
     private static final long SMALL_FILE_BYTES = 256 << 10;

@@ -9,7 +9,6 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** An operator's command about one instrument's mark. */
-@SuppressWarnings("NullAway.Init")
 abstract class MarkCommand extends Subcommand {
     @Parameters(index = "0", paramLabel = "INSTRUMENT")
     String instrument;

@@ -17,7 +17,6 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "node",
         description = "Run one node in the foreground. With a missing or empty data folder it rebuilds from its peers.")
-@SuppressWarnings("NullAway.Init")
 final class NodeCommand extends Subcommand {
     @Parameters(paramLabel = "NAME", description = "The node, such as a1.")
     private String name;

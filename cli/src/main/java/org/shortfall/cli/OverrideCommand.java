@@ -8,7 +8,6 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "override", description = "Replace an instrument's mark, whatever its ticks say, until it is released.")
-@SuppressWarnings("NullAway.Init")
 final class OverrideCommand extends MarkCommand {
     @Parameters(index = "1", paramLabel = "PRICE")
     private String price;

@@ -15,7 +15,6 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "recompute",
         description = "Print every account's answer as CSV, from one node's files, by the reference calculation.")
-@SuppressWarnings("NullAway.Init")
 final class RecomputeCommand extends Subcommand {
     @Parameters(paramLabel = "DATA_FOLDER", description = "A node's data folder or archive. The node may be running.")
     private Path folder;

@@ -27,7 +27,6 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "reconcile",
         description = "Compare a statement with the accounts that it names, and print the breaks or book them.")
-@SuppressWarnings("NullAway.Init")
 final class ReconcileCommand extends Subcommand {
     @Parameters(
             paramLabel = "POSITIONS",

@@ -4,7 +4,6 @@ import org.shortfall.model.Limits;
 import picocli.CommandLine.Option;
 
 /** Who gives an operator's command, and why. */
-@SuppressWarnings("NullAway.Init")
 final class Signature {
     @Option(names = "--reason", required = true, paramLabel = "TEXT", description = "Why, for the record.")
     private String reason;

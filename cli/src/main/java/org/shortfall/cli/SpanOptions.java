@@ -6,7 +6,6 @@ import org.shortfall.model.Moment;
 import picocli.CommandLine.Option;
 
 /** Two moments in an account's history. */
-@SuppressWarnings("NullAway.Init")
 final class SpanOptions {
     @Option(names = "--from", required = true, paramLabel = "WHEN", description = "The start: " + AtOption.FORMS)
     private String from;

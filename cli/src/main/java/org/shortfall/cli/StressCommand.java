@@ -11,7 +11,6 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 @Command(name = "stress", description = "List every account under a shock to prices, worst first. It changes nothing.")
-@SuppressWarnings("NullAway.Init")
 final class StressCommand extends Subcommand {
     @Mixin
     private ShockOptions shock;

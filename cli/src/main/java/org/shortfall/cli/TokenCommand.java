@@ -21,7 +21,6 @@ import picocli.CommandLine.Parameters;
         description =
                 "Issue, list and revoke API tokens. Commands use the one in $$SHORTFALL_TOKEN, or else admin.token.",
         subcommands = {TokenCommand.Issue.class, TokenCommand.Show.class, TokenCommand.Revoke.class})
-@SuppressWarnings("NullAway.Init")
 final class TokenCommand {
     abstract static class WithTokens extends Subcommand {
         @Mixin

@@ -23,7 +23,6 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "what-if", description = "Show an account's answer after proposed changes. It changes nothing.")
-@SuppressWarnings("NullAway.Init")
 final class WhatIfCommand extends Subcommand {
     private static final Pattern TRADE = Pattern.compile("(.+)=([-+]?[0-9.]+)(?:@(.+))?");
 

@@ -16,7 +16,6 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "why", description = "Show why an account's answer moved between two times or positions.")
-@SuppressWarnings("NullAway.Init")
 final class WhyCommand extends Subcommand {
     private static final int MOVERS_SHOWN = 20;
 

@@ -145,11 +145,6 @@ final class ClusterClient implements ShortfallClient {
     }
 
     @Override
-    public Subscription subscribe(StreamCursor from, Consistency consistency, StreamListener listener) {
-        return subscribe(from, consistency, BigDecimal.ZERO, listener);
-    }
-
-    @Override
     public FeedPublisher feed(String name, Duration flushInterval, Clock sourceClock) {
         Limits.whole("the flush interval in milliseconds", flushInterval.toMillis(), 0, Limits.FRESH_MS);
         Feed feed =

@@ -131,19 +131,15 @@ public interface ShortfallClient extends AutoCloseable {
     }
 
     /** Follows the stream from a cursor, which may come from another client or site. */
-    Subscription subscribe(StreamCursor from, Consistency consistency, StreamListener listener);
+    default Subscription subscribe(StreamCursor from, Consistency consistency, StreamListener listener) {
+        return subscribe(from, consistency, BigDecimal.ZERO, listener);
+    }
 
     /**
      * The same, with {@linkplain StreamEvent.Changed#updated updates} whenever a shortfall has changed by this share of the
      * last figure given for it, such as 0.1. Zero asks for none.
      */
-    default Subscription subscribe(
-            StreamCursor from, Consistency consistency, BigDecimal updates, StreamListener listener) {
-        if (updates.signum() != 0) {
-            throw new UnsupportedOperationException("this implementation gives no updates");
-        }
-        return subscribe(from, consistency, listener);
-    }
+    Subscription subscribe(StreamCursor from, Consistency consistency, BigDecimal updates, StreamListener listener);
 
     /** Publishes a feed to the home site. A feed has one publisher at each site. */
     default FeedPublisher feed(String name) {

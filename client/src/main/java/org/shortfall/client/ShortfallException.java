@@ -6,8 +6,6 @@ import org.shortfall.protocol.service.Failure;
 
 /** Why a call has no result. */
 public final class ShortfallException extends RuntimeException {
-    private static final long serialVersionUID = 1L;
-
     /** What the caller can do about it. */
     public enum Reason {
         /** No site answered in time, or a query failed at its node. An input's outcome is unknown: send it again, anywhere. */

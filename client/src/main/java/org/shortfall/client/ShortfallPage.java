@@ -30,7 +30,7 @@ public record ShortfallPage(
         List<Reason> reasons,
         List<Answer> doubtful,
         int doubtfulTotal) {
-    private static final int MAX_OFFSET_OR_LIMIT = 1_000_000_000;
+    public static final int MAX_OFFSET_OR_LIMIT = 1_000_000_000;
     private static final Comparator<Answer> WORST_FIRST =
             Comparator.comparing((Answer answer) -> answer.margin().excess()).thenComparing(Answer::account);
 

@@ -16,13 +16,11 @@ import org.shortfall.model.Slots;
  * @param parents for each shard that is new in this version, the one that it is forked from
  */
 public record SlotTable(int version, List<Integer> shards, List<Integer> parents) {
-    public static final int SLOTS = Slots.COUNT;
-
     public SlotTable {
         Checks.require(version >= 1, "the slot table needs a version of 1 or more");
         Checks.require(
-                shards != null && shards.size() == SLOTS,
-                "the slot table must give a shard for each of " + SLOTS + " slots");
+                shards != null && shards.size() == Slots.COUNT,
+                "the slot table must give a shard for each of " + Slots.COUNT + " slots");
         shards = List.copyOf(shards);
         parents = parents == null ? List.of() : List.copyOf(parents);
         Checks.require((version == 1) == parents.isEmpty(), "only 'shortfall reshard' may change the slot table");
@@ -35,27 +33,24 @@ public record SlotTable(int version, List<Integer> shards, List<Integer> parents
     /** The first table of a cluster: an equal run of slots for each shard. */
     public static SlotTable even(int shardCount) {
         Checks.require(
-                shardCount >= 1 && shardCount <= SLOTS, "a cluster has 1 to " + SLOTS + " shards, not " + shardCount);
+                shardCount >= 1 && shardCount <= Slots.COUNT,
+                "a cluster has 1 to " + Slots.COUNT + " shards, not " + shardCount);
         return new SlotTable(
                 1,
-                IntStream.range(0, SLOTS)
-                        .mapToObj(slot -> 1 + slot * shardCount / SLOTS)
+                IntStream.range(0, Slots.COUNT)
+                        .mapToObj(slot -> 1 + slot * shardCount / Slots.COUNT)
                         .toList());
     }
 
-    public static int slotOf(String account) {
-        return Slots.of(account);
-    }
-
     public int shardOf(String account) {
-        return shards.get(slotOf(account));
+        return shards.get(Slots.of(account));
     }
 
     /** The next version. Each new shard is forked from whichever would otherwise leave the largest shards. */
     public SlotTable grownTo(int shardCount) {
         int present = shardCount();
         Checks.require(
-                shardCount > present && shardCount <= SLOTS,
+                shardCount > present && shardCount <= Slots.COUNT,
                 "a cluster of %d shards can't grow to %d".formatted(present, shardCount));
         Map<Integer, List<Integer>> heirs = new TreeMap<>();
         IntStream.rangeClosed(1, present).forEach(shard -> heirs.put(shard, new ArrayList<>(List.of(shard))));
@@ -70,7 +65,7 @@ public record SlotTable(int version, List<Integer> shards, List<Integer> parents
         }
         List<Integer> owners = new ArrayList<>(shards);
         heirs.forEach((parent, family) -> {
-            int[] slots = IntStream.range(0, SLOTS)
+            int[] slots = IntStream.range(0, Slots.COUNT)
                     .filter(slot -> shards.get(slot).equals(parent))
                     .toArray();
             for (int i = 0; i < slots.length; i++) {

@@ -10,12 +10,13 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.shortfall.model.Slots;
 
 class SlotTableTest {
     /** Journals depend on these for good. */
     @Test
     void slotsNeverChange() {
-        assertThat(Stream.of("A1", "A2", "kestrel-global-macro", "Zürich").map(SlotTable::slotOf))
+        assertThat(Stream.of("A1", "A2", "kestrel-global-macro", "Zürich").map(Slots::of))
                 .containsExactly(606, 726, 296, 666);
     }
 
@@ -39,7 +40,7 @@ class SlotTableTest {
         assertThat(sizes(eight)).containsOnly(128).hasSize(8);
         assertThat(eight.version()).isEqualTo(3);
         assertThat(eight.childrenOf(2)).hasSize(3);
-        for (int slot = 0; slot < SlotTable.SLOTS; slot++) {
+        for (int slot = 0; slot < Slots.COUNT; slot++) {
             int owner = eight.shards().get(slot);
             assertThat(owner > 3 ? eight.parentOf(owner) : owner)
                     .isEqualTo(three.shards().get(slot));

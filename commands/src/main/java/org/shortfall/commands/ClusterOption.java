@@ -5,7 +5,6 @@ import org.shortfall.cluster.ClusterFolder;
 import picocli.CommandLine.Option;
 
 /** Names the cluster that a command is for. */
-@SuppressWarnings("NullAway.Init")
 public final class ClusterOption {
     @Option(
             names = "--cluster",

@@ -8,7 +8,6 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
 
 /** A command that succeeds unless it throws. */
-@SuppressWarnings("NullAway.Init")
 public abstract class Subcommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;

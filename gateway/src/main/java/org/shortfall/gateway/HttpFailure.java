@@ -14,7 +14,6 @@ import org.slf4j.LoggerFactory;
 
 /** Ends a call with an error, whose message names the cause and is meant for the caller. */
 final class HttpFailure extends RuntimeException {
-    private static final long serialVersionUID = 1L;
     private static final Logger LOG = LoggerFactory.getLogger(HttpFailure.class);
     private static final int NO_ROW = 0;
 

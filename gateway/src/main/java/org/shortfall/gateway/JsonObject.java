@@ -6,7 +6,6 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Decimals;
 
 /** An object's fields, in the order in which they were added. */
-@SuppressWarnings("serial")
 public final class JsonObject extends LinkedHashMap<String, Object> {
     /** A null is left out. */
     public JsonObject with(String name, @Nullable Object value) {

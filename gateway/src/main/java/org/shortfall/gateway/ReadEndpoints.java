@@ -34,7 +34,6 @@ final class ReadEndpoints {
     private static final int MAX_LIMIT = 100_000;
     private static final int MAX_FIRM_LIMIT = 1_000_000;
     private static final int SHORT_PAGE = 1000;
-    private static final int MAX_OFFSET = 1_000_000_000;
 
     private final ShortfallClient client;
     private final int ownShard;
@@ -104,7 +103,7 @@ final class ReadEndpoints {
         Query.Detail query = new Query.Detail(
                 call.named("account"),
                 search(call),
-                call.whole("offset", 0, MAX_OFFSET),
+                call.whole("offset", 0, ShortfallPage.MAX_OFFSET_OR_LIMIT),
                 call.whole("limit", DEFAULT_LIMIT, MAX_LIMIT));
         return askAbout(call, query)
                 .thenApply(seen -> HttpReply.aging(ms -> {
@@ -182,7 +181,7 @@ final class ReadEndpoints {
     }
 
     private CompletableFuture<HttpReply> shortfalls(HttpCall call) {
-        int offset = call.whole("offset", 0, MAX_OFFSET);
+        int offset = call.whole("offset", 0, ShortfallPage.MAX_OFFSET_OR_LIMIT);
         return client.shortfallsWithin(
                         call.share("within"), offset, call.whole("limit", DEFAULT_LIMIT, MAX_LIMIT), call.consistency())
                 .thenApply(seen -> HttpReply.aging(ms -> {

@@ -2,8 +2,6 @@ package org.shortfall.model;
 
 /** A token or cursor names more shards than its reader knows of. It will do once the reader has the new configuration. */
 public final class LaterTokenException extends InvalidInputException {
-    private static final long serialVersionUID = 1L;
-
     LaterTokenException() {
         super("the token is from after the cluster was given more shards, and the new cluster.toml is not here yet");
     }

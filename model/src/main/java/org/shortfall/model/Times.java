@@ -10,9 +10,10 @@ import java.util.Locale;
 
 /** Source times are longs that count nanoseconds since 1970. */
 public final class Times {
-    private static final long NS_PER_S = 1_000_000_000L;
+    public static final long NS_PER_S = 1_000_000_000L;
     private static final Instant LATEST = Instant.parse("2200-01-01T00:00:00Z");
 
+    public static final long NS_PER_DAY = 86_400 * NS_PER_S;
     private static final long NS_PER_US = 1000;
 
     /** After the open in London and New York, and on the same date in both, whether read in their zones or in UTC. */

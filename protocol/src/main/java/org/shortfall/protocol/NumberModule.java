@@ -21,8 +21,6 @@ import org.shortfall.model.StoredAs;
 
 /** Stores a quantity or a multiplier as a plain number, so that a whole one has the bytes of a {@code long}. */
 final class NumberModule extends SimpleModule {
-    private static final long serialVersionUID = 1L;
-
     NumberModule() {
         add(Quantity.class, Quantity::toBigDecimal, Quantity::of);
         add(Multiplier.class, Multiplier::toBigDecimal, Multiplier::of);
@@ -57,8 +55,6 @@ final class NumberModule extends SimpleModule {
     }
 
     private static final class StoredNames extends NopAnnotationIntrospector {
-        private static final long serialVersionUID = 1L;
-
         @Override
         public @Nullable PropertyName findNameForDeserialization(Annotated member) {
             return findNameForSerialization(member);

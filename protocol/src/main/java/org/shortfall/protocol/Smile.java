@@ -134,8 +134,6 @@ public final class Smile {
     private interface NamedByKind {}
 
     static final class StoredNames extends TypeIdResolverBase {
-        private static final long serialVersionUID = 1L;
-
         @Override
         public String idFromValue(Object value) {
             return InputKind.of((Input) value).storedName();
@@ -161,8 +159,6 @@ public final class Smile {
 
     /** Names a class within its interface's package, so that a message can't ask for any other. */
     static final class WithinPackage extends TypeIdResolverBase {
-        private static final long serialVersionUID = 1L;
-
         private Class<?> base = Object.class;
 
         @Override
@@ -197,8 +193,6 @@ public final class Smile {
     }
 
     private static final class ComponentRules extends JacksonAnnotationIntrospector {
-        private static final long serialVersionUID = 1L;
-
         @Override
         public JsonSetter.Value findSetterInfo(Annotated member) {
             if (member instanceof AnnotatedParameter parameter

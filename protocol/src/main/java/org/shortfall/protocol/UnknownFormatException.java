@@ -4,8 +4,6 @@ import org.shortfall.model.InvalidInputException;
 
 /** Bytes that this release can't have written, but a later one may have: an unknown code, kind, field or constant. */
 public final class UnknownFormatException extends InvalidInputException {
-    private static final long serialVersionUID = 1L;
-
     public UnknownFormatException(String message) {
         super(message);
     }

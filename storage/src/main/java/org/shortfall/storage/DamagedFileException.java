@@ -2,8 +2,6 @@ package org.shortfall.storage;
 
 /** Bytes that were once durable no longer match their checksum, or are missing. */
 public final class DamagedFileException extends StorageException {
-    private static final long serialVersionUID = 1L;
-
     public DamagedFileException(String message) {
         super(message);
     }

@@ -4,8 +4,6 @@ import java.nio.file.NoSuchFileException;
 
 /** A folder or file can't be used. The message names the cause and is meant for the operator. Never retry it. */
 public class StorageException extends RuntimeException {
-    private static final long serialVersionUID = 1L;
-
     public StorageException(String message) {
         super(message);
     }

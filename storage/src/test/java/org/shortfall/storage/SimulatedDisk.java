@@ -25,9 +25,7 @@ public final class SimulatedDisk implements Disk {
     private record Change(String folder, Consumer<Map<String, SimulatedFile>> effect) {}
 
     /** The simulated process died. Every call throws this until the disk's owner says how. */
-    public static final class Crash extends Error {
-        private static final long serialVersionUID = 1L;
-    }
+    public static final class Crash extends Error {}
 
     public SimulatedDisk(long seed) {
         this.random = new Random(seed);

@@ -33,8 +33,6 @@ final class CsvRecords implements AutoCloseable {
 
     /** The text is not CSV with this separator. */
     static final class Malformed extends RuntimeException {
-        private static final long serialVersionUID = 1L;
-
         Malformed(String message, Throwable cause) {
             super(message, cause);
         }

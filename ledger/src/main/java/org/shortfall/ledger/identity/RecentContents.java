@@ -19,7 +19,6 @@ final class RecentContents implements Section {
     static final int PAGES = 32_768;
     private static final int PAGE_BITS = 6;
     private static final int CACHED_SOURCES = 256;
-    private static final int ABSENT = PageSlots.ABSENT;
 
     // The queue is a ring of slots. Each holds its page's source plus one, or 0 if vacant; the page's number; a mask of
     // the fingerprints present; and those, two to a long.
@@ -75,7 +74,7 @@ final class RecentContents implements Section {
 
     void put(int source, long sequence, int fingerprint) {
         int slot = find(source, sequence >>> PAGE_BITS);
-        if (slot == ABSENT) {
+        if (slot == PageSlots.ABSENT) {
             slot = enqueue(source, sequence >>> PAGE_BITS, latestSerial + 1);
         } else if (slot(latestSerial - slot) >= PAGES / 2) {
             slot = moveToBack(slot, source, sequence >>> PAGE_BITS);
@@ -84,7 +83,7 @@ final class RecentContents implements Section {
     }
 
     private boolean has(int slot, long sequence) {
-        return slot != ABSENT && (ring.read(block(slot))[start(slot) + MASK] >>> index(sequence) & 1) != 0;
+        return slot != PageSlots.ABSENT && (ring.read(block(slot))[start(slot) + MASK] >>> index(sequence) & 1) != 0;
     }
 
     private void set(int slot, int index, int fingerprint) {

@@ -60,21 +60,21 @@ public interface Effects {
     /** A name, whose id among the spellings is given too, means this instrument from now on. */
     default void named(int spelling, String name, int instrument) {}
 
-    void scenarios(int instrument, List<Long> gains);
+    default void scenarios(int instrument, List<Long> gains) {}
 
     /** From version 2, these options have new vectors. It comes once, after a body's other effects. */
     default void vectors(int[] options, RiskVector[] vectors) {}
 
     /** A tick record has set the mark. */
-    void ticked(ListedInstrument listing);
+    default void ticked(ListedInstrument listing) {}
 
     /** One of the marks of the epoch that {@link #epoch} is about to announce. */
-    void mark(int instrument, long price);
+    default void mark(int instrument, long price) {}
 
-    void epoch(Tag tag, Epoch epoch);
+    default void epoch(Tag tag, Epoch epoch) {}
 
     /** Sets a mark that is not simply the latest tick, or that is so again. */
-    void repriced(int instrument, long mark, boolean overridden);
+    default void repriced(int instrument, long mark, boolean overridden) {}
 
     /** A split's change to whichever accounts it concerns. It is run on each book of accounts. */
     void toHolders(Consumer<Book> change);

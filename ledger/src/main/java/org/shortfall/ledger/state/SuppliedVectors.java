@@ -11,6 +11,7 @@ import org.shortfall.margin.RiskVector;
 import org.shortfall.margin.Terms;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Scenarios;
+import org.shortfall.model.Times;
 import org.shortfall.protocol.ByteReader;
 
 /**
@@ -18,7 +19,6 @@ import org.shortfall.protocol.ByteReader;
  * the option's {@link Definition}.
  */
 final class SuppliedVectors implements Section {
-    private static final long DAY_NS = TimeUnit.DAYS.toNanos(1);
 
     /** Vectors lapse on the minute, so that a load's are found in one search and not in one for each batch. */
     private static final long MINUTE_NS = TimeUnit.MINUTES.toNanos(1);
@@ -59,7 +59,7 @@ final class SuppliedVectors implements Section {
     }
 
     private static long lapseAfter(long timeNs) {
-        return Math.ceilDiv(timeNs + DAY_NS, MINUTE_NS) * MINUTE_NS;
+        return Math.ceilDiv(timeNs + Times.NS_PER_DAY, MINUTE_NS) * MINUTE_NS;
     }
 
     private void lapseAt(int option, long timeNs) {

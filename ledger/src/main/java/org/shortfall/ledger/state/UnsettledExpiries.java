@@ -6,6 +6,7 @@ import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Reason;
+import org.shortfall.model.Times;
 
 /**
  * Doubts each option or future whose expiry date has passed, by the journal's time, until it is settled.
@@ -18,8 +19,6 @@ record UnsettledExpiries(Sections state) {
      */
     private static final long DAY_BEGINS_NS = TimeUnit.HOURS.toNanos(6);
 
-    private static final long DAY_NS = TimeUnit.DAYS.toNanos(1);
-
     /** The journal's time has moved on from {@code beforeNs}, or back if a wrong clock was corrected. */
     void timeMovedFrom(long beforeNs) {
         if (dayAt(beforeNs) != today()) {
@@ -28,7 +27,7 @@ record UnsettledExpiries(Sections state) {
     }
 
     long tomorrowNs() {
-        return (today() + 1) * DAY_NS + DAY_BEGINS_NS;
+        return (today() + 1) * Times.NS_PER_DAY + DAY_BEGINS_NS;
     }
 
     void review(int id) {
@@ -58,6 +57,6 @@ record UnsettledExpiries(Sections state) {
     }
 
     static long dayAt(long timeNs) {
-        return Math.floorDiv(timeNs - DAY_BEGINS_NS, DAY_NS);
+        return Math.floorDiv(timeNs - DAY_BEGINS_NS, Times.NS_PER_DAY);
     }
 }

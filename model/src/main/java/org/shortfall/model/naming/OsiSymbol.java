@@ -14,7 +14,7 @@ import org.shortfall.model.Instrument;
  */
 public record OsiSymbol(String root, String series, long strike) {
     private static final long CENT = Decimals.ONE / 100;
-    private static final long STRIKE_STEP = Decimals.ONE / 1000;
+    static final long STRIKE_STEP = Decimals.ONE / 1000;
     private static final int PADDED_ROOT = 6;
     private static final int SERIES_LENGTH = 7;
     private static final int STRIKE_DIGITS = 8;

@@ -22,7 +22,6 @@ public final class Symbols {
     private static final Pattern EXCHANGE_NAME = Pattern.compile(FUTURE_FORM + "(?: [CP][0-9.]+)?");
     private static final Pattern OSI =
             Pattern.compile("(?<root>\\S+?) *(?<date>[0-9]{6})(?<right>[CP])(?<strike>[0-9]{8})");
-    private static final long OSI_STRIKE_STEP = Decimals.ONE / 1000;
     private static final long OSI_STRIKE_LIMIT = 100_000 * Decimals.ONE;
     private static final int SHORTEST_OSI = 16;
     private static final int LONGEST_FUTURES_ROOT = 3;
@@ -51,7 +50,7 @@ public final class Symbols {
 
     /** Null if the strike has no such form. */
     static @Nullable String osi(String root, LocalDate expiry, Kind kind, long strike) {
-        if (strike <= 0 || strike % OSI_STRIKE_STEP != 0 || strike >= OSI_STRIKE_LIMIT) {
+        if (strike <= 0 || strike % OsiSymbol.STRIKE_STEP != 0 || strike >= OSI_STRIKE_LIMIT) {
             return null;
         }
         return String.format(
@@ -60,7 +59,7 @@ public final class Symbols {
                 withoutPunctuation(root),
                 expiry,
                 kind == Kind.CALL ? "C" : "P",
-                strike / OSI_STRIKE_STEP);
+                strike / OsiSymbol.STRIKE_STEP);
     }
 
     /** The terms in an OSI symbol, however its root is padded, or null if the name is not one. */
@@ -75,7 +74,7 @@ public final class Symbols {
                     parts.group("root"),
                     Set.of(parts.group("right").equals("C") ? Kind.CALL : Kind.PUT),
                     Maturity.on(LocalDate.parse("20" + parts.group("date"), DateTimeFormatter.BASIC_ISO_DATE)),
-                    Long.parseLong(parts.group("strike")) * OSI_STRIKE_STEP);
+                    Long.parseLong(parts.group("strike")) * OsiSymbol.STRIKE_STEP);
         } catch (DateTimeException notADate) {
             return null;
         }
