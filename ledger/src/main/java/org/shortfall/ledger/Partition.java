@@ -89,7 +89,7 @@ final class Partition {
 
     /** From the apply thread: a step that needs something from another partition. Later steps wait with it. */
     <T> void submitWhen(Tag now, CompletableFuture<T> needed, BiConsumer<Book, T> action) {
-        submit(now, now, false, needed, book -> action.accept(book, needed.join()));
+        submit(now, now, false, needed, book -> action.accept(book, needed.resultNow()));
         var _ = needed.thenRun(() -> executor.execute(this::scheduleWork));
     }
 
