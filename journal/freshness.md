@@ -35,6 +35,13 @@ earliest tick that it has and the journal lacks, by 50 ms at most: an older tick
 refuse every tick. The median tolerates one. A node still counts its own clock when that is the later, so a fast clock
 costs only that node's answers.
 
+**A dark site's vote** used to lapse after 10 s. The survivors then went by the later of their clocks, so with one 0.1 s fast every
+tick on its way to the leader looked old and was flagged, and replies waited for flags without end. Now ticks grow old by the earlier clock,
+which is safe because a tick with no flag ages its whole feed. The vote no longer lapses, but is widened by the drift that it could have had.
+Freezing it would keep ages low for good, but would let a survivor's clock drift slow unnoticed. In the desk's fake shard, with B's clock 0.1 s fast and
+A dark for 15 s, C's worst age fell from 188 ms to 79. After 5 minutes it is 188 again, and 271 while B loses ticks, where flags had held it at 191:
+C is then stale rather than stalled. It has not been tried on real machines.
+
 **A step may be a correction.** Holding the starting wall time for ever never heals a cluster that was started with wrong
 clocks. Following every step lets a backward one hide a lagging feed. Nothing on the host tells the two apart, but the
 feeds do: a watermark proves that the true time is at least that. So a node follows a step after 10 s, and no further back

@@ -67,7 +67,7 @@ A's loss then stopped acknowledgements for 0.22 to 0.42 s. B and C had 9,700 sta
 B's first snapshot as leader came with 2,000 stale answers at B and C, and waits of up to 0.6 s. Nodes stayed at 3.8 GiB, at `--scale 1` too.
 
 Two runs at `--scale 1`, with half of the fills and a third of the ticks, took 13.5 and 14.5 s after 75 s frozen, and 19.9 and 22.5 s from a start. B's clock
-had drifted to about 0.1 s fast in those, which showed a fault that is still there. Ten seconds after A was lost, its vote on the time lapsed, and C took on B's error and a
+had drifted to about 0.1 s fast in those, which showed a fault that [has since been mended](freshness.md#choices). Ten seconds after A was lost, its vote on the time lapsed, and C took on B's error and a
 round trip more. C then flagged many late ticks, and its reads and fills waited until the run ended, 8 s later. I blamed the pair, which forms at the same moment. With the pair at 4 s, the stall stayed at 10.
 With B's clock 7 ms fast, A's clients still had 600 to 27,000 stale answers in each second from that moment on.
 

@@ -145,8 +145,9 @@ final class LateTicks {
         return flags.room(nowNs) - missingCount;
     }
 
+    /** By the early bound, or a fast clock would flag every tick on its way. One with no flag ages its whole feed. */
     private long oldBeforeNs(long nowNs) {
-        return desk.time.bounds().lateNs(nowNs) - FLAG_AT_AGE_NS;
+        return desk.time.bounds().earlyNs(nowNs) - FLAG_AT_AGE_NS;
     }
 
     /** One look at the ticks of an arrival, which adds to what is known, or of the whole backlog, which replaces it. */

@@ -28,10 +28,6 @@ final class PeerClock {
         return latest;
     }
 
-    long heardAtNs() {
-        return heardAtNs;
-    }
-
     /** Keeps the tightest bounds seen, so that one slow round trip does not age any answer. */
     void refine(Pong pong, long nowNs) {
         PeerClock sample = new PeerClock(pong, nowNs);
@@ -55,17 +51,18 @@ final class PeerClock {
     }
 
     /**
-     * The peer's vote on the offset of wall time from this process's monotonic clock. If the round trip can't prove
+     * The peer's vote, when last heard, on the offset of wall time from this process's monotonic clock. If the round trip can't prove
      * that the two clocks differ, the vote is this process's own offset. Otherwise it is the latest that the peer's
      * offset could be.
      */
-    long vote(long ownOffsetNs, long peerOffsetNs, long nowNs) {
-        long earliestNs = peerOffsetNs - mostOffsetNs - driftNs(nowNs);
-        long latestNs = peerOffsetNs - earliestOffsetNs(nowNs);
+    long vote(long ownOffsetNs, long peerOffsetNs) {
+        long earliestNs = peerOffsetNs - mostOffsetNs;
+        long latestNs = peerOffsetNs - leastOffsetNs;
         return earliestNs <= ownOffsetNs && ownOffsetNs <= latestNs ? ownOffsetNs : latestNs;
     }
 
-    private long driftNs(long nowNs) {
+    /** How far the two clocks may have moved apart since the peer was last heard. */
+    long driftNs(long nowNs) {
         return (nowNs - heardAtNs) / DRIFT_DIVISOR;
     }
 }

@@ -17,7 +17,6 @@ final class Timekeeper {
     private static final long IDLE_AFTER_NS = Durations.SECOND;
 
     private static final long IDLE_PING_EVERY_NS = 500 * Durations.MS;
-    private static final long VOTE_LASTS_NS = 10 * Durations.SECOND;
 
     private final PriceDesk.Options options;
     private final PriceDesk.Output output;
@@ -122,22 +121,33 @@ final class Timekeeper {
         return own.wallOffsetNs() - bounds.earlyOffsetNs();
     }
 
-    /** Takes the median. Of two middle votes, the early bound takes the earlier and the late bound the later. */
+    /**
+     * Takes the median. Of two middle votes, the early bound takes the earlier and the late bound the later. A dark peer's
+     * last vote is widened by its drift, so it settles a large difference between the others for long, and a small one briefly.
+     */
     private void vote(long nowNs) {
         long[] early = new long[peers.length];
         long[] late = new long[peers.length];
         early[0] = own.anchorNs();
         late[0] = own.lateOffsetNs();
+        long earliestNs = early[0];
+        long latestNs = late[0];
         int votes = 1;
         for (PeerClock peer : peers) {
-            if (peer != null && nowNs - peer.heardAtNs() < VOTE_LASTS_NS) {
-                early[votes] = peer.vote(own.anchorNs(), peer.latest().anchorNs(), nowNs);
-                late[votes++] = peer.vote(own.lateOffsetNs(), peer.latest().lateOffsetNs(), nowNs);
+            if (peer != null) {
+                long earlyVoteNs = peer.vote(own.anchorNs(), peer.latest().anchorNs());
+                long lateVoteNs = peer.vote(own.lateOffsetNs(), peer.latest().lateOffsetNs());
+                earliestNs = Math.min(earliestNs, earlyVoteNs);
+                latestNs = Math.max(latestNs, lateVoteNs);
+                early[votes] = earlyVoteNs - peer.driftNs(nowNs);
+                late[votes++] = lateVoteNs + peer.driftNs(nowNs);
             }
         }
         Arrays.sort(early, 0, votes);
         Arrays.sort(late, 0, votes);
-        long lateNs = Math.max(own.anchorNs(), late[votes / 2]);
-        bounds = new TimeBounds(early[(votes - 1) / 2], lateNs, options.feedClockErrorNs(), checked);
+        // Drift takes no bound past every clock, or a site that is cut off would come to refuse its own feeds.
+        long earlyNs = Math.max(earliestNs, early[(votes - 1) / 2]);
+        long lateNs = Math.max(own.anchorNs(), Math.min(latestNs, late[votes / 2]));
+        bounds = new TimeBounds(earlyNs, lateNs, options.feedClockErrorNs(), checked);
     }
 }

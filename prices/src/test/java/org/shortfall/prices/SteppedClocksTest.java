@@ -5,6 +5,7 @@ import static org.shortfall.prices.Durations.MS;
 import static org.shortfall.prices.Durations.SECOND;
 import static org.shortfall.prices.FakeShard.A;
 import static org.shortfall.prices.FakeShard.B;
+import static org.shortfall.prices.FakeShard.C;
 
 import java.util.Arrays;
 import java.util.List;
@@ -60,6 +61,46 @@ class SteppedClocksTest {
         assertThat(publishFutureTick().status()).isEqualTo(FeedOutcome.Status.REFUSED);
         assertThat(shard.site(A).ageMs(0)).isGreaterThan(Limits.FRESH_MS);
         assertThat(shard.site(B).ageMs(0)).isLessThan(50);
+    }
+
+    @Test
+    void aDarkSitesLastVoteStillOutvotesAFastClock() {
+        darkenBesideAWrongClock(HOUR);
+        assertThat(feed.worstAgesOverMs(30_000)[C]).isLessThan(150);
+    }
+
+    /** After 5 minutes the dark site's vote allows for more drift than the error, so it decides nothing. */
+    @Test
+    void aFastClockFlagsNoYoungTickHoweverLongASiteIsDark() {
+        darkenBesideAWrongClock(100 * MS);
+        feed.quiet = true;
+        shard.time.runMs(300_000);
+        feed.quiet = false;
+        assertThat(feed.worstAgesOverMs(1_000)[C]).isLessThanOrEqualTo(Limits.FRESH_MS);
+        feed.at(B).losesOddInstruments = true;
+        shard.time.runMs(LateTicks.FLAG_AT_AGE_NS / MS - 1);
+        assertThat(shard.site(C).flagsRaised).isZero();
+        shard.time.runMs(1_000);
+        assertThat(shard.site(C).flagsRaised).isPositive();
+    }
+
+    @Test
+    void aSlowClockHidesNoLagHoweverLongASiteIsDark() {
+        darkenBesideAWrongClock(-100 * MS);
+        feed.quiet = true;
+        feed.lines.forEach(line -> line.lagNs = 100 * MS);
+        shard.time.runMs(300_000);
+        assertThat(shard.site(B).ageMs(0)).isBetween(100, Limits.FRESH_MS);
+    }
+
+    private void darkenBesideAWrongClock(long errorNs) {
+        shard.site(B).wallErrorNs = errorNs;
+        shard.restart(shard.site(B));
+        shard.elect(A, 0);
+        shard.time.runMs(500);
+        shard.site(A).dark = true;
+        shard.elect(B, 80);
+        shard.time.runMs(1_000);
     }
 
     @ParameterizedTest
