@@ -60,7 +60,7 @@ final class DoubtsCommand extends Subcommand {
                     stake == null ? "" : stake.amount(),
                     some(item.holders(), item.holderCount()),
                     reason.message());
-            if (stake != null && stake.shortCount() > 0) {
+            if (stake != null && stake.trustedPrice() != null && stake.shortCount() > 0) {
                 isAnyShort = true;
                 List<String> worst = stake.shortAccounts().stream()
                         .map(each -> each.account() + " by " + TextTable.text(each.shortfall()))

@@ -127,8 +127,8 @@ public final class JsonViews {
                 .with("holders", item.holders())
                 .with("holder_count", item.holderCount());
         DoubtList.Stake stake = item.stake();
-        return stake == null
-                ? fields
+        return stake == null || stake.trustedPrice() == null
+                ? fields.with("at_stake", stake == null ? null : stake.amount())
                 : fields.with("at_stake", stake.amount())
                         .with("trusted_price", stake.trustedPrice())
                         .with("short_if_trusted", stake.shortAccounts())

@@ -145,6 +145,28 @@ class DoubtsApiTest {
     }
 
     @Test
+    void theLargestSuspectFillComesFirstInTheListAndInItsAnswer() throws Exception {
+        post(
+                "instruments",
+                "{'instrument':'GBP','kind':'fx','price':'1.5','feed':'manual'},"
+                        + "{'instrument':'BP','kind':'stock','price':'4','currency':'GBP','feed':'manual'}");
+        post("accounts", "{'account':'PENCE','cash':'0'}");
+        String fill =
+                "{'source':'pence','sequence':%s,'account':'PENCE','instrument':'BP','quantity':%d,'price':'400'}";
+        post("fills", rows(10, fill.formatted("%d", 1)) + "," + fill.formatted(99, -10_000));
+
+        // 10,000 x (400 - 4) pounds at 1.5.
+        JsonNode largest = get("doubts?limit=1").at("/doubts/0");
+        assertThat(largest.get("at_stake").asText()).isEqualTo("5940000.00");
+        assertThat(largest.has("short_if_trusted")).isFalse();
+        assertThat(get("accounts/PENCE")
+                        .get("reasons")
+                        .findValuesAsText("message")
+                        .getFirst())
+                .contains("number 99", "5940000.00 USD at stake");
+    }
+
+    @Test
     void aSubscriberHearsOfAFlagThatChangesOnOneSideOfZero() throws Exception {
         post("accounts", "{'account':'WATCHED','cash':'100'}");
         BlockingQueue<StreamEvent> events = new LinkedBlockingQueue<>();

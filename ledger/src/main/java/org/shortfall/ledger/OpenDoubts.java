@@ -1,5 +1,6 @@
 package org.shortfall.ledger;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -141,11 +142,14 @@ public final class OpenDoubts {
         for (Suspended waiting : suspended) {
             items.add(
                     waiting.input() instanceof Input.ForAccount named
-                            ? onAccount(waiting.reason(), waiting.position(), named.account())
+                            ? onAccount(waiting.reason(), waiting.position(), named.account(), null)
                             : new DoubtList.Item(waiting.reason(), waiting.position(), null, List.of(), 0));
         }
-        onAccounts.forEach(
-                doubt -> items.add(onAccount(doubt.reason(), doubt.position(), accounts.name(doubt.account()))));
+        onAccounts.forEach(doubt -> items.add(onAccount(
+                doubt.reason(),
+                doubt.position(),
+                accounts.name(doubt.account()),
+                doubt.stored().atStake())));
         for (InstrumentDoubts.Open doubt : onInstruments) {
             Stream<Map<Integer, Holders>> found = shares.stream().map(share -> share.byInstrument);
             DoubtList.Stake stake =
@@ -177,10 +181,15 @@ public final class OpenDoubts {
                 items.size() + leftOut);
     }
 
-    private DoubtList.Item onAccount(Reason reason, long position, String account) {
+    private DoubtList.Item onAccount(Reason reason, long position, String account, @Nullable BigDecimal atStake) {
         int count = account.isEmpty() ? 0 : 1;
         return new DoubtList.Item(
-                reason, position, account, count == 0 || query.holders() == 0 ? List.of() : List.of(account), count);
+                reason,
+                position,
+                account,
+                count == 0 || query.holders() == 0 ? List.of() : List.of(account),
+                count,
+                atStake == null ? null : new DoubtList.Stake(atStake, null, List.of(), 0));
     }
 
     private DoubtList.Item held(

@@ -7,6 +7,7 @@ import static org.shortfall.model.Outcome.REFUSED;
 import static org.shortfall.model.Outcome.SAVED;
 
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -203,6 +204,17 @@ public final class PlainShard {
         return save(o);
     }
 
+    private BigDecimal lossAgainstMark(Fill f, int id) {
+        Terms terms = listing(id).terms();
+        long rate = terms.currency() == Terms.USD
+                ? Decimals.ONE
+                : listing(terms.currency()).mark();
+        BigDecimal units = Quantity.toBigDecimal(f.exactQuantity().millionths())
+                .multiply(terms.multiplier().toBigDecimal());
+        return units.multiply(Decimals.toBigDecimal(f.price() - listing(id).mark()))
+                .multiply(Decimals.toBigDecimal(rate));
+    }
+
     private boolean pricesAnOption(OpeningPosition o) {
         Instrument terms = instruments.get(o.instrument());
         return o.price() != null && terms != null && terms.kind().isOption();
@@ -216,7 +228,7 @@ public final class PlainShard {
             if (suspicions
                     .ofAccount(o.account())
                     .noneMatch(reason -> reason.input().equals(row))) {
-                suspicions.booked(o.account(), row, instruments.get(o.instrument()), o.price(), mark);
+                suspicions.booked(o.account(), row, instruments.get(o.instrument()), o.price(), mark, null);
             }
         }
     }
@@ -290,7 +302,8 @@ public final class PlainShard {
                         f.id().toString(),
                         terms,
                         f.price(),
-                        listing(judgedBy).mark());
+                        listing(judgedBy).mark(),
+                        lossAgainstMark(f, id).abs().setScale(2, RoundingMode.UP));
                 accounts.compute(
                         f.account(),
                         (_, held) -> held.withFill(0, id, listing(id).terms(), f.exactQuantity(), f.price()));

@@ -2,12 +2,14 @@ package org.shortfall.ledger;
 
 import static org.shortfall.model.Decimals.ONE;
 
-import java.util.ArrayList;
+import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
@@ -20,7 +22,7 @@ final class PlainSuspicions {
 
     private final Map<String, Long> references = new HashMap<>();
     private final Map<String, Long> jumpedTo = new HashMap<>();
-    private final Map<String, List<Reason>> ofFills = new HashMap<>();
+    private final Map<String, Map<Reason, BigDecimal>> ofFills = new HashMap<>();
 
     void moved(Instrument terms, long before, long mark) {
         String name = terms.instrument();
@@ -38,8 +40,8 @@ final class PlainSuspicions {
         return kind == Kind.PUT ? strike : underlyingMark == 0 ? Long.MAX_VALUE : underlyingMark;
     }
 
-    /** For an option, {@code mark} is its underlying's. */
-    void booked(String account, String input, Instrument terms, long price, long mark) {
+    /** For an option, {@code mark} is its underlying's. Only a fill has an amount at stake. */
+    void booked(String account, String input, Instrument terms, long price, long mark, @Nullable BigDecimal atStake) {
         Kind kind = terms.kind();
         String judgedBy = kind.isOption() ? terms.underlying() : terms.instrument();
         long trusted = jumpedTo.containsKey(judgedBy) ? references.get(judgedBy) : mark;
@@ -51,8 +53,10 @@ final class PlainSuspicions {
             String detail = kind.isOption()
                     ? aboveCeiling(price)
                     : "at " + Decimals.format(price) + " with the mark at " + Decimals.format(mark);
-            ofFills.computeIfAbsent(account, _ -> new ArrayList<>())
-                    .add(new Reason(Reason.Cause.SUSPECT_FILL, terms.instrument(), "", input, detail));
+            String size = atStake == null ? "" : atStake + " USD at stake: ";
+            Reason reason = new Reason(Reason.Cause.SUSPECT_FILL, terms.instrument(), "", input, size + detail);
+            ofFills.computeIfAbsent(account, _ -> new TreeMap<>())
+                    .put(reason, atStake == null ? BigDecimal.ONE.negate() : atStake);
         }
     }
 
@@ -60,11 +64,11 @@ final class PlainSuspicions {
         return Decimals.format(price) + " is more than the option could ever pay";
     }
 
-    /** Those of opening positions come first. */
+    /** The largest come first, and those of opening positions last. */
     Stream<Reason> ofAccount(String account) {
-        return ofFills.getOrDefault(account, List.of()).stream()
-                .sorted()
-                .sorted(Comparator.comparing(reason -> reason.input().startsWith("number")));
+        return ofFills.getOrDefault(account, Map.of()).entrySet().stream()
+                .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+                .map(Map.Entry::getKey);
     }
 
     List<Reason> ofInstrument(String name) {

@@ -30,7 +30,11 @@ class StoredReasonsTest {
         Desk old = doubted(Version.V2);
         Desk current = doubted(Version.CURRENT);
         List<Reason> reasons = current.rig.margin("A").reasons();
-        assertThat(reasons).hasSize(4).isEqualTo(old.rig.margin("A").reasons());
+        assertThat(reasons)
+                .hasSize(4)
+                .map(reason -> reason.withDetail(reason.detail().replace("4900.00 USD at stake: ", "")))
+                .as("but for a suspect fill's size, which is new")
+                .isEqualTo(old.rig.margin("A").reasons());
 
         assertThat(stored(old)).contains("of source", "with the mark at", "run it again");
         assertThat(stored(current)).doesNotContain("of source", "with the mark at", "run it again");

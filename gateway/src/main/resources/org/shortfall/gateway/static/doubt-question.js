@@ -48,7 +48,7 @@ export async function askDoubt(api, { key, rows }) {
     summary: `${doubt.message}.`,
     note: `As of ${zonedTime(tags[0].time)}.`,
     paragraphs: [
-      ...(doubt.at_stake
+      ...(doubt.trusted_price
         ? [`${money(doubt.at_stake)} USD is at stake. The trusted price is ${price(doubt.trusted_price)}.`]
         : []),
       ending(doubt),

@@ -1323,7 +1323,7 @@ components:
               account: {type: string, description: For a doubt on an account. Empty for a report that named none.}
               holders: {type: array, items: {$ref: "#/components/schemas/Name"}}
               holder_count: {type: integer, format: int64}
-              at_stake: {$ref: "#/components/schemas/Decimal", description: "For a suspect mark: how far its holders' equity would move at the trusted price, in USD"}
+              at_stake: {$ref: "#/components/schemas/Decimal", description: "For a suspect mark: how far its holders' equity would move at the trusted price, in USD. For a suspect fill: how far it moved its account's"}
               trusted_price: {$ref: "#/components/schemas/Decimal"}
               short_if_trusted:
                 type: array

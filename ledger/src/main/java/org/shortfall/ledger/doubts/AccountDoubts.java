@@ -1,7 +1,6 @@
 package org.shortfall.ledger.doubts;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -70,7 +69,15 @@ public final class AccountDoubts implements Section {
         }
     }
 
+    private static final Comparator<Open> LARGEST_FIRST = Comparator.comparing(
+                    (Open doubt) -> doubt.stored.atStake(), Comparator.nullsLast(Comparator.reverseOrder()))
+            .thenComparing(Open::key);
+
     private final NavigableMap<Key, Open> open = new TreeMap<>();
+    private final NavigableSet<Open> bySize = new TreeSet<>(LARGEST_FIRST);
+    private final NavigableSet<Open> asInAnswers = new TreeSet<>(Comparator.comparingInt(Open::account)
+            .thenComparing(doubt -> doubt.stored.cause())
+            .thenComparing(LARGEST_FIRST));
     private final Map<Long, Set<Key>> byPosition = new HashMap<>();
     private final Map<Awaited.Name, Set<Key>> byAwaited = new HashMap<>();
     private final NavigableSet<Key> closed = new TreeSet<>();
@@ -81,8 +88,9 @@ public final class AccountDoubts implements Section {
         this.onRestored = onRestored;
     }
 
+    /** The largest first. */
     public Collection<Open> all() {
-        return Collections.unmodifiableCollection(open.values());
+        return Collections.unmodifiableCollection(bySize);
     }
 
     public Collection<Open> allOf(int account) {
@@ -93,8 +101,14 @@ public final class AccountDoubts implements Section {
         return !of(account).isEmpty();
     }
 
+    /** By cause, and then the largest first. It steps, because a stream over part of a tree would first count that part. */
     public Stream<Reason> reasons(int account) {
-        return first(of(account).keySet(), Reason.MOST_PER_FLAG).stream().map(key -> key.reason.worded());
+        return Stream.iterate(
+                        asInAnswers.higher(new Open(account, LEAST, 0, null)),
+                        doubt -> doubt != null && doubt.account == account,
+                        asInAnswers::higher)
+                .limit(Reason.MOST_PER_FLAG)
+                .map(Open::reason);
     }
 
     /** Whether a doubt with this cause and input is open or closed for good, whatever else it says. */
@@ -174,15 +188,6 @@ public final class AccountDoubts implements Section {
         return open.subMap(new Key(account, LEAST), true, new Key(account + 1, LEAST), false);
     }
 
-    /** This uses an iterator, because a stream over part of a tree would first count all of that part. */
-    private static List<Key> first(Iterable<Key> keys, int most) {
-        List<Key> first = new ArrayList<>();
-        for (var next = keys.iterator(); next.hasNext() && first.size() < most; ) {
-            first.add(next.next());
-        }
-        return first;
-    }
-
     private static List<Key> leastKeys(int account, Reason.Cause cause, Phrase input) {
         return keys(account, StoredReason.of(cause).withInput(input));
     }
@@ -193,6 +198,8 @@ public final class AccountDoubts implements Section {
 
     private void file(Open doubt) {
         open.put(doubt.key(), doubt);
+        bySize.add(doubt);
+        asInAnswers.add(doubt);
         byPosition.computeIfAbsent(doubt.position, _ -> new TreeSet<>()).add(doubt.key());
         if (doubt.awaited != null) {
             byAwaited
@@ -204,6 +211,8 @@ public final class AccountDoubts implements Section {
     private void remove(Key key) {
         Open doubt = open.remove(key);
         if (doubt != null) {
+            bySize.remove(doubt);
+            asInAnswers.remove(doubt);
             unfile(byPosition, doubt.position, key);
             if (doubt.awaited != null) {
                 unfile(byAwaited, doubt.awaited.name(), key);

@@ -1,7 +1,9 @@
 package org.shortfall.ledger.doubts;
 
+import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Reason;
 import org.shortfall.model.ReportId;
 import org.shortfall.protocol.ByteReader;
@@ -49,6 +51,13 @@ public record StoredReason(Reason.Cause cause, String instrument, String feed, P
 
     public StoredReason withDetail(Phrase phrase) {
         return new StoredReason(cause, instrument, feed, input, phrase);
+    }
+
+    /** In USD, or null if the doubt has no size. */
+    public @Nullable BigDecimal atStake() {
+        return detail.wording() == Wording.AT_STAKE
+                ? new BigDecimal(detail.arguments().getFirst().value())
+                : null;
     }
 
     public Reason worded() {

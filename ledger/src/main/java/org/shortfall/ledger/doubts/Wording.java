@@ -31,6 +31,7 @@ public enum Wording {
 
     // Prices.
     FILL_AND_MARK("at %s with the mark at %s"),
+    AT_STAKE("%s USD at stake: %s"),
     MOVE("from %s to %s"),
     ABOVE_CEILING("%s is more than the option could ever pay"),
     CARRIED_PRICE("the position in %s that is stated at %s"),

@@ -86,7 +86,13 @@ final class Bookings {
         if (need == null) {
             trades.trade(account, book, instrument, millionths, price, timeNs);
             if (suspectFills.isSuspect(instrument, price, timeNs)) {
-                suspectFills.raise(account, new NumberedId(names.sources().name(source), sequence), instrument, price);
+                suspectFills.raise(
+                        account,
+                        new NumberedId(names.sources().name(source), sequence),
+                        instrument,
+                        millionths,
+                        price,
+                        timeNs);
             }
         } else if (suspense.isFull()) {
             return Suspense.FULL;
@@ -252,7 +258,7 @@ final class Bookings {
                 trades.trade(account, book, instrument, millionths, fill.price(), fill.timeNs());
             }
             if (suspectFills.isSuspect(instrument, fill.price(), fill.timeNs())) {
-                suspectFills.raise(account, fill.id(), instrument, fill.price());
+                suspectFills.raise(account, fill.id(), instrument, millionths, fill.price(), fill.timeNs());
             }
         } else {
             suspense.add(position, fill, need);

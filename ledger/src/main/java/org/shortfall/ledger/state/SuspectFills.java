@@ -1,6 +1,9 @@
 package org.shortfall.ledger.state;
 
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import org.shortfall.ledger.actions.Adjustment;
+import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
@@ -8,6 +11,7 @@ import org.shortfall.ledger.marks.Plausibility;
 import org.shortfall.ledger.marks.TrustedMark;
 import org.shortfall.margin.Terms;
 import org.shortfall.model.Decimals;
+import org.shortfall.model.Quantity;
 import org.shortfall.model.Reason;
 import org.shortfall.model.ReportId;
 import org.shortfall.model.RuleChange;
@@ -59,8 +63,26 @@ final class SuspectFills {
                 && !Plausibility.ofFill(terms, trustedMarketMark(instrument), present, version);
     }
 
-    void raise(int account, ReportId id, int instrument, long price) {
-        raise(account, Phrase.of(id), instrument, price);
+    void raise(int account, ReportId id, int instrument, long millionths, long price, long timeNs) {
+        Phrase detail = describe(instrument, price);
+        SplitHistory splits = adjustments.of(instrument).splits();
+        boolean isInPresentShares = splits == null || splits.inPresentShares(Decimals.ONE, timeNs) == Decimals.ONE;
+        if (isInPresentShares && state.versions.has(RuleChange.CODED_REASONS)) {
+            detail = Phrase.of(Wording.AT_STAKE, atStake(instrument, millionths, price), detail);
+        }
+        raise(account, Phrase.of(id), instrument, detail);
+    }
+
+    /** How far the fill moved its account's equity, which a fill at the mark would have left as it was. */
+    private BigDecimal atStake(int instrument, long millionths, long price) {
+        Terms terms = instruments.get(instrument).terms();
+        long usdPerUnit = terms.currency() == Terms.USD ? Decimals.ONE : adjustments.markInForce(terms.currency());
+        return Decimals.toBigDecimal(price - adjustments.markInForce(instrument))
+                .multiply(Quantity.toBigDecimal(millionths))
+                .multiply(terms.multiplier().toBigDecimal())
+                .multiply(Decimals.toBigDecimal(usdPerUnit))
+                .abs()
+                .setScale(2, RoundingMode.UP);
     }
 
     /**
@@ -72,18 +94,21 @@ final class SuspectFills {
             Phrase input = Phrase.of(
                     Wording.CARRIED_PRICE, state.names.instruments().name(instrument), Decimals.format(price));
             if (!state.doubts.onAccounts.knows(account, Reason.Cause.SUSPECT_FILL, input)) {
-                raise(account, input, instrument, price);
+                raise(account, input, instrument, describe(instrument, price));
             }
         }
     }
 
-    private void raise(int account, Phrase input, int instrument, long price) {
-        Phrase detail = instruments.isOption(instrument)
+    private Phrase describe(int instrument, long price) {
+        return instruments.isOption(instrument)
                 ? Phrase.of(Wording.ABOVE_CEILING, Decimals.format(price))
                 : Phrase.of(
                         Wording.FILL_AND_MARK,
                         Decimals.format(price),
                         Decimals.format(adjustments.markInForce(instrument)));
+    }
+
+    private void raise(int account, Phrase input, int instrument, Phrase detail) {
         state.doubts.raise(
                 account,
                 StoredReason.of(Reason.Cause.SUSPECT_FILL)

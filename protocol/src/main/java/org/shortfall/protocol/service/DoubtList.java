@@ -39,7 +39,7 @@ public record DoubtList(Tag tag, List<Item> items, int total) {
      * @param position of the input that raised it, as a dismissal names it; 0 for one that is the node's own
      * @param account if the doubt is on an account; empty for a report that named none
      * @param holders some or all of the {@code holderCount} accounts that it flags, by name
-     * @param stake for a suspect mark that has holders
+     * @param stake for a suspect mark that has holders, or a suspect fill
      */
     public record Item(
             Reason reason,
@@ -54,12 +54,13 @@ public record DoubtList(Tag tag, List<Item> items, int total) {
     }
 
     /**
-     * The size of a suspect mark.
+     * The size of a doubt. A suspect fill has only an amount: how far it moved its account's equity.
      *
      * @param amount how far its holders' equity would move at the trusted price, in USD, with gains and losses both counted
      * @param shortAccounts the worst of the {@code shortCount} holders that are short with every suspect mark at its trusted price
      */
-    public record Stake(BigDecimal amount, BigDecimal trustedPrice, List<ShortAccount> shortAccounts, int shortCount) {}
+    public record Stake(
+            BigDecimal amount, @Nullable BigDecimal trustedPrice, List<ShortAccount> shortAccounts, int shortCount) {}
 
     /** An account's shortfall at the trusted prices. */
     public record ShortAccount(String account, BigDecimal shortfall) {
