@@ -102,6 +102,11 @@ final class Batcher {
         }
     }
 
+    /** Whether no batch is being gathered, waiting or in flight. */
+    boolean isIdle() {
+        return postings == null && stamper.isEmpty() && !router.isBusy();
+    }
+
     void close(ShortfallException failure) {
         stamper.close(failure);
         router.close(failure);

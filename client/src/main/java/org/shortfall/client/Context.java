@@ -19,6 +19,7 @@ final class Context {
     private final LatestAnswers latest = new LatestAnswers();
     private final Token emptyToken;
     private final AtomicReference<Token> token;
+    private int generation;
 
     Context(ClientOptions options) {
         ClusterConfig cluster = options.folder().config();
@@ -53,6 +54,15 @@ final class Context {
     /** Only for the loop. */
     Dictionary dictionary() {
         return dictionary;
+    }
+
+    /** Only for the loop: the latest that any node has told of. */
+    int generation() {
+        return generation;
+    }
+
+    void sawGeneration(int told) {
+        generation = Math.max(generation, told);
     }
 
     /** Only for the loop. */

@@ -27,9 +27,32 @@ final class Dictionary {
     private final int maxNames;
     private long chars;
 
+    /** The shards' generation in which the instruments were numbered. */
+    private int generation;
+
     Dictionary(int maxNames) {
         this.maxNames = maxNames;
         Arrays.setAll(tables, _ -> new NameNumbers());
+    }
+
+    /** Whoever keeps instruments' references between calls must drop them when this changes. */
+    int generation() {
+        return generation;
+    }
+
+    /**
+     * Numbers instruments afresh if the shards have forgotten some, or expired ones would stay here and at the nodes
+     * for good. No call may be waiting or in flight, since its references would come to mean other instruments.
+     */
+    void follow(int shardsGeneration) {
+        if (shardsGeneration > generation) {
+            generation = shardsGeneration;
+            int space = NameSpace.INSTRUMENT.index();
+            while (refCounts[space] > 0) {
+                chars -= tables[space].name(--refCounts[space]).length();
+            }
+            tables[space] = new NameNumbers();
+        }
     }
 
     /** A name is checked when it is first sent, so that a fill in known names costs nothing. */

@@ -193,6 +193,9 @@ final class Dispatcher {
         nextTick = context.loop().schedule(this::tick, idle ? IDLE_TICK_NS : BUSY_TICK_NS);
         long listenedNs = Math.min(nowNs - tickedNs, MAX_LISTENED_NS);
         tickedNs = nowNs;
+        if (batchers.stream().allMatch(Batcher::isIdle)) {
+            context.dictionary().follow(context.generation());
+        }
         routers.forEach(router -> router.tick(nowNs, listenedNs));
         List.copyOf(standing).forEach(one -> one.tick(nowNs));
         if (nowNs - settledNs >= SETTLE_EVERY_NS) {

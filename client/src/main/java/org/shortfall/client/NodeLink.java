@@ -139,7 +139,13 @@ final class NodeLink {
 
     /** Tells the node the names behind those of {@code count} references that this connection has not carried yet. */
     void introduce(NameSpace space, int count, IntUnaryOperator refAt) {
-        BitSet known = Objects.requireNonNull(attempt).introduced.get(space.index());
+        Attempt open = Objects.requireNonNull(attempt);
+        BitSet known = open.introduced.get(space.index());
+        if (space == NameSpace.INSTRUMENT
+                && open.introducedIn != router.dictionary().generation()) {
+            open.introducedIn = router.dictionary().generation();
+            known.clear();
+        }
         List<Integer> unknown = new ArrayList<>();
         for (int i = 0; i < count; i++) {
             int ref = refAt.applyAsInt(i);
@@ -178,6 +184,7 @@ final class NodeLink {
         private ByteWriter parts = new ByteWriter(0);
 
         private long reachedPosition;
+        private int introducedIn;
 
         Attempt(long startedNs) {
             this.startedNs = startedNs;
@@ -233,6 +240,7 @@ final class NodeLink {
         }
 
         private void onPong(Response.Pong pong) {
+            context.sawGeneration(pong.generation());
             if (health == null) {
                 health = new Health(pong, System.nanoTime());
                 pingedNs = pong.clientNs();

@@ -54,6 +54,10 @@ final class Stamper {
         release();
     }
 
+    boolean isEmpty() {
+        return held.isEmpty();
+    }
+
     void close(ShortfallException failure) {
         while (!held.isEmpty()) {
             held.remove().waiters.failAll(failure);

@@ -23,6 +23,7 @@ final class TickParts {
     private int[] refs = new int[0];
 
     private int mappedSlots;
+    private int mappedIn;
 
     TickParts(TickTable table, Dictionary dictionary) {
         this.table = table;
@@ -45,6 +46,11 @@ final class TickParts {
     Ticks of(int[] slots) {
         if (slots.length == 0) {
             return Ticks.NONE;
+        }
+        if (mappedIn != dictionary.generation()) {
+            mappedIn = dictionary.generation();
+            mappedSlots = 0;
+            forget();
         }
         Part part = byFirstSlot.get(slots[0]);
         if (part == null || !Arrays.equals(part.slots, slots)) {

@@ -12,7 +12,7 @@ class HealthTest {
 
     @Test
     void aNodeWhoseInputsWereAlreadyQueueingIsGivenLonger() {
-        Health health = new Health(new Response.Pong(0, 0, true), 2 * MS);
+        Health health = new Health(new Response.Pong(0, 0, true, 0), 2 * MS);
         health.onPing();
         health.listened(200 * MS, 600 * MS);
         assertThat(health.isSilent()).isFalse();
@@ -22,7 +22,7 @@ class HealthTest {
 
     @Test
     void silenceCountsOnlyWhileAPingIsUnanswered() {
-        Health health = new Health(new Response.Pong(0, 0, true), 2 * MS);
+        Health health = new Health(new Response.Pong(0, 0, true, 0), 2 * MS);
         health.listened(1000 * MS, 0);
         assertThat(health.isSilent()).isFalse();
 
@@ -45,7 +45,7 @@ class HealthTest {
             Health health = null;
             for (long nowNs = 0; nowNs < 60_000 * MS; nowNs += 10 * MS) {
                 long outNs = random.nextLong(MS, 3 * MS);
-                var pong = new Response.Pong(nowNs, originNs + (long) ((nowNs + outNs) * rate), true);
+                var pong = new Response.Pong(nowNs, originNs + (long) ((nowNs + outNs) * rate), true, 0);
                 if (health == null) {
                     health = new Health(pong, nowNs + 5 * MS);
                 }

@@ -55,6 +55,20 @@ class TablesTest {
     }
 
     @Test
+    void aNewGenerationGivesBackTheRoomOfInstrumentsAlone() {
+        Dictionary dictionary = new Dictionary(1);
+        dictionary.accountNumber("A");
+        dictionary.ref(NameSpace.INSTRUMENT, "EXPIRED");
+        dictionary.follow(0);
+        assertThat(dictionary.ref(NameSpace.INSTRUMENT, "NEW")).isEqualTo(Dictionary.FULL);
+
+        dictionary.follow(1);
+        assertThat(dictionary.ref(NameSpace.INSTRUMENT, "NEW")).isZero();
+        assertThat(dictionary.find(NameSpace.INSTRUMENT, "EXPIRED")).isEqualTo(NameNumbers.UNKNOWN);
+        assertThat(dictionary.find(NameSpace.ACCOUNT, "A")).isZero();
+    }
+
+    @Test
     void namesPastAFullDictionaryTravelAsLiterals() {
         Dictionary dictionary = new Dictionary(1);
         List<String> names = List.of("X", "Y", "X", "Z");

@@ -120,7 +120,11 @@ final class Session implements Connection.Listener {
     }
 
     private void pong(long clientNs) {
-        outbox.send(new Response.Pong(clientNs, System.nanoTime(), service.isServing()));
+        outbox.send(new Response.Pong(
+                clientNs,
+                System.nanoTime(),
+                service.isServing(),
+                service.names().generation()));
     }
 
     /** A bad call is refused alone. After any other bad frame the two ends may disagree, so the connection ends. */

@@ -58,11 +58,13 @@ final class Translator {
         requireRoomFor(define);
         for (int i = 0; i < define.names().size(); i++) {
             String name = define.names().get(i);
-            chars = Limits.whole("the length of a connection's names", chars + name.length(), 0, Wire.MAX_NAME_CHARS);
             if (define.space() == NameSpace.ACCOUNT) {
                 requireOwn(name);
             }
-            tables.get(define.space().index()).define(define.refs().get(i), name);
+            String replaced =
+                    tables.get(define.space().index()).define(define.refs().get(i), name);
+            chars += name.length() - replaced.length();
+            Limits.whole("the length of a connection's names", chars, 0, Wire.MAX_NAME_CHARS);
         }
     }
 
@@ -190,7 +192,8 @@ final class Translator {
             this.space = space;
         }
 
-        void define(int ref, String name) {
+        /** Returns the name that it had kept for the reference, or an empty one. */
+        String define(int ref, String name) {
             if (ref >= ids.length) {
                 int oldLength = ids.length;
                 ids = Arrays.copyOf(ids, Math.min(Wire.MAX_NAMES, 2 * ref + 16));
@@ -198,7 +201,9 @@ final class Translator {
                 names = Arrays.copyOf(names, ids.length);
             }
             ids[ref] = NameIds.UNKNOWN;
+            String replaced = Objects.requireNonNullElse(names[ref], "");
             names[ref] = name;
+            return replaced;
         }
 
         int id(int ref) {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.shortfall.model.Answer;
 import org.shortfall.model.CloseSource;
 import org.shortfall.model.Fill;
@@ -32,6 +33,8 @@ final class FakeShard implements NameIds {
 
     volatile boolean hasLostOriginals;
     volatile long lastStamp;
+    volatile boolean keepsForgetting;
+    private final AtomicInteger generation = new AtomicInteger();
 
     final int shard;
     private final Map<String, Integer> ids = new ConcurrentHashMap<>();
@@ -49,6 +52,11 @@ final class FakeShard implements NameIds {
     @Override
     public int idOf(NameSpace space, String name) {
         return ids.getOrDefault(name, UNKNOWN);
+    }
+
+    @Override
+    public int generation() {
+        return keepsForgetting ? generation.incrementAndGet() : generation.get();
     }
 
     synchronized int intern(String name) {

@@ -6,9 +6,11 @@ import static org.shortfall.node.session.FakeCluster.assertFails;
 import static org.shortfall.node.session.FakeCluster.await;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -16,6 +18,9 @@ import org.shortfall.client.FeedPublisher;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.client.ShortfallException.Reason;
 import org.shortfall.model.Clock;
+import org.shortfall.model.Fill;
+import org.shortfall.model.Input;
+import org.shortfall.model.Instrument;
 import org.shortfall.model.Tick;
 import org.shortfall.protocol.FeedOutcome;
 
@@ -35,6 +40,36 @@ class FeedTest extends WithCluster {
         }
         assertThat(cluster.node("a1").images).hasValue(1);
         assertThat(cluster.node("b1").marks).isEmpty();
+    }
+
+    @Test
+    void noTickOrFillReachesAnotherInstrumentWhileTheClientKeepsRenumberingThem() throws Exception {
+        ShortfallClient client = cluster.pinned();
+        FeedPublisher feed = client.feed("main");
+        SplittableRandom random = new SplittableRandom(1);
+        List<Input> sent = new ArrayList<>();
+        cluster.shard(2).keepsForgetting = true;
+        for (int round = 0; round < 100; round++) {
+            // The node's replies are held over several heartbeats, and a stamp holds back the fills that follow it.
+            cluster.node("a1").holding = round % 5 == 0;
+            List<Input> inputs = new ArrayList<>(List.of(Instrument.stock("S" + round, 1)));
+            for (int i = 0; i < 20; i++) {
+                inputs.add(new Fill("venue", 100L * round + i, first, "", "I" + random.nextInt(50), 1, 1, 1));
+            }
+            var acks = client.submitAll(inputs);
+            Thread.sleep(30);
+            cluster.node("a1").holding = false;
+            await(() -> {
+                Optional.ofNullable(cluster.node("a1").heldReplies.poll()).ifPresent(Runnable::run);
+                return acks.isDone();
+            });
+            sent.addAll(inputs);
+            random.ints(20, 0, 50).forEach(instrument -> tick(feed, instrument));
+            assertComplete(feed, "a1", "a2");
+        }
+        assertThat(cluster.shard(1).saved())
+                .filteredOn(Fill.class::isInstance)
+                .isEqualTo(sent.stream().filter(Fill.class::isInstance).toList());
     }
 
     @Test

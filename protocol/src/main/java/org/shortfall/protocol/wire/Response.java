@@ -16,8 +16,12 @@ public sealed interface Response {
         return Wire.CONNECTION;
     }
 
-    /** The node's heartbeat. The two monotonic times let the client bound how long any later frame took. */
-    record Pong(long clientNs, long nodeNs, boolean serving) implements Response {}
+    /**
+     * The node's heartbeat. The two monotonic times let the client bound how long any later frame took.
+     *
+     * @param generation rises whenever the shard forgets expired instruments
+     */
+    record Pong(long clientNs, long nodeNs, boolean serving, int generation) implements Response {}
 
     /** A piece of a long frame, so that short ones can pass it. Long frames are sent one after another. */
     record Part(boolean last, byte[] bytes) implements Response {}

@@ -43,7 +43,11 @@ public final class ResponseCodec {
             case Response.Failed(long _, Failure failure) ->
                 out.u8(FAILED).u8(failure.cause().ordinal()).string(failure.message());
             case Response.Pong pong ->
-                out.u8(PONG).i64(pong.clientNs()).i64(pong.nodeNs()).bool(pong.serving());
+                out.u8(PONG)
+                        .i64(pong.clientNs())
+                        .i64(pong.nodeNs())
+                        .bool(pong.serving())
+                        .varint(pong.generation());
             case Response.Part part -> out.u8(PART).bool(part.last()).bytes(part.bytes());
             case Response.Acked acked -> writeReceipt(acked.receipt(), out.u8(ACKED));
             case Response.Answered answered -> {
@@ -73,7 +77,7 @@ public final class ResponseCodec {
         int code = in.u8();
         Response response = switch (code) {
             case FAILED -> new Response.Failed(id, new Failure(in.choice("a failure's cause", CAUSES), in.string()));
-            case PONG -> new Response.Pong(in.i64(), in.i64(), in.bool());
+            case PONG -> new Response.Pong(in.i64(), in.i64(), in.bool(), in.count("a generation", Integer.MAX_VALUE));
             case PART -> new Response.Part(in.bool(), in.bytes());
             case ACKED -> new Response.Acked(id, readReceipt(shard, in));
             case ANSWERED -> new Response.Answered(id, AnswersCodec.readUnnamed(shard, in), in.i64());

@@ -51,7 +51,7 @@ class WireTest {
     void responsesRoundTrip() {
         Listing listing = new Listing(new Tag(3, 1000, 41), List.of(SMALL, HUGE, HUGE), 9, Answer.UNKNOWN_AGE, true);
         for (Response response : List.of(
-                new Response.Pong(-1, 2, true),
+                new Response.Pong(-1, 2, true, 3),
                 new Response.Failed(1, Failure.notFound("no such account")),
                 new Response.Published(2, FeedOutcome.gap("send an image")),
                 new Response.Listed(3, listing, -7),
