@@ -290,12 +290,14 @@ class ConsoleTest {
             browser.sees(
                     "#doubts tbody tr",
                     "2 LIFTED: the mark has moved too far to be trusted (from 40 to 4000) 792,000.00");
+            assertNothingIsCutOnASmallScreen();
             browser.find("#doubts button").sendKeys(Keys.ENTER);
             browser.seesPart("#doubt .result", "If the move is real: shortfall confirm LIFTED --reason");
             browser.sees("#doubt tbody tr", "lifted-short 1,000.00", "lifted-short", "lifted-sound");
             browser.driver.switchTo().activeElement().sendKeys(Keys.TAB);
             browser.driver.switchTo().activeElement().sendKeys(Keys.ENTER);
             browser.await("#account-reasons li", lines -> lines.startsWith("At the trusted prices: short by 1,000.00"));
+            browser.sees("#account-outcome.good");
             tab("list");
             // The first pass hears of the doubt by leave and flag events, and the second from a new page's list.
             for (int pass = 0; pass < 2; pass++) {
@@ -497,13 +499,7 @@ class ConsoleTest {
         browser.find(ROWS).click();
         tab("positions");
         browser.sees("#breakdown-tag", "1–100 of 101 · rules");
-        Dimension size = browser.driver.manage().window().getSize();
-        for (int width : List.of(1180, 1280)) {
-            browser.driver.manage().window().setSize(new Dimension(width, 800));
-            assertThat(browser.overflowing("html, #list, .who .name, #account-figures, #breakdown, #cluster .scrolls"))
-                    .isEmpty();
-        }
-        browser.driver.manage().window().setSize(size);
+        assertNothingIsCutOnASmallScreen();
 
         browser.find("#later").click();
         browser.sees("#positions tbody tr", "ACME b1 10,000 40.00 400,000.00");
@@ -604,5 +600,15 @@ class ConsoleTest {
             assertThat(result.status()).as(result.text()).isIn(200, 503);
             return result.status() == 200;
         });
+    }
+
+    private static void assertNothingIsCutOnASmallScreen() {
+        Dimension size = browser.driver.manage().window().getSize();
+        for (int width : List.of(1180, 1280)) {
+            browser.driver.manage().window().setSize(new Dimension(width, 800));
+            assertThat(browser.overflowing("html, #list, .who .name, #account-figures, #breakdown, #bottom .scrolls"))
+                    .isEmpty();
+        }
+        browser.driver.manage().window().setSize(size);
     }
 }

@@ -93,7 +93,7 @@ function drawFigures(answer) {
   const short = !answer || toCents(answer.shortfall) > 0n;
   const figure = (field) => (answer ? money(answer[field]) : "…");
   byId("account-figures").classList.toggle("is-stale", Boolean(answer?.stale));
-  byId("account-outcome").className = short ? "bad" : "good";
+  byId("account-outcome").className = short ? "bad" : answer.incomplete ? "" : "good";
   setText(byId("account-outcome-label"), short ? "Shortfall, USD" : "Excess, USD");
   setText(byId("account-outcome"), figure(short ? "shortfall" : "excess"));
   setText(byId("account-equity"), figure("equity"));

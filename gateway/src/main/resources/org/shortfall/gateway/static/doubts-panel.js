@@ -52,6 +52,7 @@ function doubtRow(doubt) {
   const why = (cell) => {
     if (!cell.firstChild) cell.append(element("button", { type: "button", className: "link" }));
     setText(cell.firstChild, doubt.message);
+    cell.title = doubt.message;
     cell.firstChild.dataset.key = keyOf(doubt);
   };
   return [
