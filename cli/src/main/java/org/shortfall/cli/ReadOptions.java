@@ -2,12 +2,15 @@ package org.shortfall.cli;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.shortfall.client.Consistency;
 import org.shortfall.client.Past;
 import org.shortfall.client.Seen;
 import org.shortfall.client.ShortfallClient;
+import org.shortfall.client.ShortfallException;
+import org.shortfall.client.ShortfallException.Reason;
 import org.shortfall.model.Limits;
 import org.shortfall.protocol.service.Query;
 import picocli.CommandLine.Mixin;
@@ -18,13 +21,23 @@ final class ReadOptions {
     @Mixin
     private ClientOption client = new ClientOption();
 
-    @Option(names = "--stale-ok", description = "If the leader can't be reached, take an answer that is marked stale.")
+    @Option(
+            names = "--stale-ok",
+            description = "If a leader or a whole shard can't be reached, take what can be had, marked stale.")
     private boolean staleOk;
 
     <R> Seen<R> ask(BiFunction<ShortfallClient, Consistency, CompletableFuture<Seen<R>>> question) {
         try (ShortfallClient cluster = client.connect()) {
             return question.apply(cluster, staleOk ? Consistency.STALE_OK : Consistency.CONFIRMED)
                     .join();
+        } catch (CompletionException e) {
+            if (!staleOk
+                    && e.getCause() instanceof ShortfallException failure
+                    && failure.reason() == Reason.UNAVAILABLE) {
+                throw new ShortfallException(
+                        Reason.UNAVAILABLE, failure.getMessage() + ". --stale-ok asks whichever nodes are running");
+            }
+            throw e;
         }
     }
 

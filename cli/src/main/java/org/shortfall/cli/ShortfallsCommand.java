@@ -8,7 +8,6 @@ import org.shortfall.client.ShortfallPage;
 import org.shortfall.commands.Subcommand;
 import org.shortfall.gateway.JsonViews;
 import org.shortfall.model.Answer;
-import org.shortfall.model.Decimals;
 import org.shortfall.model.Margin;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,12 +24,13 @@ final class ShortfallsCommand extends Subcommand {
     @Option(
             names = "--within",
             paramLabel = "SHARE",
-            description = "Also the accounts whose excess is under this share of their requirement, such as 0.05.")
+            description =
+                    "Also the accounts whose excess is under this share of their requirement, such as 0.05 or 5%%.")
     private String within = "0";
 
     @Override
     protected void run() {
-        BigDecimal share = Decimals.parseNumber("--within", within);
+        BigDecimal share = ShockOptions.share("--within", within);
         Seen<ShortfallPage> seen =
                 reads.ask((cluster, consistency) -> cluster.shortfallsWithin(share, 0, list.limit(), consistency));
         ShortfallPage page = seen.value();

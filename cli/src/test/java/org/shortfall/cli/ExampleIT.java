@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -142,6 +143,39 @@ class ExampleIT {
         Process twin = cluster.start("twin.log", "node", leader);
         assertThat(twin.waitFor()).isOne();
         assertThat(folder.resolve("twin.log")).content().contains("in use").hasLineCount(1);
+    }
+
+    /** UNDER and THIN hold 1,000 ACME at 100, which needs 25,000. BEAR is short of 500, which needs 15,000. */
+    @Test
+    void theDesksQuestionsAreAnsweredByCommandOverTwoShards() throws Exception {
+        cluster = new UpCluster(folder, 2);
+        cluster.up();
+        cluster.load("instruments", "instrument,kind,price,feed\nACME,stock,100,manual");
+        cluster.load("accounts", "account,cash\nUNDER,-80000\nTHIN,-74000\nBEAR,100000");
+        cluster.load("positions", "account,instrument,quantity\nUNDER,ACME,1000\nTHIN,ACME,1000\nBEAR,ACME,-500");
+        assertThat(cluster.json("exposure", "acme").findValuesAsText("shard")).contains("1", "2");
+        assertThat(cluster.output("exposure", "acme")).containsPattern("Net +1500 +150,000.00");
+        assertThat(cluster.output("shortfalls", "--within", "5%"))
+                .containsSubsequence("UNDER", "-5,000.00", "THIN", "1,000.00")
+                .doesNotContain("BEAR");
+        // At 80 each needs 20,000, and they have 0 and 6,000.
+        assertThat(cluster.output("stress", "--move", "-20%"))
+                .contains("2 of 3 accounts would be in shortfall, by 34,000.00");
+        assertThat(cluster.run("stress", "--move", "-20").err()).contains("--move -20 is outside -1 to 10");
+
+        Instant before = Instant.now();
+        cluster.load("fills", "source,sequence,account,instrument,quantity,price\ns,1,THIN,ACME,-200,95");
+        cluster.load("prices", "instrument,price\nACME,90");
+        assertThat(cluster.output("get", "THIN", "--at", before)).containsPattern("Equity +26,000.00");
+        // It lost 10 on each of 800 shares and 5 on each of 200, and now needs 25% of 72,000.
+        assertThat(cluster.output("why", "THIN", "--from", before)).containsPattern("ACME +-9,000.00 +-7,000.00");
+        assertThat(cluster.output("activity", "THIN", "--from", before)).containsPattern("-200 +95 +19,000.00");
+
+        for (String site : UpCluster.SITES) {
+            cluster.kill(site + 2);
+        }
+        assertThat(cluster.run("doubts", "--timeout", 1).err()).contains("--stale-ok");
+        assertThat(cluster.output("doubts", "--stale-ok")).contains("every account of shard 2 is left out");
     }
 
     private void startAndLoad(int shards) throws Exception {
