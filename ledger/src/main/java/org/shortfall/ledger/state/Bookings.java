@@ -36,6 +36,9 @@ final class Bookings {
     private final OptionSymbols symbols;
     private final Effects effects;
 
+    @SuppressWarnings("unused") // Written so that the compiler keeps the reads that fetch memory ahead.
+    private long touched;
+
     Bookings(Sections state, Effects effects) {
         names = state.names;
         progress = state.progress;
@@ -52,6 +55,20 @@ final class Bookings {
         repeats = new Repeats(state);
         symbols = new OptionSymbols(state, effects);
         this.effects = effects;
+    }
+
+    /** Reads what these rows of fills will need, in short loops whose waits for memory overlap. It changes nothing. */
+    void fetch(int[] accountIds, int[] spellings, int fromRow, int toRow) {
+        long sum = 0;
+        for (int row = fromRow; row < toRow; row++) {
+            int account = Math.max(0, accountIds[row]);
+            sum += (accounts.isDefined(account) ? 1 : 0) + (newAccounts.contains(account) ? 1 : 0);
+        }
+        for (int row = fromRow; row < toRow; row++) {
+            int instrument = Math.max(0, names.instruments().meaning(Math.max(0, spellings[row])));
+            sum += suspectFills.touch(instrument) + (instruments.isListed(instrument) ? 1 : 0);
+        }
+        touched = sum;
     }
 
     Verdict fill(

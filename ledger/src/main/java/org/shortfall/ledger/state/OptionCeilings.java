@@ -61,6 +61,11 @@ final class OptionCeilings {
         return option < rough.length && (float) price < rough[option];
     }
 
+    /** Reads what {@link #isWellUnder} will need. */
+    int touch(int id) {
+        return id < rough.length ? Float.floatToRawIntBits(rough[id]) : 0;
+    }
+
     long at(int option, long underlyingMark) {
         Terms terms = instruments.get(option).terms();
         return Anchor.ceiling(terms, instruments.get(terms.underlying()).terms(), underlyingMark);

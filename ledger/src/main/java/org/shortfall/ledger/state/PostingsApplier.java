@@ -15,6 +15,8 @@ final class PostingsApplier {
     private static final Verdict JUST_FORGOTTEN = Verdict.refused(
             "its instrument expired long ago, and was forgotten while this was on its way: send it again");
 
+    private static final int FETCHED_AT_ONCE = 256;
+
     private final NameTables names;
     private final TagCounter progress;
     private final Ownership ownership;
@@ -48,6 +50,9 @@ final class PostingsApplier {
         boolean fills = postings.type() == Postings.Type.FILLS;
         readColumns(postings);
         for (int row = 0; row < postings.size(); row++) {
+            if (fills && row % FETCHED_AT_ONCE == 0) {
+                bookings.fetch(accounts, instruments, row, Math.min(postings.size(), row + FETCHED_AT_ONCE));
+            }
             progress.nextInput();
             Verdict verdict;
             if ((accounts[row] | books[row] | instruments[row] | (fills ? sources[row] : 0)) < 0) {

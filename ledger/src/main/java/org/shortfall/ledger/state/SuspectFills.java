@@ -63,6 +63,13 @@ final class SuspectFills {
                 && !Plausibility.ofFill(terms, trustedMarketMark(instrument), present, version);
     }
 
+    /** Reads what {@link #isSuspect} will need first. */
+    long touch(int instrument) {
+        return instruments.latestPrice(instrument)
+                + state.prices.ceilings.touch(instrument)
+                + (instruments.isOption(instrument) ? 1 : 0);
+    }
+
     void raise(int account, ReportId id, int instrument, long millionths, long price, long timeNs) {
         Phrase detail = describe(instrument, price);
         SplitHistory splits = adjustments.of(instrument).splits();
