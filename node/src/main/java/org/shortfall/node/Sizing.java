@@ -13,7 +13,7 @@ record Sizing(int partitions, int clientLoops) {
                 .filter(other -> other.host().equals(node.host()))
                 .count();
         long cores = Runtime.getRuntime().availableProcessors() / neighbours;
-        int partitions = Integer.getInteger("shortfall.partitions", Math.clamp(cores * 5 / 8, 1, MOST_PARTITIONS));
+        int partitions = Integer.getInteger("shortfall.partitions", Math.clamp(cores * 7 / 8, 1, MOST_PARTITIONS));
         return new Sizing(partitions, Math.clamp(cores / 4, 1, 4));
     }
 }
