@@ -6,7 +6,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.agrona.collections.IntArrayList;
-import org.shortfall.margin.Book;
 
 /**
  * Moves accounts from the busiest partition to the idlest, a few at a time. A batch waits for its slowest partition, and a
@@ -14,14 +13,14 @@ import org.shortfall.margin.Book;
  * figure depends on where an account is.
  */
 final class Balancer {
-    /** Moves are this far apart, so that they take about a tenth of the two partitions' time. */
-    private static final long SPACING_NS = TimeUnit.MILLISECONDS.toNanos(20);
     /** A partition's load is its share of the time, averaged over about this long. */
     private static final double AVERAGED_NS = TimeUnit.SECONDS.toNanos(1);
     /** A smaller difference between two loads comes and goes by chance. */
     private static final double LEAST_DIFFERENCE = 0.06;
-    /** A lot takes about a microsecond to move, while fills wait. So larger accounts stay where they are. */
-    private static final int MOST_LOTS = 8192;
+    /** Fills wait about a microsecond for each lot that moves. So a move has this many only if the loads are far apart. */
+    private static final int MOST_LOTS = 32_768;
+    /** After a move, there is none for this long for each of its lots. */
+    private static final long REST_NS = 10_000;
 
     private final Executor applyThread;
     private final Partitions partitions;
@@ -29,8 +28,7 @@ final class Balancer {
     private final double[] loads;
     private long reviewedAtNs;
     private boolean isChoosing;
-    /** Accounts take turns to be moved, from this id up. */
-    private int nextAccount;
+    private long restsUntilNs;
 
     Balancer(Executor applyThread, Partitions partitions, LongSupplier monotonicNs) {
         this.applyThread = applyThread;
@@ -38,14 +36,12 @@ final class Balancer {
         this.monotonicNs = monotonicNs;
         loads = new double[partitions.all().size()];
         reviewedAtNs = monotonicNs.getAsLong();
+        restsUntilNs = reviewedAtNs;
     }
 
     /** Call it at each epoch that is swept. */
     void review() {
         long elapsedNs = monotonicNs.getAsLong() - reviewedAtNs;
-        if (elapsedNs < SPACING_NS || isChoosing) {
-            return;
-        }
         reviewedAtNs += elapsedNs;
         List<Partition> all = partitions.all();
         Arrays.setAll(
@@ -57,36 +53,35 @@ final class Balancer {
             busiest = loads[index] > loads[busiest] ? index : busiest;
             idlest = loads[index] < loads[idlest] ? index : idlest;
         }
-        if (loads[busiest] - loads[idlest] > LEAST_DIFFERENCE) {
-            moveSome(busiest, idlest);
+        double tooMuch = loads[busiest] - loads[idlest] - LEAST_DIFFERENCE;
+        if (tooMuch > 0 && !isChoosing && reviewedAtNs - restsUntilNs >= 0) {
+            moveSome(busiest, idlest, (int) Math.ceil(MOST_LOTS * Math.min(1, tooMuch / (2 * LEAST_DIFFERENCE))));
         }
     }
 
-    /** The choice is a step, so that it comes after every earlier move. */
-    private void moveSome(int from, int to) {
+    /**
+     * Chooses among the accounts that changed last, which favours those with many fills. The choice is a step, so that it
+     * comes after every earlier move.
+     */
+    private void moveSome(int from, int to, int mostLots) {
         isChoosing = true;
-        int first = nextAccount;
-        partitions.all().get(from).submit(partitions.reached(), partitions.reached(), false, book -> {
-            int[] chosen = choose(book, first);
+        Partition source = partitions.all().get(from);
+        int[] candidates = source.latestAccounts();
+        source.submit(partitions.reached(), partitions.reached(), false, book -> {
+            IntArrayList chosen = new IntArrayList();
+            int lots = 0;
+            for (int account : candidates) {
+                if (book.hasAccount(account) && lots + book.roughLotCount(account) <= mostLots) {
+                    chosen.addInt(account);
+                    lots += book.roughLotCount(account);
+                }
+            }
+            long restNs = REST_NS * lots;
             applyThread.execute(() -> {
                 isChoosing = false;
-                nextAccount = chosen.length == 0 ? 0 : chosen[chosen.length - 1] + 1;
-                partitions.move(chosen, from, to);
+                restsUntilNs = monotonicNs.getAsLong() + restNs;
+                partitions.move(chosen.toIntArray(), from, to);
             });
         });
-    }
-
-    private static int[] choose(Book book, int first) {
-        IntArrayList chosen = new IntArrayList();
-        int lots = 0;
-        for (int account = book.nextAccount(first);
-                account >= 0 && lots < MOST_LOTS / 4;
-                account = book.nextAccount(account + 1)) {
-            if (book.roughLotCount(account) <= MOST_LOTS) {
-                chosen.addInt(account);
-                lots += 1 + book.roughLotCount(account);
-            }
-        }
-        return chosen.toIntArray();
     }
 }

@@ -2,6 +2,7 @@ package org.shortfall.ledger;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -69,6 +70,10 @@ final class Partition {
     private final Changes trades = new Changes();
     private List<Answer> answers = new ArrayList<>();
     private @Nullable Tag beforeTrades;
+    /** The apply thread's too: a ring of the accounts that it has changed last. */
+    private final int[] latestAccounts = new int[32];
+
+    private int changes;
 
     /** @param onFirstHeld must see to a later call of {@link #handOver} */
     Partition(Executor executor, Tag start, Runnable onFirstHeld, LongSupplier monotonicNs) {
@@ -121,6 +126,16 @@ final class Partition {
     void answer(Tag now, Valuations.Share share, Runnable valued) {
         startTrades(now, now);
         answers.add(new Answer(share, valued));
+    }
+
+    /** From the apply thread. */
+    void noteChange(int account) {
+        latestAccounts[changes++ & (latestAccounts.length - 1)] = account;
+    }
+
+    /** From the apply thread: a few accounts that have changed lately. They may have left since. */
+    int[] latestAccounts() {
+        return Arrays.stream(latestAccounts).distinct().toArray();
     }
 
     private void startTrades(Tag before, Tag after) {

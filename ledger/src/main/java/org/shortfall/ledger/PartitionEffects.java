@@ -256,6 +256,8 @@ final class PartitionEffects implements Effects {
     }
 
     private Changes changesOf(int account) {
-        return changes[partitions.indexOf(account)];
+        int index = partitions.indexOf(account);
+        partitions.all().get(index).noteChange(account);
+        return changes[index];
     }
 }

@@ -17,7 +17,7 @@ import org.shortfall.model.Tag;
 /** {@link Rig} moves accounts at random, so the ledger's other tests show that a move changes no answer or event. */
 class BalancerTest {
     private static final long MS = 1_000_000;
-    private static final int ACCOUNTS = 60_000;
+    private static final int ACCOUNTS = 60;
     private static final Tag START = new Tag(1, 0, 0);
 
     private final Queue<Runnable> tasks = new ArrayDeque<>();
@@ -27,11 +27,11 @@ class BalancerTest {
     private final Balancer balancer = new Balancer(tasks::add, partitions, () -> nowNs);
 
     BalancerTest() {
-        IntStream.range(0, ACCOUNTS)
-                .forEach(account -> partitions
-                        .all()
-                        .get(partitions.indexOf(account))
-                        .submit(START, START, false, book -> book.defineAccount(account, Method.RULES)));
+        IntStream.range(0, ACCOUNTS).forEach(account -> {
+            Partition partition = partitions.all().get(partitions.indexOf(account));
+            partition.noteChange(account);
+            partition.submit(START, START, false, book -> book.defineAccount(account, Method.RULES));
+        });
         settle();
     }
 

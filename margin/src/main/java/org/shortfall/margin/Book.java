@@ -205,11 +205,6 @@ public final class Book {
         }
     }
 
-    /** The first defined account from this id up, or -1. */
-    public int nextAccount(int from) {
-        return accounts.defined().nextSetBit(from);
-    }
-
     /** About how many lots a defined account has. */
     public int roughLotCount(int account) {
         return accounts.get(account).lots.pairCount();
