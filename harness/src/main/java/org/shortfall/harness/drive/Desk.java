@@ -74,7 +74,10 @@ final class Desk extends Worker {
         lastFills = batch.size();
         if (batch.size() > 0) {
             begunWaits += batch.size();
-            meter.time(Measure.SEND_DELAY, batch.scheduledNs(0), stage.clock().nowNs());
+            long sentNs = stage.clock().nowNs();
+            for (int index = 0; index < batch.size(); index++) {
+                meter.time(Measure.SEND_DELAY, batch.scheduledNs(index), sentNs);
+            }
             client.submitAll(fills, true, judge.forFills(batch));
         }
     }
