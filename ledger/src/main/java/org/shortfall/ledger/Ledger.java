@@ -20,6 +20,7 @@ import org.shortfall.ledger.state.NameTables;
 import org.shortfall.ledger.state.Names;
 import org.shortfall.ledger.state.Ownership;
 import org.shortfall.ledger.state.Propagation;
+import org.shortfall.ledger.state.RepeatedBatch;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.ledger.state.ShardState;
 import org.shortfall.ledger.state.Suspended;
@@ -62,6 +63,9 @@ public final class Ledger {
     private final LocalDoubts localDoubts;
     private final FirstCopies firstCopies = new FirstCopies();
     private boolean catchingUp;
+
+    /** The receipt holds only if the batch {@linkplain RepeatedBatch#matches matches} its originals. */
+    public record Repeated(RepeatedBatch batch, Applied receipt) {}
 
     public Ledger(int shard, Executor applyThread, List<Executor> partitions, LedgerListener listener, Spill spill) {
         this.applyThread = applyThread;
@@ -119,14 +123,15 @@ public final class Ledger {
     }
 
     /**
-     * Gives the receipt of a body that is not in the journal, if it holds only fills that are saved already, and so would
-     * change nothing. Otherwise gives null, as it does for a second copy of a batch, whose sender must hear what the
-     * first did.
+     * Gives the receipt that a body outside the journal has if it matches its originals, and so would change nothing. Gives
+     * null if it has anything but fills whose numbers are taken, and for a second copy of a batch, whose sender must hear
+     * what the first did.
      */
-    public void applyIfRepeats(ByteBuffer body, long batch, Consumer<@Nullable Applied> done) {
+    public void checkRepeats(ByteBuffer body, long batch, Consumer<@Nullable Repeated> done) {
         applyThread.execute(() -> {
-            Verdicts verdicts = firstCopies.has(batch) ? null : state.judgeIfRepeats(body);
-            done.accept(verdicts == null ? null : Applied.of(verdicts, state.tag(), noAnswers));
+            RepeatedBatch fills = firstCopies.has(batch) ? null : state.judgeIfRepeats(body);
+            done.accept(
+                    fills == null ? null : new Repeated(fills, Applied.of(fills.verdicts(), state.tag(), noAnswers)));
         });
     }
 

@@ -219,7 +219,7 @@ class DeliveriesTest {
 
     private boolean needsNoJournal(Postings fills) {
         return desk.rig.<Boolean>await(
-                done -> desk.rig.ledger.applyIfRepeats(Rig.bytes(fills), 1, receipt -> done.accept(receipt != null)));
+                done -> desk.rig.ledger.checkRepeats(Rig.bytes(fills), 1, receipt -> done.accept(receipt != null)));
     }
 
     private static Delivery assignment(long sequence, long contracts) {

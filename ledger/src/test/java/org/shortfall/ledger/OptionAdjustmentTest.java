@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.shortfall.ledger.state.NameTables;
 import org.shortfall.model.Delivery;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Expiry;
@@ -37,6 +38,7 @@ import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Version;
+import org.shortfall.protocol.Postings;
 
 /** Options whose new terms are stated. The account A is short ten 120 calls at 15, with the stock at 120. */
 class OptionAdjustmentTest {
@@ -140,6 +142,33 @@ class OptionAdjustmentTest {
         assertThat(desk.quantity("A", NEW)).isEqualTo(-6);
         assertThat(desk.equity("A")).isEqualByComparingTo("20200");
         assertThat(doubts(desk, "A")).isEmpty();
+    }
+
+    /** Only one replica checks a resent batch, so a split that the check brought on would happen there alone. */
+    @Test
+    void checkingARepeatThatIsDatedAfterASplitChangesNothing() {
+        desk.send(call(OLD, "120", "15"));
+        desk.clock(99);
+        desk.fill("A", OLD, 1, "15", 99);
+        desk.send(split(1, 2, 1, 100, 99));
+        Long before = desk.rig.snapshot().hash;
+        NameTables names = desk.rig.ledger.names();
+        Postings repeat = new Postings(Postings.Type.FILLS, 1);
+        repeat.addFill(
+                names.sources().id("venue"),
+                1,
+                names.accounts().id("A"),
+                names.books().id(""),
+                names.instruments().id(OLD),
+                1,
+                price("15"),
+                100 * SECOND);
+
+        assertThat(desk.rig.<Boolean>await(done ->
+                        desk.rig.ledger.checkRepeats(Rig.bytes(repeat), 1, found -> done.accept(found != null))))
+                .isTrue();
+
+        assertThat(desk.rig.snapshot().hash).isEqualTo(before);
     }
 
     @Test

@@ -3,15 +3,17 @@ package org.shortfall.replica;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
-import org.shortfall.ledger.Applied;
 import org.shortfall.ledger.Ledger;
 import org.shortfall.model.Clock;
+import org.shortfall.protocol.Original;
 import org.shortfall.protocol.service.Gate;
 import org.shortfall.replica.Submissions.Call;
+import org.shortfall.replica.index.FillIndex;
 
 /**
  * Keeps resent history out of the journal. A backlog's batch whose fills are all saved already would change nothing, so
@@ -22,6 +24,7 @@ final class RepeatFilter {
 
     private final Submissions submissions;
     private final ReadGates gates;
+    private final FillIndex index;
     private final Executor sequencerThread;
     private final Clock clock;
     private final Queue<Held> waiting = new ArrayDeque<>();
@@ -30,9 +33,10 @@ final class RepeatFilter {
     /** Epochs wait behind what the ledger is checking, so that is kept small. */
     private long checkingBytes;
 
-    RepeatFilter(Submissions submissions, ReadGates gates, Executor sequencerThread, Clock clock) {
+    RepeatFilter(Submissions submissions, ReadGates gates, FillIndex index, Executor sequencerThread, Clock clock) {
         this.submissions = submissions;
         this.gates = gates;
+        this.index = index;
         this.sequencerThread = sequencerThread;
         this.clock = clock;
     }
@@ -52,23 +56,36 @@ final class RepeatFilter {
         while (!waiting.isEmpty() && checkingBytes < Admission.LEAST_WINDOW_BYTES) {
             Held next = waiting.remove();
             checkingBytes += next.call.body().length;
-            next.ledger.applyIfRepeats(
+            next.ledger.checkRepeats(
                     ByteBuffer.wrap(next.call.body()),
                     next.call.batchId(),
-                    receipt -> sequencerThread.execute(() -> onChecked(next.call, receipt)));
+                    repeated -> sequencerThread.execute(() -> onChecked(next.call, repeated)));
         }
     }
 
     /** Only the journal can give an answer that is no older than any that its client has seen at another site. */
-    private void onChecked(Call call, @Nullable Applied receipt) {
+    private void onChecked(Call call, Ledger.@Nullable Repeated repeated) {
         checkingBytes -= call.body().length;
         heldByConnection.computeIfPresent(call.connection(), (_, held) -> held == 1 ? null : held - 1);
-        if (receipt == null || call.withAnswers()) {
+        if (repeated == null || call.withAnswers()) {
             submissions.add(call, clock.monotonicNs());
+        } else if (repeated.batch().lookups().isEmpty()) {
+            settle(call, repeated, List.of());
         } else {
-            // A site that is cut off acknowledges nothing, or its clients would have no reason to leave it.
-            gates.pass(Gate.CONFIRMED, call.reply().from(_ -> receipt));
+            index.find(
+                    repeated.batch().lookups(),
+                    call.reply().after(found -> sequencerThread.execute(() -> settle(call, repeated, found))));
         }
         check();
+    }
+
+    /** A batch that differs from its originals books nothing, so it does no harm that later ones have passed it. */
+    private void settle(Call call, Ledger.Repeated repeated, List<Original> found) {
+        if (repeated.batch().matches(found)) {
+            // A site that is cut off acknowledges nothing, or its clients would have no reason to leave it.
+            gates.pass(Gate.CONFIRMED, call.reply().from(_ -> repeated.receipt()));
+        } else {
+            submissions.add(call, clock.monotonicNs());
+        }
     }
 }

@@ -187,7 +187,7 @@ public final class Replica {
                 stages,
                 clock,
                 progress,
-                new RepeatFilter(submissions, gates, stages.sequencer(), clock),
+                new RepeatFilter(submissions, gates, index, stages.sequencer(), clock),
                 comparer,
                 gates,
                 new FreshReplies(answers, desk, clock),

@@ -24,8 +24,11 @@ import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Rates;
 import org.shortfall.model.SettledRange;
+import org.shortfall.protocol.NameSpace;
+import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Records;
 import org.shortfall.protocol.service.Failure;
+import org.shortfall.protocol.service.NameIds;
 import org.shortfall.protocol.service.Receipt;
 import org.shortfall.protocol.service.Reply;
 
@@ -90,6 +93,40 @@ class FillIndexTest {
             }
             expectRightVerdicts(played.a);
         });
+    }
+
+    @Test
+    void aResentBatchIsComparedWithOriginalsThatHaveLeftMemory() {
+        Scenario.play(1, played -> {
+            scenario = played;
+            saveFillsUntilTheFirstLeaveMemory();
+
+            assertThat(resend(1).outcomes()).containsExactly(DUPLICATE, DUPLICATE);
+            assertThat(resend(2).outcomes()).containsExactly(DUPLICATE, CONFLICT);
+        });
+    }
+
+    /** The first two fills, by the shard's ids, with this quantity in the second. */
+    private Receipt resend(long quantity) {
+        List<Receipt> receipts = new ArrayList<>();
+        scenario.a.call(service -> {
+            Postings fills = new Postings(Postings.Type.FILLS, 2);
+            NameIds names = service.names();
+            for (Fill fill : List.of(old(0, 1), old(1, quantity))) {
+                fills.addFill(
+                        names.idOf(NameSpace.SOURCE, fill.source()),
+                        fill.sequence(),
+                        names.idOf(NameSpace.ACCOUNT, fill.account()),
+                        names.idOf(NameSpace.BOOK, fill.book()),
+                        names.idOf(NameSpace.INSTRUMENT, fill.instrument()),
+                        fill.exactQuantity(),
+                        fill.price(),
+                        1);
+            }
+            service.submit(fills, false, Reply.of(receipts::add, failure -> fail(failure.toString())));
+        });
+        scenario.simulation.await("the receipt", () -> !receipts.isEmpty());
+        return receipts.getFirst();
     }
 
     private void awaitReady(Machine machine) {

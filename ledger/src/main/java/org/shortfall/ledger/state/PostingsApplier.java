@@ -82,14 +82,14 @@ final class PostingsApplier {
 
     /** Changes nothing. Returns null unless every row is a fill that is saved already, and not known to differ. */
     @Nullable
-    Verdicts judgeIfRepeats(Postings postings, int generation) {
+    RepeatedBatch judgeIfRepeats(Postings postings, int generation) {
         if (postings.type() != Postings.Type.FILLS
                 || postings.literalCount() > 0
                 || generation != names.instruments().generation()) {
             return null;
         }
         readColumns(postings);
-        Verdicts verdicts = new Verdicts(postings.size());
+        RepeatedBatch batch = new RepeatedBatch(postings.size());
         for (int row = 0; row < postings.size(); row++) {
             if ((accounts[row] | books[row] | instruments[row] | sources[row]) < 0 || !ownership.owns(accounts[row])) {
                 return null;
@@ -102,9 +102,12 @@ final class PostingsApplier {
             if (suspense.awaitingHoldings().get(accounts[row])) {
                 return null;
             }
-            verdicts.set(row, fill(postings, row), accounts[row]);
+            if (seen == IdentityMatch.INDEXED) {
+                batch.lookUp(identities.lookup(sources[row], postings.sequence(row)), fingerprints[row]);
+            }
+            batch.verdicts().set(row, Verdict.DUPLICATE, accounts[row]);
         }
-        return verdicts;
+        return batch;
     }
 
     private Verdict fill(Postings fills, int row) {

@@ -176,7 +176,7 @@ public final class ShardState {
     }
 
     /** Changes nothing. Returns null unless the body is fills that are saved already. */
-    public @Nullable Verdicts judgeIfRepeats(ByteBuffer bytes) {
+    public @Nullable RepeatedBatch judgeIfRepeats(ByteBuffer bytes) {
         Body body;
         try {
             body = Body.decode(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining(), fills);
