@@ -34,7 +34,7 @@ final class FakeShard implements NameIds {
     volatile boolean hasLostOriginals;
     volatile long lastStamp;
     volatile boolean keepsForgetting;
-    private final AtomicInteger generation = new AtomicInteger();
+    final AtomicInteger generation = new AtomicInteger();
 
     final int shard;
     private final Map<String, Integer> ids = new ConcurrentHashMap<>();

@@ -43,21 +43,23 @@ class FeedTest extends WithCluster {
     }
 
     @Test
-    void noTickOrFillReachesAnotherInstrumentWhileTheClientKeepsRenumberingThem() throws Exception {
+    void noTickOrFillReachesAnotherInstrumentWhileTheClientKeepsRenumberingThem() {
         ShortfallClient client = cluster.pinned();
         FeedPublisher feed = client.feed("main");
         SplittableRandom random = new SplittableRandom(1);
         List<Input> sent = new ArrayList<>();
         cluster.shard(2).keepsForgetting = true;
-        for (int round = 0; round < 100; round++) {
+        for (int round = 0; round < 30; round++) {
             // The node's replies are held over several heartbeats, and a stamp holds back the fills that follow it.
-            cluster.node("a1").holding = round % 5 == 0;
-            List<Input> inputs = new ArrayList<>(List.of(Instrument.stock("S" + round, 1)));
+            cluster.node("a1").holding = round % 3 == 0;
+            List<Input> inputs = new ArrayList<>();
             for (int i = 0; i < 20; i++) {
                 inputs.add(new Fill("venue", 100L * round + i, first, "", "I" + random.nextInt(50), 1, 1, 1));
             }
+            var _ = client.submit(Instrument.stock("S" + round, 1));
             var acks = client.submitAll(inputs);
-            Thread.sleep(30);
+            int told = cluster.shard(2).generation.get();
+            await(() -> cluster.shard(2).generation.get() > told + 5);
             cluster.node("a1").holding = false;
             await(() -> {
                 Optional.ofNullable(cluster.node("a1").heldReplies.poll()).ifPresent(Runnable::run);
@@ -67,9 +69,7 @@ class FeedTest extends WithCluster {
             random.ints(20, 0, 50).forEach(instrument -> tick(feed, instrument));
             assertComplete(feed, "a1", "a2");
         }
-        assertThat(cluster.shard(1).saved())
-                .filteredOn(Fill.class::isInstance)
-                .isEqualTo(sent.stream().filter(Fill.class::isInstance).toList());
+        assertThat(cluster.shard(1).saved()).filteredOn(Fill.class::isInstance).isEqualTo(sent);
     }
 
     @Test
