@@ -38,7 +38,7 @@ final class TickTable {
     private long latestAllowedNs;
 
     @SuppressWarnings("unused") // Written so that the compiler keeps the reads that fetch memory ahead.
-    private long touched;
+    private long fetched;
 
     /**
      * Sets the latest time that a tick may have. If the clock was stepped back, a stored tick that is now past this
@@ -66,7 +66,7 @@ final class TickTable {
         for (int row = 0; row < count; row++) {
             found[row] = slotsFor(prices[row]).getOrDefault(names[row], NO_SLOT);
         }
-        touched = sum + fetch(found, count);
+        fetched = sum + fetch(found, count);
         for (int row = 0; row < count; row++) {
             put(found[row] < 0 ? slotOf(names[row], prices[row]) : found[row], prices[row], timesNs[row]);
         }
@@ -79,7 +79,7 @@ final class TickTable {
                 throw new InvalidInputException("this publisher gave no instrument the handle " + given[row]);
             }
         }
-        touched = fetch(given, count);
+        fetched = fetch(given, count);
         for (int row = 0; row < count; row++) {
             put(prices[row] < 0 ? slotOf(instrument(given[row]), prices[row]) : given[row], prices[row], timesNs[row]);
         }

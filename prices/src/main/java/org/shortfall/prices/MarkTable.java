@@ -43,7 +43,7 @@ final class MarkTable {
     private long latestTimeNs;
 
     @SuppressWarnings("unused") // Written so that the compiler keeps the reads that fetch memory ahead.
-    private long touched;
+    private long fetched;
 
     long price(int id) {
         return cells[at(id) + PRICE];
@@ -189,7 +189,7 @@ final class MarkTable {
         for (int row = 0; row < count; row++) {
             sum += timeNs(ids[row]);
         }
-        touched = sum;
+        fetched = sum;
     }
 
     private void fetch(Ticks ticks, int fromRow) {
@@ -197,7 +197,7 @@ final class MarkTable {
         for (int row = fromRow, end = Math.min(ticks.size(), fromRow + AT_ONCE); row < end; row++) {
             sum += timeNs(ticks.ref(row));
         }
-        touched = sum;
+        fetched = sum;
     }
 
     /** Also makes room: a peer may know of instruments that this replica has yet to define. */
@@ -208,7 +208,7 @@ final class MarkTable {
         for (int row = fromRow; row < end; row++) {
             sum += timeNs(marks.instrument(row));
         }
-        touched = sum;
+        fetched = sum;
     }
 
     private boolean raise(int at, long price, long timeNs) {

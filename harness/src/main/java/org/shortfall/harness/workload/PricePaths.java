@@ -21,7 +21,7 @@ public final class PricePaths {
     private final Dice bounces;
 
     @SuppressWarnings("unused") // Written so that the compiler keeps the reads that fetch memory ahead.
-    private double touched;
+    private double fetched;
 
     PricePaths(WorkloadInstruments instruments, Probes probes, Schedule schedule) {
         this.instruments = instruments;
@@ -55,7 +55,7 @@ public final class PricePaths {
             int instrument = coming[row];
             sum += instruments.centsAfter(instrument, 0) + instruments.leader(instrument);
         }
-        touched = sum;
+        fetched = sum;
     }
 
     /** While prices fall, and as long again. */

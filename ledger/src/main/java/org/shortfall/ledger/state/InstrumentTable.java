@@ -70,7 +70,7 @@ public final class InstrumentTable implements Section {
     private final Map<Integer, Definition> forgottenByFeed = new HashMap<>();
 
     @SuppressWarnings("unused") // Written so that the compiler keeps the reads that fetch memory ahead.
-    private long touched;
+    private long fetched;
     /** The same array, written again after each change so that other threads see it. */
     private volatile @Nullable Definition[] published = definitions;
 
@@ -414,7 +414,7 @@ public final class InstrumentTable implements Section {
             sum += ticks.price(marks.instrument(row)) + ticks.timeNs(marks.instrument(row));
             sum += anchors.touchBand(marks.instrument(row));
         }
-        touched = sum;
+        fetched = sum;
     }
 
     /** The same for anchoring these. Each loop needs what the one before it has fetched. */
@@ -430,7 +430,7 @@ public final class InstrumentTable implements Section {
             Terms terms = get(ids[i]).terms();
             sum += terms.strike() + terms.underlying() + terms.risk().volatility();
         }
-        touched = sum;
+        fetched = sum;
     }
 
     boolean takeIfLatest(int id, long price, long timeNs) {
