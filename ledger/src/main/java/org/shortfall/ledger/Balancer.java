@@ -1,87 +1,96 @@
 package org.shortfall.ledger;
 
 import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 import org.agrona.collections.IntArrayList;
+import org.shortfall.margin.Book;
 
 /**
- * Moves accounts from the busiest partition to the idlest, a few at a time. A batch waits for its slowest partition, and a
- * few accounts take most of the fills, so equal numbers of accounts are not equal work. It lives on the apply thread. No
- * figure depends on where an account is.
+ * Moves accounts from the partition with the most trades to the one with the fewest. A burst ends with its slowest
+ * partition, and a few accounts have most of the trades, so equal numbers of accounts are not equal work. It lives on the
+ * apply thread. No figure depends on where an account is.
  */
 final class Balancer {
-    /** A partition's load is its share of the time, averaged over about this long. */
-    private static final double AVERAGED_NS = TimeUnit.SECONDS.toNanos(1);
-    /** A smaller difference between two loads comes and goes by chance. */
-    private static final double LEAST_DIFFERENCE = 0.06;
-    /** Fills wait about a microsecond for each lot that moves. So a move has this many only if the loads are far apart. */
-    private static final int MOST_LOTS = 32_768;
-    /** After a move, there is none for this long for each of its lots. */
-    private static final long REST_NS = 10_000;
+    /** There is at most one move in this many trades, which is a third of a second at the peak. */
+    static final int ROUND = 1 << 17;
+    /** A lot takes a few microseconds to move, while fills wait. A larger account stays where it is. */
+    private static final int MOST_LOTS = 16_384;
+    /** Accounts are chosen among those of a partition's latest trades, which favours the busy ones. */
+    private static final int SAMPLE = 256;
+    /** A load is an average over about so many rounds, and a move closes at most one part in so many of a gap. */
+    private static final int ROUNDS_AVERAGED = 4;
+    /** As a share of the mean load. A smaller gap is not worth a move. */
+    private static final double LEAST_GAP = 0.2;
 
     private final Executor applyThread;
     private final Partitions partitions;
-    private final LongSupplier monotonicNs;
+    private final int round;
+    private final int[][] samples;
+    private final int[] tradesInRound;
     private final double[] loads;
-    private long reviewedAtNs;
     private boolean isChoosing;
-    private long restsUntilNs;
 
-    Balancer(Executor applyThread, Partitions partitions, LongSupplier monotonicNs) {
+    Balancer(Executor applyThread, Partitions partitions, int round) {
         this.applyThread = applyThread;
         this.partitions = partitions;
-        this.monotonicNs = monotonicNs;
+        this.round = round;
         loads = new double[partitions.all().size()];
-        reviewedAtNs = monotonicNs.getAsLong();
-        restsUntilNs = reviewedAtNs;
+        tradesInRound = new int[loads.length];
+        samples = new int[loads.length][SAMPLE];
     }
 
-    /** Call it at each epoch that is swept. */
+    void traded(int partition, int account) {
+        samples[partition][tradesInRound[partition]++ & (SAMPLE - 1)] = account;
+    }
+
+    /** Between bodies. */
     void review() {
-        long elapsedNs = monotonicNs.getAsLong() - reviewedAtNs;
-        reviewedAtNs += elapsedNs;
-        List<Partition> all = partitions.all();
-        Arrays.setAll(
-                loads,
-                index -> (loads[index] * AVERAGED_NS + all.get(index).allWork.takeNs()) / (AVERAGED_NS + elapsedNs));
+        long trades = Arrays.stream(tradesInRound).asLongStream().sum();
+        if (trades < round || isChoosing) {
+            return;
+        }
         int busiest = 0;
         int idlest = 0;
-        for (int index = 1; index < loads.length; index++) {
+        for (int index = 0; index < loads.length; index++) {
+            loads[index] += ((double) tradesInRound[index] / trades - loads[index]) / ROUNDS_AVERAGED;
             busiest = loads[index] > loads[busiest] ? index : busiest;
             idlest = loads[index] < loads[idlest] ? index : idlest;
         }
-        double tooMuch = loads[busiest] - loads[idlest] - LEAST_DIFFERENCE;
-        if (tooMuch > 0 && !isChoosing && reviewedAtNs - restsUntilNs >= 0) {
-            moveSome(busiest, idlest, (int) Math.ceil(MOST_LOTS * Math.min(1, tooMuch / (2 * LEAST_DIFFERENCE))));
+        double gap = loads[busiest] - loads[idlest];
+        if (gap > LEAST_GAP / loads.length) {
+            moveSome(busiest, idlest, (int) (SAMPLE * gap / loads[busiest] / ROUNDS_AVERAGED));
         }
+        Arrays.fill(tradesInRound, 0);
     }
 
-    /**
-     * Chooses among the accounts that changed last, which favours those with many fills. The choice is a step, so that it
-     * comes after every earlier move.
-     */
-    private void moveSome(int from, int to, int mostLots) {
+    /** The choice is a step, so that it comes after every earlier move. */
+    private void moveSome(int from, int to, int mostTrades) {
         isChoosing = true;
-        Partition source = partitions.all().get(from);
-        int[] candidates = source.latestAccounts();
-        source.submit(partitions.reached(), partitions.reached(), false, book -> {
-            IntArrayList chosen = new IntArrayList();
-            int lots = 0;
-            for (int account : candidates) {
-                if (book.hasAccount(account) && lots + book.roughLotCount(account) <= mostLots) {
-                    chosen.addInt(account);
-                    lots += book.roughLotCount(account);
-                }
-            }
-            long restNs = REST_NS * lots;
+        int[] sample = Arrays.copyOf(samples[from], Math.min(SAMPLE, tradesInRound[from]));
+        partitions.all().get(from).submit(partitions.reached(), partitions.reached(), false, book -> {
+            int[] chosen = choose(book, sample, mostTrades);
             applyThread.execute(() -> {
                 isChoosing = false;
-                restsUntilNs = monotonicNs.getAsLong() + restNs;
-                partitions.move(chosen.toIntArray(), from, to);
+                partitions.move(chosen, from, to);
             });
         });
+    }
+
+    /** An account with too many of the sample's trades would only take the excess to the other partition. */
+    private static int[] choose(Book book, int[] sample, int mostTrades) {
+        IntArrayList chosen = new IntArrayList();
+        long trades = 0;
+        long lots = 0;
+        for (int account :
+                Arrays.stream(sample).distinct().filter(book::hasAccount).toArray()) {
+            long itsTrades =
+                    Arrays.stream(sample).filter(each -> each == account).count();
+            if (trades + itsTrades <= mostTrades && lots + book.roughLotCount(account) <= MOST_LOTS) {
+                chosen.addInt(account);
+                trades += itsTrades;
+                lots += book.roughLotCount(account);
+            }
+        }
+        return chosen.toIntArray();
     }
 }

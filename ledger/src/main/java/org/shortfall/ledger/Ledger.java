@@ -68,12 +68,23 @@ public final class Ledger {
     public record Repeated(RepeatedBatch batch, Applied receipt) {}
 
     public Ledger(int shard, Executor applyThread, List<Executor> partitions, LedgerListener listener, Spill spill) {
+        this(shard, applyThread, partitions, listener, spill, Balancer.ROUND);
+    }
+
+    Ledger(
+            int shard,
+            Executor applyThread,
+            List<Executor> partitions,
+            LedgerListener listener,
+            Spill spill,
+            int balancingRound) {
         this.applyThread = applyThread;
         this.partitions = new Partitions(applyThread, partitions, new Tag(shard, 0, 0), listener::monotonicNs);
-        dispatcher = new PartitionEffects(this.partitions, listener, () -> applyThread.execute(this::uncountShortfall));
+        balancer = new Balancer(applyThread, this.partitions, balancingRound);
+        dispatcher = new PartitionEffects(
+                this.partitions, balancer, listener, () -> applyThread.execute(this::uncountShortfall));
         state = new ShardState(shard, dispatcher, spill);
         stream = new Sweeps(applyThread, this.partitions, state.names().accounts(), listener);
-        balancer = new Balancer(applyThread, this.partitions, listener::monotonicNs);
         localDoubts = new LocalDoubts(applyThread, this.partitions);
         noAnswers = new Valuations(state.names().accounts(), new int[0], this.partitions);
     }
@@ -146,6 +157,9 @@ public final class Ledger {
             // No event says that an account has left, so subscribers must take the list again.
             stream.skip();
         }
+        if (!catchingUp) {
+            balancer.review();
+        }
         if (Body.isEpoch(body)) {
             partitions.handOver();
             return stream.epochWork.time(() -> state.judge(body));
@@ -166,7 +180,6 @@ public final class Ledger {
                 stream.skip();
             } else {
                 stream.sweep(after);
-                balancer.review();
             }
         }
         return provisional;

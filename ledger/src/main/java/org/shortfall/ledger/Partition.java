@@ -2,7 +2,6 @@ package org.shortfall.ledger;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -14,7 +13,6 @@ import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.state.Verdicts;
@@ -47,8 +45,6 @@ final class Partition {
 
     /** Times each slice of the work that an epoch causes. The leader paces epochs by it. */
     final Stopwatch epochWork;
-    /** Times trades, answers and epochs. Accounts are balanced by it. */
-    final Stopwatch allWork;
 
     private final Executor executor;
     private final Book book = new Book();
@@ -70,15 +66,10 @@ final class Partition {
     private final Changes trades = new Changes();
     private List<Answer> answers = new ArrayList<>();
     private @Nullable Tag beforeTrades;
-    /** The apply thread's too: a ring of the accounts that it has changed last. */
-    private final int[] latestAccounts = new int[32];
-
-    private int changes;
 
     /** @param onFirstHeld must see to a later call of {@link #handOver} */
-    Partition(Executor executor, Tag start, Runnable onFirstHeld, LongSupplier monotonicNs) {
-        epochWork = new Stopwatch(monotonicNs);
-        allWork = new Stopwatch(monotonicNs);
+    Partition(Executor executor, Tag start, Runnable onFirstHeld, Stopwatch epochWork) {
+        this.epochWork = epochWork;
         this.onFirstHeld = onFirstHeld;
         heldUpTo = start;
         this.executor = executor;
@@ -110,7 +101,7 @@ final class Partition {
      * at the tag before it go between its slices.
      */
     void reprice(Tag before, Tag after, Predicate<Book> slice) {
-        submit(after, new Step(before, true, null, () -> allWork.time(() -> epochWork.time(() -> slice.test(book)))));
+        submit(after, new Step(before, true, null, () -> epochWork.time(() -> slice.test(book))));
     }
 
     /**
@@ -126,16 +117,6 @@ final class Partition {
     void answer(Tag now, Valuations.Share share, Runnable valued) {
         startTrades(now, now);
         answers.add(new Answer(share, valued));
-    }
-
-    /** From the apply thread. */
-    void noteChange(int account) {
-        latestAccounts[changes++ & (latestAccounts.length - 1)] = account;
-    }
-
-    /** From the apply thread: a few accounts that have changed lately. They may have left since. */
-    int[] latestAccounts() {
-        return Arrays.stream(latestAccounts).distinct().toArray();
     }
 
     private void startTrades(Tag before, Tag after) {
@@ -154,18 +135,14 @@ final class Partition {
         Tag after = heldUpTo;
         beforeTrades = null;
         answers = new ArrayList<>();
-        hold().add(new Step(
-                before,
-                false,
-                null,
-                () -> allWork.time(() -> {
-                    booked.applyTo(book, NO_VERDICTS);
-                    for (Answer answer : due) {
-                        answer.share.value(book, after);
-                        answer.valued.run();
-                    }
-                    return true;
-                })));
+        hold().add(new Step(before, false, null, () -> {
+            booked.applyTo(book, NO_VERDICTS);
+            for (Answer answer : due) {
+                answer.share.value(book, after);
+                answer.valued.run();
+            }
+            return true;
+        }));
     }
 
     private void submit(Tag after, Step step) {

@@ -27,6 +27,7 @@ import org.shortfall.protocol.Epoch;
 /** Gathers one body's effects for each partition, and sends each its share as one step. */
 final class PartitionEffects implements Effects {
     private final Partitions partitions;
+    private final Balancer balancer;
     private final LedgerListener listener;
     private final Runnable onRemovedInShortfall;
     private final Changes[] changes;
@@ -51,9 +52,10 @@ final class PartitionEffects implements Effects {
     }
 
     /** @param onRemovedInShortfall runs on a partition, for each account that leaves the shard while it is counted as short */
-    PartitionEffects(Partitions partitions, LedgerListener listener, Runnable onRemovedInShortfall) {
+    PartitionEffects(Partitions partitions, Balancer balancer, LedgerListener listener, Runnable onRemovedInShortfall) {
         this.onRemovedInShortfall = onRemovedInShortfall;
         this.partitions = partitions;
+        this.balancer = balancer;
         this.listener = listener;
         changes = new Changes[partitions.all().size()];
         Arrays.setAll(changes, _ -> new Changes());
@@ -136,7 +138,9 @@ final class PartitionEffects implements Effects {
 
     @Override
     public void trade(int account, int book, int instrument, long millionths, long price) {
-        changesOf(account).trade(account, book, instrument, millionths, price);
+        int partition = partitions.indexOf(account);
+        balancer.traded(partition, account);
+        changes[partition].trade(account, book, instrument, millionths, price);
     }
 
     @Override
@@ -256,8 +260,6 @@ final class PartitionEffects implements Effects {
     }
 
     private Changes changesOf(int account) {
-        int index = partitions.indexOf(account);
-        partitions.all().get(index).noteChange(account);
-        return changes[index];
+        return changes[partitions.indexOf(account)];
     }
 }

@@ -48,7 +48,7 @@ final class Partitions {
         reached = start;
         sent = start;
         all = executors.stream()
-                .map(executor -> new Partition(executor, start, this::handOverSoon, monotonicNs))
+                .map(executor -> new Partition(executor, start, this::handOverSoon, new Stopwatch(monotonicNs)))
                 .toList();
         scheduledHandOver = () -> {
             handOverScheduled = false;

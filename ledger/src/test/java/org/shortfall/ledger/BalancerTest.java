@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
+import java.util.Random;
 import java.util.concurrent.Executor;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.shortfall.ledger.state.Names;
@@ -16,39 +18,45 @@ import org.shortfall.model.Tag;
 
 /** {@link Rig} moves accounts at random, so the ledger's other tests show that a move changes no answer or event. */
 class BalancerTest {
-    private static final long MS = 1_000_000;
-    private static final int ACCOUNTS = 60;
+    private static final int ACCOUNTS = 3000;
+    private static final int ROUND = 30_000;
     private static final Tag START = new Tag(1, 0, 0);
 
     private final Queue<Runnable> tasks = new ArrayDeque<>();
-    private long nowNs;
+    private final Random random = new Random(1);
     private final Partitions partitions =
-            new Partitions(tasks::add, Collections.<Executor>nCopies(3, tasks::add), START, () -> nowNs);
-    private final Balancer balancer = new Balancer(tasks::add, partitions, () -> nowNs);
+            new Partitions(tasks::add, Collections.<Executor>nCopies(3, tasks::add), START, () -> 0);
+    private final Balancer balancer = new Balancer(tasks::add, partitions, ROUND);
 
     BalancerTest() {
-        IntStream.range(0, ACCOUNTS).forEach(account -> {
-            Partition partition = partitions.all().get(partitions.indexOf(account));
-            partition.noteChange(account);
-            partition.submit(START, START, false, book -> book.defineAccount(account, Method.RULES));
-        });
+        IntStream.range(0, ACCOUNTS)
+                .forEach(account -> partitions
+                        .all()
+                        .get(partitions.indexOf(account))
+                        .submit(START, START, false, book -> book.defineAccount(account, Method.RULES)));
         settle();
     }
 
     @Test
-    void theBusiestPartitionGivesAccountsToTheIdlest() {
-        work(20, 10, 2);
+    void aBusyAccountStaysAndOthersLeaveItsPartition() {
+        IntSupplier oneInFour = () -> random.nextInt(4) == 0 ? 0 : random.nextInt(ACCOUNTS);
 
-        assertThat(accountsIn(0)).isLessThan(ACCOUNTS / 3);
-        assertThat(accountsIn(1)).isEqualTo(ACCOUNTS / 3);
-        assertThat(accountsIn(2)).isEqualTo(2 * ACCOUNTS / 3 - accountsIn(0));
+        trade(100, oneInFour);
+
+        assertThat(partitions.indexOf(0)).isZero();
+        assertThat(IntStream.generate(oneInFour)
+                        .limit(ROUND)
+                        .filter(account -> partitions.indexOf(account) == 0)
+                        .count())
+                .as("its partition's trades, which were half of all")
+                .isBetween(ROUND * 30L / 100, ROUND * 39L / 100);
     }
 
     @Test
-    void aSmallDifferenceMovesNothing() {
-        work(11, 10, 10);
+    void evenTradesMoveNothing() {
+        trade(100, () -> random.nextInt(ACCOUNTS));
 
-        assertThat(IntStream.range(0, 3).mapToLong(this::accountsIn)).containsOnly(ACCOUNTS / 3L);
+        assertThat(IntStream.range(0, ACCOUNTS)).allMatch(account -> partitions.indexOf(account) == account % 3);
     }
 
     @Test
@@ -62,22 +70,14 @@ class BalancerTest {
         assertThat(read).singleElement().matches(values -> !values.missedAny());
     }
 
-    /** For ten epochs, each partition works for so many milliseconds in turn. */
-    private void work(int... ms) {
-        for (int epoch = 0; epoch < 10; epoch++) {
-            for (int index = 0; index < ms.length; index++) {
-                long ns = ms[index] * MS;
-                var _ = partitions.all().get(index).allWork.time(() -> nowNs += ns);
-            }
+    private void trade(int rounds, IntSupplier accounts) {
+        for (int round = 0; round < rounds; round++) {
+            IntStream.generate(accounts)
+                    .limit(ROUND)
+                    .forEach(account -> balancer.traded(partitions.indexOf(account), account));
             balancer.review();
             settle();
         }
-    }
-
-    private long accountsIn(int partition) {
-        return IntStream.range(0, ACCOUNTS)
-                .filter(account -> partitions.indexOf(account) == partition)
-                .count();
     }
 
     private void settle() {

@@ -23,6 +23,9 @@ import org.shortfall.protocol.Records;
 
 /** A ledger whose executors take turns on the test's thread, in an order drawn from a seed. */
 public final class Rig implements LedgerListener {
+    /** So short that accounts keep moving between partitions. */
+    private static final int BALANCING_ROUND = 1;
+
     public final Ledger ledger;
     final List<Crossings> swept = new ArrayList<>();
     final List<ListedInstrument> listed = new ArrayList<>();
@@ -31,7 +34,6 @@ public final class Rig implements LedgerListener {
     private final List<Queue<Runnable>> queues = new ArrayList<>();
     private final Random random;
     private boolean stepping;
-    private long nowNs;
 
     /** Keeps a snapshot, and takes its chunks at once unless it is stalled. */
     public static final class Saved implements SnapshotSink {
@@ -85,7 +87,8 @@ public final class Rig implements LedgerListener {
                 executor(),
                 Stream.generate(this::executor).limit(partitions).toList(),
                 this,
-                Spill.HEAP);
+                Spill.HEAP,
+                BALANCING_ROUND);
         if (version != Version.V1) {
             ledger.apply(bytes(new Activation(version)));
         }
@@ -206,13 +209,6 @@ public final class Rig implements LedgerListener {
     @Override
     public void epochNeededAt(long timeNs) {
         epochNeededAtNs = timeNs;
-    }
-
-    /** Work takes a long and random time, so that accounts keep moving between partitions. */
-    @Override
-    public long monotonicNs() {
-        nowNs += random.nextLong(1_000_000_000);
-        return nowNs;
     }
 
     @Override
