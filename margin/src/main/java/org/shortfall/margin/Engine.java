@@ -50,7 +50,7 @@ final class Engine {
     }
 
     boolean follows(int account) {
-        return exposures[account] != null;
+        return account < exposures.length && exposures[account] != null;
     }
 
     /** The account is new, or must be built afresh. */
