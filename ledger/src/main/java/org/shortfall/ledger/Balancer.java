@@ -11,10 +11,10 @@ import org.shortfall.margin.Book;
  * apply thread. No figure depends on where an account is.
  */
 final class Balancer {
-    /** There is at most one move in this many trades, which is a third of a second at the peak. */
-    static final int ROUND = 1 << 17;
+    /** There is at most one move in this many trades, which is a sixth of a second at the peak. */
+    static final int ROUND = 1 << 16;
     /** A lot takes a few microseconds to move, while fills wait. A larger account stays where it is. */
-    private static final int MOST_LOTS = 16_384;
+    private static final int MOST_LOTS = 8192;
     /** Accounts are chosen among those of a partition's latest trades, which favours the busy ones. */
     private static final int SAMPLE = 256;
     /** A load is an average over about so many rounds, and a move closes at most one part in so many of a gap. */
