@@ -51,6 +51,10 @@ class RefusedDialTest {
         try (Socket call = venue.accept()) {
             call.setSoTimeout(30_000);
             int first = call.getInputStream().read();
+            if (first < 0) {
+                // The engine may drop a call before its Logon, while it is still ending the last one.
+                return refuse(venue, session, text);
+            }
             call.getOutputStream()
                     .write(RawVenue.frame(session, 1, "5", "58=" + text + "|").getBytes(ISO_8859_1));
             return ((char) first + new String(call.getInputStream().readAllBytes(), ISO_8859_1)).replace('\001', '|');
