@@ -48,8 +48,10 @@ The other form was at first passed over unread. That lost legs that no summary c
 now paired by its figures and saved as an alias of the booked one, and one with no pair flags its account. Pairing is in memory. Numbering equal
 legs in the cluster would outlast a restart, but costs a look-up for each earlier equal leg; it was not built. Any fill with an OrderID
 may be an unmarked leg, so each batch asks its own site whether those orders are booked from summaries.
-Saving a choice for every order's first fill would nearly double a drop copy's inputs, so it was not built. A restarted node instead reads
-the copy of the last report that it asks for after each Logon.
+
+Saving something for every order's first fill can double a drop copy's inputs, so at first a restarted node read the copy of the last report instead.
+That still doubled a leg if any other report had followed it, or once 50,000 later fills had pushed it out of memory. The first fill now gets an alias.
+A fill of quantity 0 would have shown in `activity`, and would have waited in suspense beside its order's.
 
 ## Trade captures
 

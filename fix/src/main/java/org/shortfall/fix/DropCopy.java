@@ -50,7 +50,7 @@ final class DropCopy implements AutoCloseable {
                         .create(id, settings));
         pipeline = new Pipeline("fix-" + config.senderCompId(), this::save);
         receiver = new FixReceiver(
-                config, engine, store, pipeline, counts, new GapWatch(config.senderCompId(), node, pipeline), booker);
+                config, engine, store, pipeline, counts, new GapWatch(config.senderCompId(), node, pipeline));
     }
 
     Session session() {

@@ -13,7 +13,6 @@ import org.shortfall.cluster.FixHealth;
 import org.shortfall.cluster.FixHealth.State;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.fix.Numbering.Request;
-import org.shortfall.fix.reports.Booker;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quickfix.field.GapFillFlag;
@@ -48,7 +47,6 @@ final class FixReceiver {
     private final Numbering numbering;
     private final EarlyMessages early;
     private final GapWatch gaps;
-    private final Booker booker;
 
     /** The latest TestRequests and Logout. A reply tells the counterparty that all before them is saved. */
     private final List<FixEnvelope> unanswered = new ArrayList<>();
@@ -67,9 +65,7 @@ final class FixReceiver {
             SequenceStore store,
             Pipeline pipeline,
             FixMetrics counts,
-            GapWatch gaps,
-            Booker booker) {
-        this.booker = booker;
+            GapWatch gaps) {
         this.gaps = gaps;
         this.config = config;
         this.engine = engine;
@@ -186,8 +182,6 @@ final class FixReceiver {
             long fingerprint = message.isReport() ? message.fingerprint() : 0;
             if (numbering.onApplication(message.number(), fingerprint)) {
                 early.add(message);
-            } else {
-                booker.recall(message.text());
             }
         } else if (message.type().equals(MsgType.SEQUENCE_RESET)) {
             numbering.onGapFill(message.number(), message.number(NewSeqNo.FIELD));

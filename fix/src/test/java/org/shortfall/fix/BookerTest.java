@@ -14,7 +14,9 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -234,7 +236,8 @@ class BookerTest {
         "one two priced",
         "one priced two",
         "priced unmarked1 unmarked2",
-        "unmarked1+unmarked2 priced"
+        "unmarked1+unmarked2 priced",
+        "unmarked1 priced unmarked2"
     })
     void aRestartBetweenTheFormsOfASpreadDoublesNothingAndFlagsUntilBothAreResent(String forms) {
         for (String between : forms.split(" ", -1)) {
@@ -244,6 +247,70 @@ class BookerTest {
         assertFlagged("ACME 10", "BETA -20");
         book(Stream.of(forms.split("[ +]", -1)).map(this::inForm).toArray(String[]::new));
         assertHolds("ACME 10", "BETA -20");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, true", "2, true", "1, false"})
+    void anUnmarkedLegThatTheGatewayHasForgottenIsNotBookedAgainFromItsSummary(int side, boolean restarts) {
+        book(report("17=1|54=" + side), report("17=P|37=other|55=ESH7"));
+        if (restarts) {
+            restart();
+        } else {
+            cluster.buyer(SESSION, account + "b");
+            book(IntStream.range(0, 25_001)
+                    .mapToObj(n -> report("17=N" + n + "|37=N" + n + "|1=" + account + "b"))
+                    .toArray(String[]::new));
+        }
+        book(report("17=S|442=3|" + LEGS.replace("624=1", "624=" + side)), inForm("unmarked2"));
+        assertFlagged(side == 1 ? "ACME 10" : "ACME -10", "BETA -20", "ESH7 10");
+    }
+
+    @Test
+    void twoCopiesOfAnOrderThatStartAtDifferentFillsRaiseNoDoubt() {
+        book(report("17=1"), report("17=2"));
+        restart();
+        book(report("17=3"), report("17=2"), report("17=1"));
+        assertHolds("ACME 30");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true"})
+    void aTradeIdTiesExecutionReportsAndCapturesAlike(boolean firstIsReport, boolean secondIsReport) {
+        String first = firstIsReport ? report("17=E|1003=T") : capture("571=1|1003=T");
+        assertThat(book(first, first)).containsExactly(SAVED, DUPLICATE);
+        assertHolds("ACME 10");
+        restart();
+        assertThat(book(secondIsReport ? report("17=F|1003=T") : capture("571=2|1003=T"), report("17=G|1003=U")))
+                .containsExactly(REJECTED, SAVED);
+        assertFlagged("ACME 20");
+    }
+
+    @Test
+    void aSummaryAndItsLegsMayShareATradeId() {
+        book(
+                report("17=S|1003=T|442=3|" + LEGS),
+                report("17=1|1003=T|442=2"),
+                report("17=2|1003=T|442=2|55=BETA|54=2|32=20|31=20"));
+        assertHolds("ACME 10", "BETA -20");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "764=CFD,",
+        "607=13,",
+        "587=7,",
+        "588=20990101,",
+        ",762=Repo",
+        ",460=13",
+        ",63=7",
+        ",64=20990101",
+    })
+    void aSummaryIsRejectedIfItOrALegIsNoPlainTrade(@Nullable String ofLeg, @Nullable String ofSummary) {
+        String legs = ofLeg == null ? ofSummary + "|" + LEGS : LEGS.replace("637=50", "637=50|" + ofLeg);
+        assertThat(book(report("17=S|442=3|" + legs))).containsExactly(REJECTED);
+        assertFlagged();
+        book(report("17=S|442=3|762=Pair|460=5|63=0|" + LEGS.replace("637=50", "637=50|607=5|587=2")));
+        assertThat(positions(account)).containsExactlyInAnyOrder("ACME 10", "BETA -20");
     }
 
     private String inForm(String form) {

@@ -140,6 +140,10 @@ class GapTest {
             assertThat(cluster.margin("LEG").incomplete()).isTrue();
             venue.send(7, "8", "37=O|" + fill("LEG", "2").replace("ACME", "BETA"));
             venue.awaitSaved(8);
+            assertBooked("LEG", 2, 0);
+            assertThat(cluster.margin("LEG").incomplete()).isTrue();
+            venue.send(9, "8", "97=Y|" + first);
+            venue.awaitSaved(10);
         }
         assertBooked("LEG", 2, 0);
         assertThat(cluster.margin("LEG").incomplete()).isFalse();

@@ -76,11 +76,6 @@ public final class Booker {
                         Thread::startVirtualThread);
     }
 
-    /** Takes a copy of the last report from before a Logon, to read the next ones by. Nothing is booked for it. */
-    public void recall(String message) {
-        planner.recalled.set(message);
-    }
-
     /** Flags the accounts that trade on this source, since messages that are missing may be any of theirs. */
     public CompletableFuture<?> openGap(String gap, String cause) {
         // Until version 3 takes effect, the doubt can only be listed.

@@ -9,7 +9,7 @@ import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Side;
 
 /**
- * One fill in a trade capture. It is saved under its ExecID, like the same trade in any other report, and the
+ * One fill that has several names. It is saved under its ExecID, like the same trade in any other report, and the
  * TradeReportID and TradeID become aliases. The legs of a summary add their numbers to each.
  */
 record CapturedFill(Notice.Capture capture, Execution fill) {
@@ -20,14 +20,15 @@ record CapturedFill(Notice.Capture capture, Execution fill) {
 
     /** The legs of a spread may share a TradeID, and some venues number each instrument's trades apart. */
     private Stream<String> otherNames() {
-        return capture.tradeId().isEmpty()
-                ? Stream.of(capture.alias())
-                : Stream.of(capture.alias(), "trade " + capture.tradeId() + " in " + fill.instrument());
+        String trade = capture.tradeId().isEmpty() ? "" : "trade " + capture.tradeId() + " in " + fill.instrument();
+        return Stream.of(capture.alias(), trade).filter(name -> !name.isEmpty());
     }
 
     List<ExecutionId> toLookUp() {
-        return Stream.concat(Stream.of(fill.id(), named(capture.reportId()), upgrade()), earlier().stream())
-                .toList();
+        Stream<ExecutionId> own = capture.reportId().isEmpty()
+                ? Stream.of(fill.id())
+                : Stream.of(fill.id(), named(capture.reportId()), upgrade());
+        return Stream.concat(own, earlier().stream()).toList();
     }
 
     /** Refuses a trade that is new by its ExecID, and yet may have been booked under another name. */
@@ -37,6 +38,9 @@ record CapturedFill(Notice.Capture capture, Execution fill) {
         }
         if (capture.isBareRepeat() || !sightings.among(earlier()).isEmpty()) {
             throw new InvalidInputException("it follows an earlier report, and no " + Field.EXEC_ID + " ties the two");
+        }
+        if (capture.reportId().isEmpty()) {
+            return;
         }
         // Before version 3, a capture was saved under its TradeReportID.
         if (sightings.among(List.of(named(capture.reportId()))).stream()

@@ -54,9 +54,12 @@ record Field(String name, int tag) {
     static final Field PREVIOUSLY_REPORTED = new Field("PreviouslyReported", 570);
     static final Field TRADE_REPORT_ID = new Field("TradeReportID", 571);
     static final Field TRADE_REPORT_REF_ID = new Field("TradeReportRefID", 572);
+    static final Field LEG_SETTL_TYPE = new Field("LegSettlType", 587);
+    static final Field LEG_SETTL_DATE = new Field("LegSettlDate", 588);
     static final Field LEG_SYMBOL = new Field("LegSymbol", 600);
     static final Field LEG_SYMBOL_SFX = new Field("LegSymbolSfx", 601);
     static final Field LEG_SECURITY_ID = new Field("LegSecurityID", 602);
+    static final Field LEG_PRODUCT = new Field("LegProduct", 607);
     static final Field LEG_CFI_CODE = new Field("LegCFICode", 608);
     static final Field LEG_SECURITY_TYPE = new Field("LegSecurityType", 609);
     static final Field LEG_MATURITY_MONTH_YEAR = new Field("LegMaturityMonthYear", 610);
@@ -72,6 +75,7 @@ record Field(String name, int tag) {
     static final Field LEG_PRICE_TYPE = new Field("LegPriceType", 686);
     static final Field LEG_QTY = new Field("LegQty", 687);
     static final Field SECURITY_SUB_TYPE = new Field("SecuritySubType", 762);
+    static final Field LEG_SECURITY_SUB_TYPE = new Field("LegSecuritySubType", 764);
     static final Field TRADE_LINK_ID = new Field("TradeLinkID", 820);
     static final Field QTY_TYPE = new Field("QtyType", 854);
     static final Field TRADE_REPORT_TYPE = new Field("TradeReportType", 856);

@@ -70,10 +70,12 @@ record Heading(FixSession session, Form form, Tags report, Tags own) {
         return names.isEmpty() ? List.of(ofReport(givenId())) : names;
     }
 
-    /** Null unless this is a trade capture. */
+    /** Null if the ExecID is the trade's only name. */
     Notice.@Nullable Capture capture() {
         if (form != Form.TRADE_CAPTURE) {
-            return null;
+            return report.find(Field.TRADE_ID)
+                    .map(tradeId -> new Notice.Capture(execId(), "", "", tradeId, List.of(), false, true))
+                    .orElse(null);
         }
         return new Notice.Capture(
                 execId(),

@@ -30,7 +30,11 @@ record InstrumentFields(
         Field priceType,
         Field parPrice,
         Field multiplier,
-        Field factor) {
+        Field factor,
+        Field subtype,
+        Field product,
+        Field settlType,
+        Field settlDate) {
     static final InstrumentFields REPORT = new InstrumentFields(
             Field.SYMBOL,
             Field.SYMBOL_SFX,
@@ -47,7 +51,11 @@ record InstrumentFields(
             Field.PRICE_TYPE,
             Field.LAST_PAR_PX,
             Field.CONTRACT_MULTIPLIER,
-            Field.FACTOR);
+            Field.FACTOR,
+            Field.SECURITY_SUB_TYPE,
+            Field.PRODUCT,
+            Field.SETTL_TYPE,
+            Field.SETTL_DATE);
     static final InstrumentFields LEG = new InstrumentFields(
             Field.LEG_SYMBOL,
             Field.LEG_SYMBOL_SFX,
@@ -64,7 +72,11 @@ record InstrumentFields(
             Field.LEG_PRICE_TYPE,
             Field.NONE,
             Field.LEG_CONTRACT_MULTIPLIER,
-            Field.LEG_FACTOR);
+            Field.LEG_FACTOR,
+            Field.LEG_SECURITY_SUB_TYPE,
+            Field.LEG_PRODUCT,
+            Field.LEG_SETTL_TYPE,
+            Field.LEG_SETTL_DATE);
 
     private static final Pattern MONTH_YEAR =
             Pattern.compile("(?<year>[0-9]{4})(?<month>[0-9]{2})(?:(?<day>[0-9]{2})|[wW](?<week>[1-5]))?");

@@ -19,7 +19,7 @@ sealed interface Notice {
         };
     }
 
-    /** Its fills, if it is a trade capture of a new trade. */
+    /** Its fills, if it reports a new trade that has other names than its ExecID. */
     default List<CapturedFill> captured() {
         return switch (this) {
             case Traded traded
@@ -62,9 +62,10 @@ sealed interface Notice {
             implements Notice {}
 
     /**
-     * What a trade capture says of itself.
+     * What a trade capture says of itself, or an ExecutionReport that gives a TradeID.
      *
      * @param execId the name of its trade
+     * @param reportId empty for an ExecutionReport, as is {@code alias}
      * @param alias the name by which later captures refer to this one
      * @param tradeId empty if it gives none
      * @param earlier the names of an earlier capture that it refers to

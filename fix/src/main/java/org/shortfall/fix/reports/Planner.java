@@ -2,8 +2,6 @@ package org.shortfall.fix.reports;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.shortfall.client.Consistency;
 import org.shortfall.cluster.FixSession;
@@ -24,7 +22,6 @@ final class Planner {
         }
     }
 
-    final AtomicReference<String> recalled = new AtomicReference<>("");
     private final ClusterDirectory directory;
     private final Sightings sightings;
     private final ReportReader translator;
@@ -40,22 +37,12 @@ final class Planner {
     }
 
     synchronized List<Plan> plan(List<String> messages) {
-        sightings.beginBatch();
-        recall(recalled.getAndSet(""));
         List<Meaning> meanings = translate(messages);
+        sightings.beginBatch();
         sightings.fetch(notices(meanings).flatMap(Planner::toLookUp).toList(), Consistency.CONFIRMED);
         // Nearly every fill has an order, and a round trip to the leader for each batch would slow them all.
         sightings.fetch(notices(meanings).flatMap(Planner::ofPlainFill).toList(), Consistency.SESSION);
         return meanings.stream().map(this::plan).toList();
-    }
-
-    private void recall(String message) {
-        try {
-            notices(message.isEmpty() ? List.of() : translate(List.of(message))).forEach(spreads::recall);
-        } catch (CompletionException e) {
-            recalled.compareAndSet("", message);
-            throw e;
-        }
     }
 
     private List<Meaning> translate(List<String> messages) {
@@ -87,13 +74,16 @@ final class Planner {
     }
 
     private static Stream<ExecutionId> choices(ExecutionId report, String order) {
-        return Stream.of(Spreads.fromReports(report, order), Spreads.fromSummaries(report, order));
+        return Stream.concat(
+                Spreads.signsOfReports(report, order).stream(), Stream.of(Spreads.fromSummaries(report, order)));
     }
 
     private static Stream<ExecutionId> ofPlainFill(Notice notice) {
-        return notice instanceof Notice.Traded traded && !traded.order().isEmpty()
-                ? Stream.of(Spreads.fromSummaries(traded.execution().id(), traded.order()))
-                : Stream.empty();
+        if (!(notice instanceof Notice.Traded traded) || traded.order().isEmpty()) {
+            return Stream.empty();
+        }
+        ExecutionId id = traded.execution().id();
+        return Stream.of(Spreads.fromSummaries(id, traded.order()), Spreads.firstFill(id, traded.order(), id.side()));
     }
 
     private Plan plan(Meaning meaning) {

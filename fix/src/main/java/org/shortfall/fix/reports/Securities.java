@@ -86,7 +86,11 @@ record Securities(FixSession session, Directory directory, Map<String, Set<Strin
             claim(chosen, Claims.of(kind));
         }
         Set<Kind> stated = Symbols.isOsi(chosen) ? Description.OPTIONS : described.kinds();
-        SecurityKinds.requirePlain(tags, chosen, defined == null ? stated : Set.of(defined.kind()), tradeDate);
+        Set<Kind> kinds = defined == null ? stated : Set.of(defined.kind());
+        SecurityKinds.requirePlain(tags, block, chosen, kinds, tradeDate);
+        if (block.equals(InstrumentFields.LEG)) {
+            SecurityKinds.requirePlain(tags.message(), InstrumentFields.REPORT, chosen, kinds, tradeDate);
+        }
         return chosen;
     }
 

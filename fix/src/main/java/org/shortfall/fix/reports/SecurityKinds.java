@@ -22,15 +22,15 @@ final class SecurityKinds {
     private SecurityKinds() {}
 
     /** Refuses a report whose subtype, product or settlement shows that it is no plain trade in one of these kinds. */
-    static void requirePlain(Tags report, String name, Set<Kind> kinds, LocalDate tradeDate) {
-        String subtype = report.first(Field.SECURITY_SUB_TYPE);
+    static void requirePlain(Tags report, InstrumentFields block, String name, Set<Kind> kinds, LocalDate tradeDate) {
+        String subtype = report.first(block.subtype());
         if (subtype.matches("(?i)(.*[^a-z])?(cfd|trs|repo|repurchase|secloan|buysell)([^a-z].*)?")) {
-            throw report.invalid(Field.SECURITY_SUB_TYPE, OUTRIGHT);
+            throw report.invalid(block.subtype(), OUTRIGHT);
         }
         // A future or an option gives its underlying's product, and may give its expiry as its settlement.
         boolean isContract = Description.CONTRACTS.containsAll(kinds);
-        boolean isFundOrHybrid = report.first(Field.SECURITY_TYPE).matches("ETF|ETN|MF|PS");
-        Set<Kind> ofProduct = switch (isContract || isFundOrHybrid ? "" : report.first(Field.PRODUCT)) {
+        boolean isFundOrHybrid = report.first(block.type()).matches("ETF|ETN|MF|PS");
+        Set<Kind> ofProduct = switch (isContract || isFundOrHybrid ? "" : report.first(block.product())) {
             case "1", "3", "6", "10", "11" -> BOND;
             case "2", "4" -> Set.of(Kind.FX);
             case "5" -> STOCK;
@@ -38,21 +38,21 @@ final class SecurityKinds {
             default -> kinds;
         };
         if (kinds.stream().noneMatch(ofProduct::contains)) {
-            throw report.invalid(Field.PRODUCT, "that of an outright trade in " + name);
+            throw report.invalid(block.product(), "that of an outright trade in " + name);
         }
         if (isContract || name.matches(".*[. ]WI")) {
             return;
         }
         if (subtype.matches("(?i)wi|when.?issued|tba|(.* )?(swap|forward)")) {
-            throw report.invalid(Field.SECURITY_SUB_TYPE, OUTRIGHT);
+            throw report.invalid(block.subtype(), OUTRIGHT);
         }
         // Many senders call any settlement on a stated date a future one, so the date decides.
-        boolean isDated = report.first(Field.SETTL_DATE).startsWith("2");
-        if (report.first(Field.SETTL_TYPE).matches(isDated ? "7" : "[678B]|[WMY][0-9]+|D[0-9]{2,}")) {
-            throw report.invalid(Field.SETTL_TYPE, "a regular settlement");
+        boolean isDated = report.first(block.settlDate()).startsWith("2");
+        if (report.first(block.settlType()).matches(isDated ? "7" : "[678B]|[WMY][0-9]+|D[0-9]{2,}")) {
+            throw report.invalid(block.settlType(), "a regular settlement");
         }
-        if (isDated && report.date(Field.SETTL_DATE).orElseThrow().isAfter(tradeDate.plusDays(MOST_DAYS_TO_SETTLE))) {
-            throw report.invalid(Field.SETTL_DATE, "within " + MOST_DAYS_TO_SETTLE + " days of the trade");
+        if (isDated && report.date(block.settlDate()).orElseThrow().isAfter(tradeDate.plusDays(MOST_DAYS_TO_SETTLE))) {
+            throw report.invalid(block.settlDate(), "within " + MOST_DAYS_TO_SETTLE + " days of the trade");
         }
     }
 

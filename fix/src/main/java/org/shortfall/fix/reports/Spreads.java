@@ -40,8 +40,13 @@ final class Spreads {
         return choice(report, order, FROM_SUMMARIES);
     }
 
-    static ExecutionId fromReports(ExecutionId report, String order) {
+    private static ExecutionId fromReports(ExecutionId report, String order) {
         return choice(report, order, FROM_REPORTS);
+    }
+
+    /** The alias that an order's first fill gets, unless it is known to be a leg. */
+    static ExecutionId firstFill(ExecutionId report, String order, Side side) {
+        return new ExecutionId(report.source(), report.tradeDate(), "fill of order " + order, report.account(), side);
     }
 
     /** Some venues don't mark a leg's report as one, so any fill of an order may be a leg. A second instrument shows that it is. */
@@ -63,17 +68,21 @@ final class Spreads {
                             .filter(first -> !first.instrument().equals(fill.instrument()))
                             .isPresent();
             Step step = take(order, List.of(fill), false, books);
-            return books && isSpread ? step.and(choose(fromReports, fill)) : step;
+            return books ? step.and(isSpread ? choose(fromReports, fill) : markIfFirst(fill, traded.order())) : step;
         });
     }
 
-    /** An order's first fill saves no choice unless it is marked as a leg, so after a restart only its copy can tell. */
-    void recall(Notice notice) {
-        if (notice instanceof Notice.Traded traded
-                && sightings.has(traded.execution().id())
-                && !sightings.has(fromSummaries(traded.execution().id(), traded.order()))) {
-            var _ = fill(traded);
-        }
+    /** Unlike a choice, an alias stays out of the account's activity and of suspense, so any plain order can have one. */
+    private List<ExecutionAlias> markIfFirst(Execution fill, String order) {
+        ExecutionId id = firstFill(fill.id(), order, fill.id().side());
+        ExecutionAlias alias = new ExecutionAlias(id, fill.id().execId());
+        return !sightings.has(id) || sightings.onItsWay(id).equals(Optional.of(alias)) ? List.of(alias) : List.of();
+    }
+
+    /** What is saved, one or another, once a fill of the order has been booked from a report of its own. */
+    static List<ExecutionId> signsOfReports(ExecutionId report, String order) {
+        return List.of(
+                fromReports(report, order), firstFill(report, order, Side.BUY), firstFill(report, order, Side.SELL));
     }
 
     Step summary(Notice.Spread spread) {
@@ -84,7 +93,11 @@ final class Spreads {
                     order.hasSummary = true;
                     Optional<Execution> reported = order.anyReported();
                     boolean isChosen = sightings.has(fromSummaries);
-                    if (!isChosen && (reported.isPresent() || sightings.has(fromReports))) {
+                    if (!isChosen
+                            && (reported.isPresent()
+                                    || !sightings
+                                            .among(signsOfReports(spread.id(), spread.order()))
+                                            .isEmpty())) {
                         return take(order, legs, true, false)
                                 .and(reported.map(leg -> choose(fromReports, leg))
                                         .orElse(List.of()));

@@ -70,7 +70,7 @@ final class Tags {
             tags[count] = tag;
             values[count++] = text.substring(equals + 1, end);
         }
-        return new Tags(tags, values, 0, count, flaw);
+        return new Tags(Arrays.copyOf(tags, count), values, 0, count, flaw);
     }
 
     void requireWhole() {
@@ -187,6 +187,11 @@ final class Tags {
             }
         }
         return entries;
+    }
+
+    /** All of the message that these fields are in. */
+    Tags message() {
+        return new Tags(tags, values, 0, tags.length, flaw);
     }
 
     /** The fields before the first with this tag. */
