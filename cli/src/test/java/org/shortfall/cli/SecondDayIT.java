@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -50,6 +52,29 @@ class SecondDayIT {
         }
     }
 
+    @Test
+    void aRowWithNoTimeFlagsTheAccountsWhoseOpeningsMayIncludeIt() throws Exception {
+        try (UpCluster started = new UpCluster(scratch, 2)) {
+            cluster = started;
+            cluster.up();
+            LocalDate day = LocalDate.now(ZoneOffset.UTC).minusDays(2);
+            cluster.load("instruments", "instrument,kind,price,feed\nAAA,stock,50,manual\nEUR,fx,1,manual\n");
+            Path accounts = file("a.csv", "account,cash\nFILL,0\nWIRE,0\nSAME,0\nNEXT,0\nEURO,0\n");
+            cluster.output("load", "accounts", accounts, "--as-of", day + "T15:30:00Z");
+
+            cluster.load("fills", "source,sequence,account,instrument,quantity,price\noms,1,FILL,AAA,1,50\n");
+            cluster.load("cash", "source,sequence,account,amount,currency\noms,2,WIRE,5,USD\noms,3,EURO,5,EUR\n");
+            cluster.load("executions", """
+                source,trade_date,exec_id,account,side,instrument,quantity,price
+                venue,%s,E1,SAME,buy,AAA,1,50
+                venue,%s,E2,NEXT,buy,AAA,1,50
+                """.formatted(day, day.plusDays(1)));
+            assertThat(cluster.output("export").lines().filter(line -> line.contains("undated_opening")))
+                    .map(line -> line.substring(0, 4))
+                    .containsExactly("FILL", "SAME", "WIRE");
+        }
+    }
+
     private void loadMonday() throws IOException {
         cluster.load("instruments", """
             instrument,kind,price,multiplier,contract_margin
@@ -69,7 +94,10 @@ class SecondDayIT {
         cluster.load(
                 "fills",
                 FILLS + "oms,1,FUND,y,AAA,100,50," + cutOff + "\noms,2,FUND,,AAA,10,50," + cutOff.plusSeconds(1));
-        cluster.load("cash", "source,sequence,account,amount\noms,3,FUND,0.25\noms,4,FUND,-0.25\n");
+        cluster.load(
+                "cash",
+                "source,sequence,account,amount,time\noms,3,FUND,0.25,%1$s\noms,4,FUND,-0.25,%1$s\n"
+                        .formatted(Instant.now()));
     }
 
     private void compareAndBook(Path positions, Path cash) {

@@ -12,6 +12,7 @@ import static org.shortfall.model.Decimals.ONE;
 
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -29,6 +30,7 @@ import org.shortfall.cluster.FixSession;
 import org.shortfall.fix.reports.Booker;
 import org.shortfall.fix.reports.Texts;
 import org.shortfall.model.Alias;
+import org.shortfall.model.CutOff;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Instrument;
@@ -311,6 +313,18 @@ class BookerTest {
         assertFlagged();
         book(report("17=S|442=3|762=Pair|460=5|63=0|" + LEGS.replace("637=50", "637=50|607=5|587=2")));
         assertThat(positions(account)).containsExactlyInAnyOrder("ACME 10", "BETA -20");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 00:00, true", "0, 15:00, true", "-1, 21:00, false"})
+    void aTradeWithNoTimeFlagsAnAccountWhoseCutOffIsOnItsDate(int day, LocalTime time, boolean flagged) {
+        long cutOffNs = Times.toNs(dayZero.plusDays(day).atTime(time).toInstant(ZoneOffset.UTC));
+        cluster.client.submit(new CutOff(account, cutOffNs, true)).join();
+        String date = dayZero.format(BASIC_ISO_DATE);
+        assertThat(book(report("17=1|60=|75=" + date + "|52=" + date + "-22:00:00")))
+                .containsExactly(SAVED);
+        assertThat(positions(account)).containsExactly("ACME 10");
+        assertThat(cluster.margin(account).incomplete()).isEqualTo(flagged);
     }
 
     private String inForm(String form) {

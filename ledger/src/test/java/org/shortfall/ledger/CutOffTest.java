@@ -27,6 +27,7 @@ import org.shortfall.model.Delivery;
 import org.shortfall.model.Dismissal;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Fill;
+import org.shortfall.model.FillBust;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
@@ -38,6 +39,7 @@ import org.shortfall.model.Split;
 import org.shortfall.model.StatementAdjustment;
 import org.shortfall.model.StatementAdjustment.OfPosition;
 import org.shortfall.model.Tick;
+import org.shortfall.model.UnknownTime;
 import org.shortfall.model.Version;
 
 /** What an opening or a statement includes is never booked again. Every account here is loaded at 200 s. */
@@ -292,9 +294,83 @@ class CutOffTest {
 
         desk.send(new Dividend("s", 1, "Y", amount * ONE, LATER_NS));
         assertThat(causes("A")).containsExactly(UNDATED_PRICE);
-        desk.send(new Tick("Y", (60 - amount) * ONE, 201 * SECOND, true));
+        desk.send(new Tick("Y", (60 - amount) * ONE, 201 * SECOND, !isOpeningPrice));
         assertThat(desk.equity("A")).isEqualByComparingTo("14200");
         assertThat(causes("A")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void aCloseWithNoTimeThatFollowsADividendIsDoubtedHoweverOftenItIsLoaded(boolean hadAPrice) {
+        desk.send(Rows.terms("Y feed=manual"));
+        open("A", CUT_OFF_NS);
+        desk.send(new OpeningPosition("A", "", "Y", 100));
+        if (hadAPrice) {
+            desk.send(new Tick("Y", 60 * ONE, EARLIER_NS));
+        }
+        desk.send(new Dividend("s", 1, "Y", 2 * ONE, LATER_NS));
+        desk.restart();
+
+        for (long second = 201; second < 203; second++) {
+            desk.send(new Tick("Y", 60 * ONE, second * SECOND, true));
+            assertThat(causes("A")).containsExactly(UNDATED_PRICE);
+        }
+        desk.send(new Tick("Y", 58 * ONE, 203 * SECOND, true));
+        assertThat(desk.equity("A")).isEqualByComparingTo("14200");
+        assertThat(causes("A")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 200, true", "100, 101, true", "101, 200, false", "0, 100, false"})
+    void aTradeWithNoTimeFlagsAnOpeningThatMayIncludeItInEitherOrder(long earliest, long given, boolean flagged) {
+        open("A", CUT_OFF_NS);
+        open("UNDATED", 0);
+        for (String account : List.of("A", "B", "UNDATED")) {
+            desk.send(new UnknownTime(account, earliest * SECOND, given * SECOND));
+        }
+        desk.restart();
+        open("B", CUT_OFF_NS);
+
+        assertThat(causes("A")).isEqualTo(causes("B")).isEqualTo(flagged ? List.of(UNDATED_OPENING) : List.of());
+        assertThat(causes("UNDATED")).isEmpty();
+    }
+
+    @Test
+    void onlyAStatementFromAfterATradeWithNoTimeEndsItsDoubt() {
+        open("A", CUT_OFF_NS);
+        desk.send(new UnknownTime("A", 0, LATER_NS));
+        reconcile(true);
+        assertThat(causes("A")).containsExactly(UNDATED_OPENING);
+
+        desk.send(new CutOff("A", LATER_NS, true));
+        desk.send(
+                new StatementAdjustment("A", LATER_NS, position(), 1, 0, true, List.of(), List.of(), "ann", "Tuesday"));
+        assertThat(causes("A")).isEmpty();
+    }
+
+    @Test
+    void aBreakThatMayBeATradeWithNoTimeIsDoubted() {
+        open("A", EARLIER_NS);
+        desk.rig.apply(
+                new UnknownTime("A", 60 * SECOND, LATER_NS), new Fill("s", 1, "A", "", "X", 5, 60 * ONE, LATER_NS));
+        assertThat(causes("A")).isEmpty();
+
+        reconcile(true, new OfPosition("", "X", Quantity.of(5), 0));
+        assertThat(causes("A")).containsExactly(UNDATED_OPENING);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, -20", "false, -20", "true, 30"})
+    void aBustThatMayBeNettedInAPositionsBreakIsFlagged(boolean withCash, long change) {
+        open("A", 10 * SECOND);
+        Fill fill = new Fill("s", 1, "A", "", "X", 50, 60 * ONE, EARLIER_NS);
+        desk.send(fill);
+        reconcile(withCash, new OfPosition("", "X", Quantity.of(change), 0));
+        desk.restart();
+
+        desk.send(new FillBust("s", 2, fill));
+        assertThat(desk.quantity("A", "X")).isEqualTo(100 + change);
+        assertThat(causes("A")).containsExactly(Reason.Cause.BUST_AFTER_STATEMENT);
     }
 
     @Test

@@ -200,13 +200,18 @@ class StatementsTest {
         desk.send(new CutOff("A", 105 * SECOND, false));
         desk.restart();
 
-        desk.rig.apply(new FillBust("s", 5, sale), new FillBust("s", 6, larger), new FillBust("s", 7, later));
-        assertThat(desk.quantity("A", "X")).isZero();
+        desk.send(new FillBust("s", 7, later));
         assertThat(desk.rig.margin("A").incomplete()).isFalse();
+        desk.rig.apply(new FillBust("s", 5, sale), new FillBust("s", 6, larger));
+        assertThat(desk.quantity("A", "X")).isZero();
+        assertThat(desk.rig.margin("A").reasons())
+                .extracting(Reason::cause)
+                .containsExactly(Reason.Cause.BUST_AFTER_STATEMENT, Reason.Cause.BUST_AFTER_STATEMENT);
 
         assertThat(desk.send(new FillBust("s", 8, missed))).isEqualTo(SAVED);
         assertThat(desk.quantity("A", "X")).isZero();
         assertThat(desk.rig.margin("A").reasons())
+                .filteredOn(reason -> reason.cause() == Reason.Cause.UNCHECKED_BUST)
                 .singleElement()
                 .satisfies(reason -> assertThat(reason.message()).contains("busts number 1", "statement"));
     }

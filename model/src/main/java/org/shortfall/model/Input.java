@@ -18,6 +18,7 @@ public sealed interface Input {
                     UnbookedReport,
                     ExecutionAlias,
                     StatedTerms,
+                    UnknownTime,
                     OpeningPosition,
                     Report {
         String account();

@@ -49,7 +49,8 @@ public enum InputKind {
     SYMBOL_CHANGE("symbol-change", SymbolChange.class, V2, Role.ADMIN),
     TERMS_DISMISSAL("TermsDismissal", TermsDismissal.class, V2, Role.ADMIN),
     TICK("Tick", Tick.class, V1, Role.PRICES),
-    UNBOOKED_REPORT("UnbookedReport", UnbookedReport.class, V2, Role.FILLS);
+    UNBOOKED_REPORT("UnbookedReport", UnbookedReport.class, V2, Role.FILLS),
+    UNKNOWN_TIME("unknown-time", UnknownTime.class, V3, Role.FILLS);
 
     private static final Map<Class<?>, InputKind> BY_TYPE =
             Arrays.stream(values()).collect(Collectors.toUnmodifiableMap(InputKind::type, kind -> kind));

@@ -74,15 +74,18 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
         UNDATED_OPENING(
                 Flag.INCOMPLETE,
                 true,
-                "the opening had no cut-off, so an input from before its load may count twice: reconcile the account"),
+                "an input may count twice, as it had no time or the opening had no cut-off: reconcile the account"),
         UNADJUSTED_OPTION(
                 Flag.INCOMPLETE, false, "a corporate action may have changed the option's terms: adjust or confirm it"),
-        UNDATED_PRICE(Flag.INCOMPLETE, false, "its price came with no time, and may be from either side of its split"),
+        UNDATED_PRICE(
+                Flag.INCOMPLETE,
+                false,
+                "its price came with no time, and may be from either side of a split or a dividend"),
         OLD_PRICE(Flag.STALE, false, "the price was set by hand over four days ago"),
         AWAITED_DELIVERY(
                 Flag.INCOMPLETE, false, "the option lapsed in the money, and its exercise or assignment has not come"),
         BUST_AFTER_STATEMENT(
-                Flag.INCOMPLETE, true, "a bust or correction was booked after a statement had adjusted the cash");
+                Flag.INCOMPLETE, true, "a bust or correction was booked after a statement had adjusted the account");
 
         private final Flag flag;
         private final boolean dismissible;

@@ -23,12 +23,12 @@ public enum RuleChange {
     // Openings, cut-offs and statements.
     CUT_OFF_COVERS_ACTIONS(
             V3, "An opening or a statement has the splits and dividends up to its cut-off, and no others."),
-    CASH_BREAKS_KEPT(
-            V3, "A bust or correction flags its account if a statement since its trade has adjusted the cash."),
+    AMENDMENTS_AFTER_BREAKS(
+            V3, "A bust or correction flags its account if a statement since its trade has booked any break."),
     UNDATED_OPENINGS(V3, "An input from before the load of an opening with no cut-off flags its account."),
     EVERY_OPENING_PRICE(
             V3, "An opening position's price is refused for an option, and compared with any other's mark."),
-    UNDATED_PRICE_AT_A_SPLIT(V3, "A price with no time of its own is in doubt after a split from before its load."),
+    UNDATED_PRICE_AT_A_SPLIT(V3, "A price with no time of its own is in doubt near a split or a dividend."),
 
     // Prices and marks.
     PRICES_AS_DELTAS(V3, "An epoch gives each price as its change since the last epoch of the same term."),

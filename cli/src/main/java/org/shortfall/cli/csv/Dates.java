@@ -84,6 +84,10 @@ final class Dates {
         return Math.min(nowNs, Times.duringNs(date, zones.statedOrUtc()));
     }
 
+    long startNs(LocalDate date) {
+        return Times.toNs(date.atStartOfDay(zones.statedOrUtc()).toInstant());
+    }
+
     /** A statement's cut-off. A date alone is the end of that day. */
     long cutOffNs(String column, String text) {
         try {
@@ -93,11 +97,7 @@ final class Dates {
         } catch (DateTimeException _) {
             return timeNs(column, text);
         }
-        return Times.toNs(date(column, text)
-                        .plusDays(1)
-                        .atStartOfDay(zones.statedOrUtc())
-                        .toInstant())
-                - 1;
+        return startNs(date(column, text).plusDays(1)) - 1;
     }
 
     boolean needAnotherReading() {

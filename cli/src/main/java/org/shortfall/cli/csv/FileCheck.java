@@ -9,11 +9,15 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.AccountChange;
+import org.shortfall.model.CashMovement;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InstrumentChange;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.Trade;
+import org.shortfall.model.UnknownTime;
+import org.shortfall.model.rows.Fields;
 import org.shortfall.model.rows.RowKind;
 
 /** All that can be found wrong with a file before any of it is sent. */
@@ -31,6 +35,7 @@ public final class FileCheck {
     private final LongConsumer progress;
     private final int keyPasses;
     private final Set<String> holders = ConcurrentHashMap.newKeySet();
+    private final Set<UnknownTime> unknownTimes = ConcurrentHashMap.newKeySet();
     private List<Reading> readings = List.of();
 
     private FileCheck(InputFile file, Collection<Instrument> defined, LongConsumer progress, int keyPasses) {
@@ -91,6 +96,11 @@ public final class FileCheck {
     /** The accounts that have opening positions, or that a file of accounts names. */
     public Set<String> holders() {
         return holders;
+    }
+
+    /** What to send ahead of the file's trades and cash that have no time. */
+    public List<UnknownTime> unknownTimes() {
+        return List.copyOf(unknownTimes);
     }
 
     /** Whether any row gives an account a position or cash to open with. */
@@ -169,10 +179,11 @@ public final class FileCheck {
         }
 
         void read() {
-            lines = file.table().forEach(part, (row, _) -> check(file.kind().read(row)), badRows, totals);
+            lines = file.table()
+                    .forEach(part, (row, _) -> check(row, file.kind().read(row)), badRows, totals);
         }
 
-        private void check(Input input) {
+        private void check(Fields row, Input input) {
             if (++rows % ROWS_PER_REPORT == 0) {
                 progress.accept(ROWS_PER_REPORT);
             }
@@ -181,6 +192,14 @@ public final class FileCheck {
             waitingRows += references.waits(input) ? 1 : 0;
             if (input instanceof OpeningPosition position && !holders.contains(position.account())) {
                 holders.add(position.account());
+            }
+            // A foreign balance is opened by a row with no time.
+            if (input instanceof Trade trade && !row.has("time")) {
+                unknownTimes.add(new UnknownTime(trade.account(), row.earliestNs(), trade.timeNs()));
+            } else if (input instanceof CashMovement cash
+                    && !row.has("time")
+                    && cash.currency().equals(Instrument.BASE_CURRENCY)) {
+                unknownTimes.add(new UnknownTime(cash.account(), row.earliestNs(), cash.timeNs()));
             }
             if (input instanceof AccountChange account) {
                 requireAnAccount(account);

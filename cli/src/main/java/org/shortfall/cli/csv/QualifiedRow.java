@@ -167,6 +167,12 @@ record QualifiedRow(Row row, Directory directory, Consumer<String> notes) implem
     }
 
     @Override
+    public long earliestNs() {
+        LocalDate day = row.dateOrNull(row.has("trade_date") ? "trade_date" : Qualifier.DATE.column());
+        return day == null ? 0 : row.dates().startNs(day);
+    }
+
+    @Override
     public long nowNs() {
         return row.nowNs();
     }

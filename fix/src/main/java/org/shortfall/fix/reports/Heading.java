@@ -19,6 +19,7 @@ import org.shortfall.model.Limits;
 import org.shortfall.model.Side;
 import org.shortfall.model.Times;
 import org.shortfall.model.UnbookedReport;
+import org.shortfall.model.UnknownTime;
 import org.shortfall.model.Validator;
 
 /**
@@ -131,6 +132,14 @@ record Heading(FixSession session, Form form, Tags report, Tags own) {
         return report.time(Field.TRANSACT_TIME).isPresent()
                 ? timeNs()
                 : Times.ofReportNs(tradeDate(), zone(), timeNs());
+    }
+
+    /** The time of sending is only the latest at which a trade may have been made. */
+    Stream<UnknownTime> unknownTime() {
+        return report.has(Field.TRANSACT_TIME) || event() != Event.TRADE
+                ? Stream.empty()
+                : Stream.of(new UnknownTime(
+                        account(), Times.toNs(tradeDate().atStartOfDay(zone()).toInstant()), tradeTimeNs()));
     }
 
     UnbookedReport unbooked(String cause) {

@@ -3,6 +3,7 @@ package org.shortfall.fix.reports;
 import java.util.List;
 import java.util.Map;
 import org.shortfall.model.UnbookedReport;
+import org.shortfall.model.UnknownTime;
 
 /**
  * What a message says. It has notices, or a refusal with its doubts, or neither if it reports no trade.
@@ -19,4 +20,5 @@ record Meaning(
         String refusal,
         List<UnbookedReport> doubts,
         Map<String, String> claims,
-        List<String> refs) {}
+        List<String> refs,
+        List<UnknownTime> unknownTimes) {}

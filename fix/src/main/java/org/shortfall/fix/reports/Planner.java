@@ -89,6 +89,7 @@ final class Planner {
     private Plan plan(Meaning meaning) {
         List<Input> reports = new ArrayList<>();
         List<Input> notes = new ArrayList<>(meaning.doubts());
+        notes.addAll(meaning.unknownTimes());
         String refusal = meaning.refusal();
         if (!meaning.refs().isEmpty() && !meaning.doubts().isEmpty()) {
             notes.addAll(targets.forHolders(meaning.doubts().getFirst(), meaning.refs()));

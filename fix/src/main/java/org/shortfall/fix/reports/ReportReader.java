@@ -14,6 +14,7 @@ import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Side;
 import org.shortfall.model.UnbookedReport;
+import org.shortfall.model.UnknownTime;
 import org.shortfall.model.naming.Directory;
 
 /** Says what one message means. PossDup and PossResend play no part: only the cluster can tell a repeat. */
@@ -46,7 +47,7 @@ final class ReportReader {
                 isWrapped ? Tags.parse(payload.substring(OPENING.length(), payload.length() - CLOSING.length())) : sent;
         String reportType = report.first(Field.MSG_TYPE);
         if (NO_TRADE.contains(reportType)) {
-            return new Meaning(type, "", List.of(), "", List.of(), Map.of(), List.of());
+            return new Meaning(type, "", List.of(), "", List.of(), Map.of(), List.of(), List.of());
         }
         boolean isCapture = reportType.equals(TRADE_CAPTURE_REPORT);
         Form form = isCapture ? Form.TRADE_CAPTURE : isWrapped ? Form.WRAPPED_EXECUTION_REPORT : Form.EXECUTION_REPORT;
@@ -66,7 +67,9 @@ final class ReportReader {
                             .toList();
             // A name that is too long is refused here, with the rest of what can't be read.
             notices.forEach(notice -> notice.captured().forEach(CapturedFill::toLookUp));
-            return new Meaning(type, givenId, notices, "", List.of(), securities.claims(), List.of());
+            List<UnknownTime> times =
+                    headings.stream().flatMap(Heading::unknownTime).toList();
+            return new Meaning(type, givenId, notices, "", List.of(), securities.claims(), List.of(), times);
         } catch (CompletionException | ShortfallException e) {
             // A look-up failed, which says nothing about the report.
             throw e;
@@ -86,7 +89,8 @@ final class ReportReader {
                     cause,
                     doubts,
                     Map.of(),
-                    headings.getFirst().readableRefs());
+                    headings.getFirst().readableRefs(),
+                    List.of());
         }
     }
 

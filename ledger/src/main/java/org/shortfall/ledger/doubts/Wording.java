@@ -45,7 +45,6 @@ public enum Wording {
     // Corporate actions and terms.
     AFTER_SPLIT("a split of %s for %s"),
     AFTER_UNEVEN_SPLIT("a split that was not whole"),
-    OR_OF_DIVIDEND("here a dividend of %s"),
     DEFINED_AFTER_SPLIT(
             "the option was defined after it, so an earlier quantity is not converted: reconcile the account"),
     MERGED_AT_OTHER_PRICE(

@@ -50,7 +50,7 @@ final class BookedBreaks {
                             adjustment.cutOffNs(),
                             state.names.instruments().idAt(line.instrument(), adjustment.cutOffNs()),
                             line.change().millionths()));
-            if (state.versions.has(RuleChange.CASH_BREAKS_KEPT)
+            if (state.versions.has(RuleChange.AMENDMENTS_AFTER_BREAKS)
                     && !adjustment.cash().isEmpty()) {
                 added = Stream.concat(added, Stream.of(new Line(adjustment.cutOffNs(), CASH, 0)));
             }
@@ -67,8 +67,10 @@ final class BookedBreaks {
                         && Math.abs(line.millionths) >= Math.abs(millionths));
     }
 
-    boolean includeCash(int account, long tradeNs) {
-        return of(account).anyMatch(line -> line.cutOffNs >= tradeNs && line.instrument == CASH);
+    /** A break may be the net of a bust and of other differences, so one of any size or kind may hide it. */
+    boolean anySince(int account, long tradeNs) {
+        return state.versions.has(RuleChange.AMENDMENTS_AFTER_BREAKS)
+                && of(account).anyMatch(line -> line.cutOffNs >= tradeNs);
     }
 
     private Stream<Line> of(int account) {

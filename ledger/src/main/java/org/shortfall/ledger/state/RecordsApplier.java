@@ -47,6 +47,7 @@ import org.shortfall.model.TermsDismissal;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Trade;
 import org.shortfall.model.UnbookedReport;
+import org.shortfall.model.UnknownTime;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.Carried;
 import org.shortfall.protocol.Comparisons;
@@ -212,6 +213,7 @@ final class RecordsApplier {
                 case SettledRange range -> settle(range);
                 case ExecutionAlias alias -> reports.alias(alias);
                 case StatedTerms stated -> unchecked.take(stated);
+                case UnknownTime time -> state.undated.take(time);
                 case SourceGap gap -> gaps.open(gap);
                 case GapDismissal dismissal -> gaps.dismiss(dismissal);
                 case UnbookedReport report -> unbooked.report(report);

@@ -12,7 +12,7 @@ import org.shortfall.model.Trade;
 record StatedTrades(Sections state) {
     /**
      * Flags the account, and returns true, if the trade is from before its statement and either was never booked itself or
-     * had a break that this amendment would explain. A break in cash alone may be this amendment's or a fee, so
+     * had a break that this amendment would explain. Any other break may or may not include it, so
      * the amendment is then booked, and flagged.
      *
      * @param corrected null for a bust
@@ -26,7 +26,7 @@ record StatedTrades(Sections state) {
         }
         boolean isWithheld =
                 booked == null || state.suspense.holdsLike(booked) || explainsABreak(account, booked, corrected);
-        if (isWithheld || state.bookedBreaks.includeCash(account, timeNs)) {
+        if (isWithheld || state.bookedBreaks.anySince(account, timeNs)) {
             StoredReason reason = Repeats.reason(
                     isWithheld ? Reason.Cause.UNCHECKED_BUST : Reason.Cause.BUST_AFTER_STATEMENT,
                     amendment.id(),

@@ -116,9 +116,11 @@ final class Statements {
             state.doubts.end(account, HALF_ADJUSTED.cause(), HALF_ADJUSTED.input());
             state.loads.end(account);
             state.newAccounts.stopWaiting(account);
-            if (closed.cashNs() == adjustment.cutOffNs()) {
-                state.undated.endDoubt(account);
-            }
+            boolean hadBreaks = adjustment.part() > 0
+                    || !adjustment.cash().isEmpty()
+                    || adjustment.positions().stream()
+                            .anyMatch(line -> line.change().signum() != 0);
+            state.undated.reconciled(account, closed, hadBreaks);
         } else {
             state.doubts.raise(account, HALF_ADJUSTED);
         }

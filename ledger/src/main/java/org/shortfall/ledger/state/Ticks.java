@@ -66,8 +66,12 @@ public final class Ticks {
                     "%s is priced by the feed %s, and a price with no time may be older than the feed's: give it a time, or override the mark"
                             .formatted(tick.instrument(), instruments.given(id).feed()));
         }
+        if (state.undatedPrices.repeatsADoubt(id, tick)) {
+            return Verdict.DUPLICATE;
+        }
         splits.reach(id, tick.timeNs());
         long before = adjustments.marketMark(id);
+        long beforeNs = instruments.latestTick(id).timeNs();
         boolean isLatest = instruments.takeIfLatest(id, tick.price(), tick.timeNs());
         if (isLatest) {
             instruments.announceTick(id);
@@ -77,7 +81,7 @@ public final class Ticks {
         boolean isLatestOfItsEra =
                 adjustments.has(id) && takeInItsEra(id, tick.price(), tick.timeNs(), adjustments::set);
         if (isLatest) {
-            state.undatedPrices.took(id, tick, splitsBefore);
+            state.undatedPrices.took(id, tick, splitsBefore, beforeNs);
         }
         // A quiet shard's latest epoch may be long ago.
         judge(id, before, periodAt(Math.max(state.calendar.nowNs(), tick.timeNs())), tick.timeNs());

@@ -5,12 +5,13 @@ import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.model.CutOff;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
+import org.shortfall.model.UnknownTime;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
 
 /**
  * Openings that came with no cut-off. An input that is dated before such an opening was loaded may or may not be in it,
- * so the input is booked, and the account is flagged once.
+ * so the input is booked, and the account is flagged once. The same goes for a cut-off and an input with no time.
  */
 public final class UndatedOpenings {
     private static final StoredReason DOUBT = StoredReason.of(Reason.Cause.UNDATED_OPENING);
@@ -22,15 +23,26 @@ public final class UndatedOpenings {
      * @param statedNs when a cut-off was last sent for it
      * @param doubtedFromNs the time of the earliest input that may count twice. A dismissal leaves it
      */
-    public record Known(long loadedNs, long statedNs, long doubtedFromNs) {
-        private static final Known NOTHING = new Known(0, 0, 0);
+    public record Known(long loadedNs, long statedNs, long doubtedFromNs, Untimed untimed) {
+        private static final Known NOTHING = new Known(0, 0, 0, new Untimed(0, 0));
 
         public boolean isDoubted() {
             return doubtedFromNs != 0;
         }
 
         private void write(ByteWriter out) {
-            out.varint(loadedNs).varint(statedNs).varint(doubtedFromNs);
+            out.varint(loadedNs)
+                    .varint(statedNs)
+                    .varint(doubtedFromNs)
+                    .varint(untimed.earliestNs)
+                    .varint(untimed.givenNs);
+        }
+    }
+
+    /** The span in which an account's inputs with no time may have happened. */
+    record Untimed(long earliestNs, long givenNs) {
+        boolean spans(long cutOffNs) {
+            return cutOffNs != 0 && earliestNs <= cutOffNs && cutOffNs < givenNs;
         }
     }
 
@@ -105,17 +117,43 @@ public final class UndatedOpenings {
     void stated(int account, CutOff cutOff) {
         if (isInForce()) {
             Known old = of(account);
-            times.put(account, new Known(old.loadedNs, state.progress.timeNs(), old.doubtedFromNs));
-            if (cutOff.withCash() && cutOff.timeNs() < old.doubtedFromNs) {
+            times.put(account, new Known(old.loadedNs, state.progress.timeNs(), old.doubtedFromNs, old.untimed));
+            if (cutOff.opening() && old.untimed.spans(cutOff.timeNs())) {
+                doubt(account, cutOff.timeNs());
+            } else if (cutOff.withCash() && cutOff.timeNs() < old.doubtedFromNs) {
                 endDoubt(account);
             }
         }
     }
 
-    void endDoubt(int account) {
+    Verdict take(UnknownTime time) {
+        int account = state.names.accounts().intern(time.account());
+        long cutOffNs = state.cutOffs.of(account).tradesNs();
+        Known old = of(account);
+        Untimed open = old.untimed.givenNs > cutOffNs ? old.untimed : new Untimed(Long.MAX_VALUE, 0);
+        Untimed both =
+                new Untimed(Math.min(open.earliestNs, time.earliestNs()), Math.max(open.givenNs, time.givenNs()));
+        times.put(account, new Known(old.loadedNs, old.statedNs, old.doubtedFromNs, both));
+        if (new Untimed(time.earliestNs(), time.givenNs()).spans(cutOffNs)) {
+            doubt(account, cutOffNs);
+        }
+        return Verdict.SAVED;
+    }
+
+    /** An input with no time was left out of the comparison if it was dated later, so a break may be that very input. */
+    void reconciled(int account, CutOffs.Closed closed, boolean hadBreaks) {
+        boolean isUnsure = of(account).untimed.spans(closed.tradesNs());
+        if (isUnsure && hadBreaks) {
+            doubt(account, closed.tradesNs());
+        } else if (!isUnsure && closed.cashNs() == closed.tradesNs()) {
+            endDoubt(account);
+        }
+    }
+
+    private void endDoubt(int account) {
         Known old = of(account);
         if (old.isDoubted()) {
-            times.put(account, new Known(old.loadedNs, old.statedNs, 0));
+            times.put(account, new Known(old.loadedNs, old.statedNs, 0, old.untimed));
             state.doubts.end(account, DOUBT.cause(), DOUBT.input());
         }
     }
@@ -124,7 +162,7 @@ public final class UndatedOpenings {
         Known old = of(account);
         long nowNs = state.progress.timeNs();
         if (nowNs > old.loadedNs) {
-            times.put(account, new Known(nowNs, old.statedNs, old.doubtedFromNs));
+            times.put(account, new Known(nowNs, old.statedNs, old.doubtedFromNs, old.untimed));
             latestLoadNs = Math.max(latestLoadNs, nowNs);
         }
     }
@@ -143,7 +181,7 @@ public final class UndatedOpenings {
             state.doubts.raise(account, DOUBT);
         }
         if (!old.isDoubted() || timeNs < old.doubtedFromNs) {
-            times.put(account, new Known(old.loadedNs, old.statedNs, timeNs));
+            times.put(account, new Known(old.loadedNs, old.statedNs, timeNs, old.untimed));
         }
     }
 
@@ -156,7 +194,7 @@ public final class UndatedOpenings {
     }
 
     private Known restored(ByteReader in) {
-        Known known = new Known(in.varint(), in.varint(), in.varint());
+        Known known = new Known(in.varint(), in.varint(), in.varint(), new Untimed(in.varint(), in.varint()));
         latestLoadNs = Math.max(latestLoadNs, known.loadedNs);
         return known;
     }

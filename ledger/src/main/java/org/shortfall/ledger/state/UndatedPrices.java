@@ -5,11 +5,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Quote;
 import org.shortfall.ledger.actions.SplitHistory;
-import org.shortfall.ledger.doubts.StoredReason;
-import org.shortfall.ledger.doubts.Wording;
+import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
-import org.shortfall.model.Decimals;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
@@ -19,8 +17,8 @@ import org.shortfall.model.Tick;
 import org.shortfall.protocol.ByteReader;
 
 /**
- * Prices that came with no time, such as last night's close loaded this morning. Time decides a price's side of a split,
- * so one of these near a split is in doubt until the next price, or until it is confirmed.
+ * Prices that came with no time, such as last night's close loaded this morning. Time decides a price's side of a split
+ * or a dividend, so one of these near either is in doubt until the next price, or until it is confirmed.
  */
 final class UndatedPrices implements Section {
     private final Sections state;
@@ -32,34 +30,44 @@ final class UndatedPrices implements Section {
         this.state = state;
     }
 
+    /** Whether a tick only repeats the undated price that is in doubt, as when its file is loaded again. */
+    boolean repeatsADoubt(int id, Tick tick) {
+        return tick.undated()
+                && tick.price() == state.instruments.latestTick(id).price()
+                && state.doubts.isOnInstrument(id, Reason.Cause.UNDATED_PRICE);
+    }
+
     /**
      * Follows a tick record that has become the latest.
      *
      * @param before the instrument's splits until then
+     * @param beforeNs the time of its price until then
      */
-    void took(int id, Tick tick, @Nullable SplitHistory before) {
+    void took(int id, Tick tick, @Nullable SplitHistory before, long beforeNs) {
         replaced(id);
         if (tick.undated() && isInForce()) {
             sentNs.put(id, tick.timeNs());
-            if (before != null && before.suggestsOldShares(tick.price())) {
+            long exTimeNs = state.dividends.latestPaidNs(id);
+            if ((before != null && before.suggestsOldShares(tick.price()))
+                    || (exTimeNs != 0 && beforeNs <= exTimeNs && isPricedByHand(id))) {
                 doubt(id);
             }
         }
     }
 
-    /** A price by hand may still have the dividend in it. A feed's instrument is stale until the feed has priced it. */
     void paid(int id, Dividend dividend, boolean isLarge) {
         long timeNs = state.instruments.latestTick(id).timeNs();
         boolean isUndated = (isLarge && timeNs == ListedInstrument.NEVER_TICKED)
                 || (timeNs >= dividend.exTimeNs() && sentNs.getOrDefault(id, 0L) == timeNs);
-        Instrument terms = state.instruments.given(id);
-        if (isInForce()
-                && isUndated
-                && terms.kind() == Kind.STOCK
-                && terms.feed().equals(Instrument.MANUAL_FEED)) {
-            state.doubts.raiseOnInstrument(
-                    id, reason(id).withDetail(Wording.OR_OF_DIVIDEND, Decimals.format(dividend.amount())));
+        if (isInForce() && isUndated && isPricedByHand(id)) {
+            doubt(id);
         }
+    }
+
+    /** A price by hand may still have a dividend in it. A feed's instrument is stale until the feed has priced it. */
+    private boolean isPricedByHand(int id) {
+        Instrument terms = state.instruments.given(id);
+        return terms.kind() == Kind.STOCK && terms.feed().equals(Instrument.MANUAL_FEED);
     }
 
     /** Follows each later price. */
@@ -86,12 +94,7 @@ final class UndatedPrices implements Section {
     }
 
     private void doubt(int id) {
-        state.doubts.raiseOnInstrument(id, reason(id));
-    }
-
-    private StoredReason reason(int id) {
-        return StoredReason.of(Reason.Cause.UNDATED_PRICE)
-                .withInstrument(state.names.instruments().name(id));
+        state.doubts.raiseOnInstrument(id, Reason.Cause.UNDATED_PRICE, Phrase.NONE);
     }
 
     private boolean isInForce() {

@@ -34,6 +34,11 @@ public interface Fields {
 
     long nowNs();
 
+    /** How early a row that has no time may be from: the start of its date, or else zero. */
+    default long earliestNs() {
+        return 0;
+    }
+
     default String name(String column, String otherwise) {
         return has(column) ? name(column) : otherwise;
     }
