@@ -102,7 +102,7 @@ final class FixReceiver {
         followUp();
         synchronized (this) {
             mark();
-            gaps.update(numbering.missingCount(), engine.isLoggedOn() && early.first() == Integer.MAX_VALUE);
+            gaps.update(numbering.missingCount(), engine.isLoggedOn(), early.first() == Integer.MAX_VALUE);
         }
         store.flush();
     }

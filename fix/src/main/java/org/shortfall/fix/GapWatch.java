@@ -23,12 +23,12 @@ final class GapWatch {
         this.pipeline = pipeline;
     }
 
-    /** Called many times a second. A session is caught up if it is logged on, and holds back no message. */
-    synchronized void update(int missing, boolean isCaughtUp) {
+    /** Called many times a second. A gap from before this node's start is known to be filled only after a Logon. */
+    synchronized void update(int missing, boolean isLoggedOn, boolean holdsNothingBack) {
         if (missing == 0) {
             wholeNs = System.nanoTime();
             isTold = false;
-            if (mayBeOpen && isCaughtUp) {
+            if (mayBeOpen && holdsNothingBack && (isLoggedOn || round > 0)) {
                 mayBeOpen = false;
                 int closing = round;
                 pipeline.add(new Pipeline.Then(() -> closeIfStill(closing)));
