@@ -41,6 +41,8 @@ import org.shortfall.model.StatementAdjustment.OfPosition;
 import org.shortfall.model.Tick;
 import org.shortfall.model.UnknownTime;
 import org.shortfall.model.Version;
+import org.shortfall.protocol.Epoch;
+import org.shortfall.protocol.Marks;
 
 /** What an opening or a statement includes is never booked again. Every account here is loaded at 200 s. */
 class CutOffTest {
@@ -318,6 +320,35 @@ class CutOffTest {
         desk.send(new Tick("Y", 58 * ONE, 203 * SECOND, true));
         assertThat(desk.equity("A")).isEqualByComparingTo("14200");
         assertThat(causes("A")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void aCloseFromBeforeADividendIsLoweredOnceWhicheverComesFirst(boolean isFromFeed, boolean comesFirst) {
+        open("A", CUT_OFF_NS);
+        desk.send(new OpeningPosition("A", "", "Y", 100));
+        Runnable close = () -> {
+            if (isFromFeed) {
+                int id = desk.rig.ledger.names().instruments().id("Y");
+                desk.rig.apply(Epoch.of(
+                        200 * SECOND,
+                        new Marks.Builder(1).add(id, 61 * ONE, 120 * SECOND).build()));
+            } else {
+                desk.send(new Tick("Y", 61 * ONE, 120 * SECOND));
+            }
+        };
+        if (comesFirst) {
+            close.run();
+        }
+        desk.send(new Dividend("s", 1, "Y", 2 * ONE, 110 * SECOND));
+        desk.send(new Dividend("s", 2, "Y", ONE, LATER_NS));
+        desk.restart();
+
+        for (int copy = 0; copy < 2; copy++) {
+            close.run();
+            assertThat(desk.cash("A")).isEqualByComparingTo("1300");
+            assertThat(desk.equity("A")).isEqualByComparingTo("14500");
+        }
     }
 
     @ParameterizedTest

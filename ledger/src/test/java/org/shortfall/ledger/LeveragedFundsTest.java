@@ -28,6 +28,13 @@ class LeveragedFundsTest {
         assertThat(market.requirement("portfolio", "FUND=-10000")).isEqualTo(ifShort);
     }
 
+    @ParameterizedTest
+    @CsvSource({"'', 150000", "move_down=0.10 move_up=0.10, 100000"})
+    void aFundOfASmallerIndexNeedsTheClearingHousesTenPercentOrMoreByDefault(String moves, double requirement) {
+        PortfolioDesk market = new PortfolioDesk(("TECH kind=stock price=500 " + moves).strip());
+        assertThat(market.requirement("portfolio", "TECH=-2000")).isEqualTo(requirement);
+    }
+
     @Test
     void itFollowsAnIndexThatIsDefinedLaterOrChanged() {
         PortfolioDesk market = new PortfolioDesk(FUND, "CALL kind=call underlying=FUND strike=1 price=99");

@@ -32,6 +32,7 @@ public enum RuleChange {
 
     // Prices and marks.
     PRICES_AS_DELTAS(V3, "An epoch gives each price as its change since the last epoch of the same term."),
+    LATE_PRICES_GO_EX(V3, "A price from before a dividend is lowered by it, also if it comes after the dividend."),
     NO_FLOOR_ON_AN_INDEX(V3, "An option on an index is valued at its mark, even below its intrinsic value."),
     MAX_MOVE_BY_KIND(V3, "The default of max_move depends on the kind, so a stated 0.5 is no longer the default."),
     TWOFOLD_TRADE_PRICES(V3, "A fill, or a future's carried price, is suspect at over twice or under half the mark."),

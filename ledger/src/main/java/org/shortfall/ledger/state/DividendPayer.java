@@ -211,6 +211,12 @@ public final class DividendPayer {
         }
     }
 
+    void lowerLateMark(int id, long timeNs, Consumer<Tick> marks) {
+        if (state.instruments.latestTick(id).timeNs() == timeNs) {
+            dividends.paid(id).forEach(dividend -> lowerMark(new Entry(id, dividend), marks));
+        }
+    }
+
     /**
      * Otherwise equity would count the dividend twice until the market opens. A bond's price leaves out its coupon, and
      * an opening price has no time to judge it by.

@@ -17,6 +17,7 @@ import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.NumberedId;
+import org.shortfall.model.RuleChange;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.Smile;
 
@@ -101,6 +102,13 @@ public final class Dividends implements Section {
     /** Whether a trade of this time may be owed a dividend. A live fill stops here. */
     boolean anyPaidAfter(long timeNs) {
         return timeNs < latestPaidNs;
+    }
+
+    /** Whether a price of this time must be lowered. A live tick stops at the first comparison. */
+    boolean anyPaidAfter(int instrument, long timeNs) {
+        return anyPaidAfter(timeNs)
+                && timeNs < latestPaidNs(instrument)
+                && state.versions.has(RuleChange.LATE_PRICES_GO_EX);
     }
 
     /** The latest ex time of those that the instrument has paid, or zero. */

@@ -191,7 +191,7 @@ final class RecordsApplier {
                 case Instrument instrument -> definitions.instrument(instrument);
                 case InstrumentChange change -> definitions.change(change);
                 case Scenarios scenarios -> definitions.scenarios(scenarios);
-                case Tick tick -> ticks.tick(tick);
+                case Tick tick -> ticks.take(tick);
                 case Split split -> state.splits.take(split);
                 case Dividend dividend -> state.payer.take(dividend, ticks::tick);
                 case OptionAdjustment adjustment -> adjuster.take(adjustment);

@@ -88,6 +88,16 @@ public final class Ticks {
         return isLatest || isLatestOfItsEra ? Verdict.SAVED : Verdict.DUPLICATE;
     }
 
+    /** A price from before a dividend that has been paid still has the dividend in it. */
+    Verdict take(Tick tick) {
+        Verdict verdict = tick(tick);
+        int id = names.id(tick.instrument());
+        if (verdict.equals(Verdict.SAVED) && state.dividends.anyPaidAfter(id, tick.timeNs())) {
+            state.payer.lowerLateMark(id, tick.timeNs(), this::tick);
+        }
+        return verdict;
+    }
+
     private boolean isMarkedByItsFeed(int id) {
         return state.versions.has(RuleChange.MANUAL_PRICES_AGE)
                 && !state.propagation.isTaking()
@@ -112,6 +122,11 @@ public final class Ticks {
         for (int row = 0; row < changed.size() && splits.anyToCome(); row++) {
             if (isUsable(changed, row)) {
                 splits.reach(changed.instrument(row), changed.timeNs(row));
+            }
+        }
+        for (int row = 0; row < changed.size(); row++) {
+            if (state.dividends.anyPaidAfter(changed.instrument(row), changed.timeNs(row)) && isUsable(changed, row)) {
+                take(new Tick(names.name(changed.instrument(row)), changed.price(row), changed.timeNs(row)));
             }
         }
         for (int from = 0; from < changed.size(); from += MARKS_AT_ONCE) {
