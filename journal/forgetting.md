@@ -40,3 +40,12 @@ Sending the first day's files again would have defined the contract anew, opened
 forgotten are refused. A contract with no date has no such guard.
 
 A closed source keeps its name, about 100 bytes. Without it a late repeat would be booked again.
+
+## Contracts with other names
+
+These are still kept for good. With 4,000 calls a day that a split renamed before they were settled, a follower's live heap went from 248 MiB on day 15 to 368 on
+day 25. Without the splits it went from 79 to 86. That is one run of each.
+
+Each further name has an id of its own, and a symbol that a split frees needs an id that is undefined. Forgetting only makes stubs, which count as defined. So those ids could be
+dropped but not used again, and the arrays that are indexed by id would still grow. Ending that needs the books and the price desk to undefine an id, and the desk to drop aliases
+that a snapshot skipped. A slip there would price one contract by another's ticks, so it was not built.

@@ -53,6 +53,12 @@ That makes a cut-off that is too late dangerous, so a second file of positions c
 `reconcile --apply` had two defaults that changed money. With the cut-off at now it erased the day's trades, and with no cash
 it gave away 1,000,000 of shares. It has neither now.
 
+## Inputs with no time
+
+A file of fills with no time was dated now, so a sale that the opening had turned a shortfall of 50,000 into an excess of 75,000, with only a note from `load`. Refusing such files would stop programs
+that work today. A mark on each fill would change the hot encoding. So the loader and the FIX gateway send one small input for each account ahead of the rows, with the span in which they may have
+happened. The shard flags the account if a cut-off falls in it. Its cost is that loading such a file again can flag an account although every row is a duplicate.
+
 ## False breaches
 
 A shard can't tell a debit whose positions are coming from a real one. Withholding the account could hide a shortfall, so it
@@ -66,7 +72,8 @@ A loader does know when it is part of the way through, and says so before and af
 A bust has no time of its own. If the venue busted a trade before the cut-off and the report came late, the statement's break
 undid the trade and the bust undid it again, unflagged. A bust of a fill that waited behind a statement cleared the flag, and
 left the statement's quantity. Holding back every bust of an earlier trade would stop the ordinary bust on the next morning.
-So each account keeps a week of its breaks, and only a bust that would explain one, or whose trade was never booked, is doubted.
+So each account keeps a week of its breaks, and only a bust that would explain one, or whose trade was never booked, is held back.
+After any other break it is booked and flagged. At first only a break in cash did that, which missed a bust that was netted against missed purchases.
 
 The other order failed too: a bust came after the cut-off and before the statement, which had it, so the break undid the trade a second time.
 The comparison now tries each holding with and without its later amendments. If neither matches, two results are possible and
