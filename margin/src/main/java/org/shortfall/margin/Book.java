@@ -197,7 +197,6 @@ public final class Book {
         if (moved.state != null) {
             put(moved.id, moved.state);
             history.accountAdded(moved.id);
-            instruments.doubts.outdate(moved.id);
             var _ = value(moved.id);
             if (moved.wasInShortfall) {
                 engine.changeSides(moved.id);
