@@ -145,11 +145,8 @@ public final class OpenDoubts {
                             ? onAccount(waiting.reason(), waiting.position(), named.account(), null)
                             : new DoubtList.Item(waiting.reason(), waiting.position(), null, List.of(), 0));
         }
-        onAccounts.forEach(doubt -> items.add(onAccount(
-                doubt.reason(),
-                doubt.position(),
-                accounts.name(doubt.account()),
-                doubt.stored().atStake())));
+        onAccounts.forEach(doubt -> items.add(
+                onAccount(doubt.reason(), doubt.position(), accounts.name(doubt.account()), doubt.atStake())));
         for (InstrumentDoubts.Open doubt : onInstruments) {
             Stream<Map<Integer, Holders>> found = shares.stream().map(share -> share.byInstrument);
             DoubtList.Stake stake =

@@ -1,5 +1,6 @@
 package org.shortfall.ledger.doubts;
 
+import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
@@ -43,7 +44,13 @@ public final class AccountDoubts implements Section {
             int account,
             StoredReason stored,
             long position,
-            @Nullable Awaited awaited) {
+            @Nullable Awaited awaited,
+            @Nullable BigDecimal atStake) {
+        /** The size is parsed once, as two trees are sorted by it. */
+        Open(int account, StoredReason stored, long position, @Nullable Awaited awaited) {
+            this(account, stored, position, awaited, stored.atStake());
+        }
+
         public Reason reason() {
             return stored.worded();
         }
@@ -54,9 +61,6 @@ public final class AccountDoubts implements Section {
     }
 
     private record Key(int account, StoredReason reason) implements Comparable<Key> {
-        private static final Comparator<Key> ORDER =
-                Comparator.comparingInt(Key::account).thenComparing(Key::reason);
-
         boolean isAbout(Key other) {
             return account == other.account
                     && reason.cause() == other.reason.cause()
@@ -65,12 +69,12 @@ public final class AccountDoubts implements Section {
 
         @Override
         public int compareTo(Key other) {
-            return ORDER.compare(this, other);
+            return account != other.account ? Integer.compare(account, other.account) : reason.compareTo(other.reason);
         }
     }
 
     private static final Comparator<Open> LARGEST_FIRST = Comparator.comparing(
-                    (Open doubt) -> doubt.stored.atStake(), Comparator.nullsLast(Comparator.reverseOrder()))
+                    Open::atStake, Comparator.nullsLast(Comparator.reverseOrder()))
             .thenComparing(Open::key);
 
     private final NavigableMap<Key, Open> open = new TreeMap<>();

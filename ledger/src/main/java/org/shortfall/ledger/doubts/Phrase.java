@@ -1,8 +1,6 @@
 package org.shortfall.ledger.doubts;
 
 import java.time.LocalDate;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -22,10 +20,6 @@ import org.shortfall.protocol.ByteWriter;
 public record Phrase(@Nullable Wording wording, List<Phrase> arguments, String value) implements Comparable<Phrase> {
     /** It sorts before every other. */
     public static final Phrase NONE = value("");
-
-    private static final Comparator<Phrase> ORDER = Comparator.comparing(Phrase::code)
-            .thenComparing(Phrase::value)
-            .thenComparing(phrase -> phrase.arguments.toArray(Phrase[]::new), Arrays::compare);
 
     /** An argument is another phrase, a {@link ReportId}, or a value whose {@code toString} will never change. */
     public static Phrase of(Wording wording, Object... arguments) {
@@ -88,7 +82,11 @@ public record Phrase(@Nullable Wording wording, List<Phrase> arguments, String v
 
     @Override
     public int compareTo(Phrase other) {
-        return ORDER.compare(this, other);
+        int order = wording == other.wording ? value.compareTo(other.value) : code().compareTo(other.code());
+        for (int i = 0; order == 0 && i < Math.min(arguments.size(), other.arguments.size()); i++) {
+            order = arguments.get(i).compareTo(other.arguments.get(i));
+        }
+        return order != 0 ? order : arguments.size() - other.arguments.size();
     }
 
     void writeTo(ByteWriter out) {

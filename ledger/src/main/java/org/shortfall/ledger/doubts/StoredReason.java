@@ -1,7 +1,6 @@
 package org.shortfall.ledger.doubts;
 
 import java.math.BigDecimal;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Reason;
@@ -15,11 +14,6 @@ import org.shortfall.protocol.ByteWriter;
  */
 public record StoredReason(Reason.Cause cause, String instrument, String feed, Phrase input, Phrase detail)
         implements Comparable<StoredReason> {
-    private static final Comparator<StoredReason> ORDER = Comparator.comparing(StoredReason::cause)
-            .thenComparing(StoredReason::input)
-            .thenComparing(StoredReason::instrument)
-            .thenComparing(StoredReason::feed)
-            .thenComparing(StoredReason::detail);
 
     /** Comes before the cause of a reason that has a {@link Wording}. One that has none is stored as in version 2. */
     private static final String CODED = "";
@@ -54,7 +48,8 @@ public record StoredReason(Reason.Cause cause, String instrument, String feed, P
     }
 
     /** In USD, or null if the doubt has no size. */
-    public @Nullable BigDecimal atStake() {
+    @Nullable
+    BigDecimal atStake() {
         return detail.wording() == Wording.AT_STAKE
                 ? new BigDecimal(detail.arguments().getFirst().value())
                 : null;
@@ -74,9 +69,13 @@ public record StoredReason(Reason.Cause cause, String instrument, String feed, P
         return List.of(this, asSentences());
     }
 
+    /** Written out, as a chain of comparators was most of the cost of a flood of suspect fills. */
     @Override
     public int compareTo(StoredReason other) {
-        return ORDER.compare(this, other);
+        int order = cause != other.cause ? cause.compareTo(other.cause) : input.compareTo(other.input);
+        order = order != 0 ? order : instrument.compareTo(other.instrument);
+        order = order != 0 ? order : feed.compareTo(other.feed);
+        return order != 0 ? order : detail.compareTo(other.detail);
     }
 
     ByteWriter writeTo(ByteWriter out) {
