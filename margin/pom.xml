@@ -8,6 +8,10 @@
   </parent>
   <artifactId>shortfall-margin</artifactId>
   <description>Margin rules, the incremental engine and the reference calculation</description>
+  <properties>
+    <!-- These tests compute for long enough to repay the optimizing compiler. -->
+    <test.jvm>-XX:+UseParallelGC</test.jvm>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>org.shortfall</groupId>
