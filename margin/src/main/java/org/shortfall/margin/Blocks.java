@@ -5,9 +5,9 @@ import java.util.Arrays;
 /**
  * Blocks of longs of any length, side by side in one array so that a walk over them streams from memory. A block is
  * named by the index of its header, which holds its size and a tag of its owner's. Blocks are never split or joined, so
- * an index that was once a header stays one until {@link #clear}.
+ * an index that was once a header stays one.
  */
-class Blocks {
+final class Blocks {
     static final int NONE = -1;
 
     private static final int FREE = -1;
@@ -64,12 +64,6 @@ class Blocks {
         inUse--;
     }
 
-    void clear() {
-        end = 0;
-        inUse = 0;
-        firstFree = NONE_FREE;
-    }
-
     int size(int at) {
         return (int) data[at];
     }
@@ -79,16 +73,16 @@ class Blocks {
     }
 
     int tag(int at) {
-        return (int) (data[at] >> Integer.SIZE);
+        return tagIn(data[at]);
+    }
+
+    static int tagIn(long header) {
+        return (int) (header >> Integer.SIZE);
     }
 
     /** An owner's tag is zero or more. */
     void setTag(int at, int tag) {
         data[at] = (long) tag << Integer.SIZE | size(at);
-    }
-
-    long touchStart() {
-        return ReadAhead.touchStart(data, end);
     }
 
     private static int sizeFor(int longs) {

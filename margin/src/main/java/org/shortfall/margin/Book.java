@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import org.shortfall.model.Method;
@@ -139,9 +140,9 @@ public final class Book {
         return engine.reprice(most);
     }
 
-    /** How the nets stand, as of the last value. It walks them all. */
-    public NetCounts countNets() {
-        return engine.index().families().countNets();
+    /** The sorts of family in which a net is too large for longs, as of the last value. */
+    Set<String> sortsSetAside() {
+        return engine.index().families().setAside.sorts();
     }
 
     /** A live view, for {@link Reference} on this book's thread. */
@@ -491,8 +492,10 @@ public final class Book {
 
     private void move(int instrument, long mark) {
         requireDefined(instrument);
-        instruments.setMark(instrument, mark);
-        engine.markMoved(instrument);
+        if (mark != instruments.mark(instrument)) {
+            instruments.setMark(instrument, mark);
+            engine.markMoved(instrument);
+        }
     }
 
     private void put(int account, AccountState state) {

@@ -27,7 +27,7 @@ final class ByInstrument {
     final BitSet withPositions = new BitSet();
 
     private @Nullable Positions[] positions = new Positions[0];
-    /** The mark at which each list stands, where a family can read it without waiting for the list. */
+    /** The value at which each list stands, where a net can read it without waiting for the list. */
     private long[] values = new long[0];
 
     /** {@code exposures} are by account. */
@@ -70,15 +70,10 @@ final class ByInstrument {
         return values[instrument];
     }
 
-    /** Reads what {@link #valueMoved} will need. */
-    long touchValue(int instrument) {
-        return values[instrument] + families.quiet.touch(FamilyKeys.pairedPlace(instrument));
-    }
-
     /** An instrument's list has moved. */
     void valueMoved(int instrument, long value) {
+        families.valueMoved(instrument, value(instrument), value);
         values[instrument] = value;
-        families.valueMoved(instrument, value);
     }
 
     /** For instruments that are new. */
@@ -96,7 +91,7 @@ final class ByInstrument {
         Invariants.check(!isHeld(instrument), "a list is emptied before it is dropped");
         withPositions.clear(instrument);
         positions[instrument] = null;
-        families.keys.forget(instrument);
+        families.forget(instrument);
     }
 
     /** The instrument has new terms, which are {@linkplain Terms#isHeldAlike held alike}. */
@@ -104,8 +99,8 @@ final class ByInstrument {
         if (withPositions.get(instrument)) {
             positions(instrument).setTerms(instruments.terms(instrument), totals);
             floors.follow(instrument, positions(instrument));
-            markMoved(instrument);
         }
+        markMoved(instrument);
     }
 
     void markMoved(int instrument) {
@@ -119,7 +114,7 @@ final class ByInstrument {
 
     /** Brings the totals up to date with everything. */
     void applyMarks() {
-        if (hasMarksToApply() || families.changedCount() > 0) {
+        if (hasMarksToApply() || families.hasChanges()) {
             applyMarks(Integer.MAX_VALUE);
         }
     }
@@ -140,11 +135,7 @@ final class ByInstrument {
             moved.clear();
             batch.applyFloors();
         }
-        if (!families.update((long) MARK_WORK * left)) {
-            return false;
-        }
-        families.chargeChanged();
-        return true;
+        return families.update((long) MARK_WORK * left);
     }
 
     private Positions newPositions(int instrument) {

@@ -16,7 +16,7 @@ import org.shortfall.model.PackedMargins;
  * that is first valued. From then on a fill changes the account's totals by one position, and a mark by its holders'.
  */
 final class Engine {
-    /** Changed nets are charged once there are this many, while they are still in the cache. */
+    /** Changed nets are paired once there are this many, while they are still in the cache. */
     private static final int MOST_CHANGED_NETS = 64;
 
     private final Instruments instruments;
@@ -118,8 +118,8 @@ final class Engine {
 
     private void afterChange(int account, Exposure exposure) {
         noteIfIrregular(account, exposure);
-        if (index.families().changedCount() >= MOST_CHANGED_NETS && !index.hasMarksToApply()) {
-            index.families().chargeChanged();
+        if (index.families().changedCount() >= MOST_CHANGED_NETS) {
+            index.families().pairChanged();
         }
     }
 
@@ -215,7 +215,7 @@ final class Engine {
             }
         });
         addAll(batch, exposure);
-        index.families().chargeChanged();
+        index.applyMarks();
         exposure.setInShortfall(inShortfall.get(account));
         unfollowed.clear(account);
         irregular.clear(account);

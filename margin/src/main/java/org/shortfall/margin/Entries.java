@@ -3,12 +3,13 @@ package org.shortfall.margin;
 import static org.shortfall.margin.PackedRecords.NO_SLOT;
 
 import java.util.Arrays;
+import java.util.function.ObjIntConsumer;
 import org.shortfall.model.Method;
 
 /**
  * Where one account's records are, and how a position changes them. For each instrument that it holds, it has a slot in that
- * one's {@link Positions} and perhaps a leg in a net. For each {@link Family} it may have a net. Quantities are in
- * millionths.
+ * one's {@link Positions} and perhaps a leg in a net. For each family and currency it may have one of the {@link Nets}. Quantities are
+ * in millionths.
  *
  * <p>A net has a leg for each position in its family. But where the account holds only the family's {@linkplain
  * FamilyKeys#headOf head}, there is no net.
@@ -31,24 +32,12 @@ final class Entries extends Table {
         return families.keys.of(instrument, method);
     }
 
-    /** Names the slots that a change of position will look up. */
-    void expectSlots(int instrument, int family, ReadAhead reads) {
+    void expectPosition(int instrument, ReadAhead reads) {
         expect(key(instrument), reads);
-        if (families.find(family) != null) {
-            expect(netKey(family), reads);
-        }
     }
 
-    /** Names the records that it will change. Returns its net, if it has one. */
-    int expectRecords(int instrument, int family, ReadAhead reads) {
-        long slots = slotsAt(key(instrument));
-        index.positions(instrument).expectRecord(positionIn(slots), reads);
-        boolean isAlone = positionIn(slots) != NO_SLOT && otherIn(slots) == NO_SLOT;
-        int net = isAlone || families.find(family) == null ? NO_SLOT : netOf(family);
-        if (net != NO_SLOT) {
-            families.get(family).expectNet(net, reads);
-        }
-        return net;
+    void expectNet(int sleeve, int family, ReadAhead reads) {
+        expect(netKey(sleeve, family), reads);
     }
 
     long quantity(int instrument) {
@@ -57,7 +46,12 @@ final class Entries extends Table {
     }
 
     int positionSlot(int instrument) {
-        return positionIn(slotsAt(key(instrument)));
+        return positionIn(slotsOf(instrument));
+    }
+
+    /** For {@link #positionIn} and {@link #legIn}. */
+    long slotsOf(int instrument) {
+        return slotsAt(key(instrument));
     }
 
     /** Those that have a position. */
@@ -72,121 +66,141 @@ final class Entries extends Table {
         return Arrays.copyOf(held, count);
     }
 
+    /** Whether the instrument has a leg in the net of this sleeve and key, or in a class of that group. */
+    boolean isChargedIn(int instrument, int sleeve, int key) {
+        long slots = slotsOf(instrument);
+        return legIn(slots) != NO_SLOT
+                && index.positions(instrument).sleeve(positionIn(slots)) == sleeve
+                && families.chargedKey(familyOf(instrument)) == key;
+    }
+
     /** Changes a position, and with it the sleeve's totals. If it {@code isWide}, the quantity only stands in for it. */
     void set(int sleeve, int instrument, long quantity, boolean isWide) {
-        long before = slotsAt(key(instrument));
+        long before = slotsOf(instrument);
         Positions positions = index.positions(instrument);
         int position = positionIn(before) == NO_SLOT ? positions.allocate() : positionIn(before);
-        Method charged = positions.isOption()
-                ? Positions.methodOfOption(quantity > 0 && FamilyKeys.isPaired(familyOf(instrument)))
-                : method;
+        Method charged =
+                positions.isOption() ? Positions.methodOfOption(FamilyKeys.isPaired(familyOf(instrument))) : method;
         positions.set(position, sleeve, charged, quantity, index.totals());
+        int leg = legIn(before);
         if (quantity == 0) {
             positions.release(position);
             store(key(instrument), NO_SLOTS);
-            if (otherIn(before) != NO_SLOT) {
-                removeLeg(familyOf(instrument), otherIn(before));
+            if (leg != NO_SLOT) {
+                removeLeg(sleeve, instrument, leg);
             }
-            return;
-        }
-        int leg = otherIn(before);
-        if (leg == NO_SLOT && (isWide || before == NO_SLOTS)) {
-            leg = addLegIfNeeded(sleeve, instrument, isWide);
-        }
-        if (slots(position, leg) != before) {
-            store(key(instrument), slots(position, leg));
-        }
-        if (leg != NO_SLOT) {
+        } else if (leg != NO_SLOT) {
             int family = familyOf(instrument);
-            families.get(family).setLeg(netOf(family), leg, sleeve, quantity, isWide);
-        }
-    }
-
-    /** Has every net charged again. */
-    void changeNets() {
-        for (int at = 0; at < pairs.length; at += 2) {
-            if (pairs[at] != 0 && positionIn(pairs[at + 1]) == NO_SLOT) {
-                families.get((int) (pairs[at] >>> 1)).change(otherIn(pairs[at + 1]));
+            int newLeg = families.get(family).setLeg(netOf(sleeve, family), leg, instrument, quantity, isWide);
+            if (newLeg != leg) {
+                store(key(instrument), slots(position, newLeg));
             }
+        } else if (isWide || before == NO_SLOTS) {
+            store(key(instrument), slots(position, NO_SLOT));
+            joinNet(instrument, isWide);
         }
     }
 
     /** Takes a position out of its net, if it is in one. Only {@link #joinNet} may follow. */
     void leaveNet(int instrument) {
-        int leg = otherIn(slotsAt(key(instrument)));
-        if (leg != NO_SLOT) {
-            setLegOf(instrument, NO_SLOT);
-            removeLeg(familyOf(instrument), leg);
+        long slots = slotsOf(instrument);
+        if (legIn(slots) != NO_SLOT) {
+            store(key(instrument), slots(positionIn(slots), NO_SLOT));
+            removeLeg(index.positions(instrument).sleeve(positionIn(slots)), instrument, legIn(slots));
         }
     }
 
+    /** Gives a position a leg if it needs one and has none. */
     void joinNet(int instrument, boolean isWide) {
-        Positions positions = index.positions(instrument);
-        int position = positionSlot(instrument);
-        int leg = addLegIfNeeded(positions.sleeve(position), instrument, isWide);
-        if (leg != NO_SLOT) {
-            store(key(instrument), slots(position, leg));
-            int key = familyOf(instrument);
-            families.get(key)
-                    .setLeg(netOf(key), leg, positions.sleeve(position), positions.millionths(position), isWide);
+        long slots = slotsOf(instrument);
+        int sleeve = index.positions(instrument).sleeve(positionIn(slots));
+        int family = familyOf(instrument);
+        boolean hasNet = netOf(sleeve, family) != NO_SLOT;
+        if (legIn(slots) != NO_SLOT || (!hasNet && !isWide && instrument == headIn(sleeve, family))) {
+            return;
         }
+        int head = hasNet ? FamilyKeys.NO_HEAD : headIn(sleeve, family);
+        if (head != FamilyKeys.NO_HEAD && head != instrument) {
+            addLeg(sleeve, family, head, families.ownerOf(sleeve).isWide(head));
+        }
+        addLeg(sleeve, family, instrument, isWide);
     }
 
-    private int addLegIfNeeded(int sleeve, int instrument, boolean isWide) {
-        int key = familyOf(instrument);
-        int net = families.find(key) == null ? NO_SLOT : netOf(key);
-        int head = FamilyKeys.headOf(key);
-        boolean isHead = instrument == head && index.instruments().underlying(instrument) == Terms.NO_UNDERLYING;
-        if (net == NO_SLOT && isHead && !isWide) {
-            return NO_SLOT;
-        }
-        Family family = families.getOrStart(key);
-        if (net == NO_SLOT) {
-            net = family.open(sleeve);
-            int position = head == FamilyKeys.NONE || head == instrument ? NO_SLOT : positionSlot(head);
-            if (position != NO_SLOT && familyOf(head) == key) {
-                Positions heads = index.positions(head);
-                net = family.addLeg(net, head);
-                family.setLeg(net, 0, heads.sleeve(position), heads.millionths(position), false);
-                store(key(head), slots(position, 0));
+    /** The family's head, if the sleeve has a position in it that can do without a net. */
+    private int headIn(int sleeve, int family) {
+        int head = FamilyKeys.headOf(family);
+        int position = head == FamilyKeys.NO_HEAD ? NO_SLOT : positionSlot(head);
+        boolean isHeld = position != NO_SLOT
+                && !index.positions(head).isOption()
+                && index.positions(head).sleeve(position) == sleeve
+                && familyOf(head) == family;
+        return isHeld ? head : FamilyKeys.NO_HEAD;
+    }
+
+    private void addLeg(int sleeve, int family, int instrument, boolean isWide) {
+        int net = netOrNew(sleeve, family);
+        int position = positionSlot(instrument);
+        long quantity = index.positions(instrument).millionths(position);
+        store(
+                key(instrument),
+                slots(position, families.get(family).setLeg(net, NO_SLOT, instrument, quantity, isWide)));
+        families.setAside.legAdded(sleeve, family, instrument);
+    }
+
+    private void removeLeg(int sleeve, int instrument, int leg) {
+        int family = familyOf(instrument);
+        Nets nets = families.get(family);
+        int net = netOf(sleeve, family);
+        nets.setLeg(net, leg, instrument, 0, false);
+        if (nets.legCount(net) == 0) {
+            closeNet(sleeve, family);
+        } else if (nets.legCount(net) == 1) {
+            int head = headIn(sleeve, family);
+            if (head != FamilyKeys.NO_HEAD && !families.ownerOf(sleeve).isWide(head)) {
+                leaveNet(head);
             }
         }
-        net = family.addLeg(net, instrument);
-        store(netKey(key), slots(NO_SLOT, net));
-        return family.legCount(net) - 1;
     }
 
-    private void removeLeg(int key, int leg) {
-        Family family = families.get(key);
-        int net = netOf(key);
-        family.removeLeg(net, leg);
-        if (leg < family.legCount(net)) {
-            setLegOf(family.instrumentOf(net, leg), leg);
+    int netOf(int sleeve, int family) {
+        return legIn(slotsAt(netKey(sleeve, family)));
+    }
+
+    int netOrNew(int sleeve, int family) {
+        int net = netOf(sleeve, family);
+        if (net == NO_SLOT) {
+            net = families.getOrStart(family).open(sleeve, family);
+            netMoved(sleeve, family, net);
         }
-        int head = FamilyKeys.headOf(key);
-        if (family.legCount(net) == 1
-                && family.instrumentOf(net, 0) == head
-                && !family.isUnfit(net, 0)
-                && index.instruments().underlying(head) == Terms.NO_UNDERLYING) {
-            family.removeLeg(net, 0);
-            setLegOf(head, NO_SLOT);
+        return net;
+    }
+
+    void netMoved(int sleeve, int family, int net) {
+        store(netKey(sleeve, family), slots(NO_SLOT, net));
+    }
+
+    void closeNet(int sleeve, int family) {
+        families.get(family).close(netOf(sleeve, family));
+        families.dropIfEmpty(family);
+        store(netKey(sleeve, family), NO_SLOTS);
+    }
+
+    /** Takes every net out of the totals, while the sleeves gain or lose the cell that a house multiplier needs. */
+    void withoutNets(Runnable change) {
+        forEachNet(Nets::withdraw);
+        change.run();
+        forEachNet(Nets::restore);
+    }
+
+    private void forEachNet(ObjIntConsumer<Nets> visitor) {
+        for (int at = 0; at < pairs.length; at += 2) {
+            if (pairs[at] != 0 && positionIn(pairs[at + 1]) == NO_SLOT) {
+                visitor.accept(families.get((int) (pairs[at] >>> 1)), legIn(pairs[at + 1]));
+            }
         }
-        if (family.legCount(net) == 0) {
-            family.close(net);
-            families.dropIfEmpty(family);
-            store(netKey(key), NO_SLOTS);
-        }
     }
 
-    private void setLegOf(int instrument, int leg) {
-        store(key(instrument), slots(positionSlot(instrument), leg));
-    }
-
-    private int netOf(int family) {
-        return otherIn(slotsAt(netKey(family)));
-    }
-
-    /** An instrument's position and leg, or no position and a family's net. Either may be absent. */
+    /** An instrument's position and leg, or no position and a net. Either may be absent. */
     private long slotsAt(long key) {
         int at = find(key);
         return at < 0 ? NO_SLOTS : pairs[at + 1];
@@ -203,23 +217,23 @@ final class Entries extends Table {
         }
     }
 
-    private static int positionIn(long slots) {
+    static int positionIn(long slots) {
         return (int) slots;
     }
 
-    private static int otherIn(long slots) {
+    static int legIn(long slots) {
         return (int) (slots >> Integer.SIZE);
     }
 
-    private static long slots(int position, int other) {
-        return (long) other << Integer.SIZE | Integer.toUnsignedLong(position);
+    private static long slots(int position, int leg) {
+        return (long) leg << Integer.SIZE | Integer.toUnsignedLong(position);
     }
 
     private static long key(int instrument) {
         return (instrument + 1L) << 1;
     }
 
-    private static long netKey(int family) {
-        return (family + (1L << Integer.SIZE)) << 1;
+    private static long netKey(int sleeve, int family) {
+        return ((sleeve + 1L) << Integer.SIZE | Integer.toUnsignedLong(family)) << 1;
     }
 }

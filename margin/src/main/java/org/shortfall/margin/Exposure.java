@@ -20,7 +20,7 @@ import org.shortfall.model.Quantity;
  * all derives from the {@link AccountState}, so it can be closed and built again at any time.
  *
  * <p>A position that the lists cannot hold is <i>wide</i>. One share or contract stands in for it there, and its net is
- * {@link ReferenceCharge}.
+ * {@link SetAside}.
  */
 final class Exposure {
     private static final long MOST_MILLIONTHS = Quantities.MOST * Quantity.ONE;
@@ -72,9 +72,10 @@ final class Exposure {
     /** The totals depend only on whether there is one: the nets then also count what is exempt from it. */
     void followHouseMultiplier() {
         if (hasHouseMultiplier() == (totals.exemptCell(usdSleeve) == Totals.NO_CELL)) {
-            entries.changeNets();
-            totals.setHasExempt(usdSleeve, hasHouseMultiplier());
-            foreign.forEach(other -> totals.setHasExempt(other.sleeve, hasHouseMultiplier()));
+            entries.withoutNets(() -> {
+                totals.setHasExempt(usdSleeve, hasHouseMultiplier());
+                foreign.forEach(other -> totals.setHasExempt(other.sleeve, hasHouseMultiplier()));
+            });
         }
     }
 
@@ -154,8 +155,8 @@ final class Exposure {
     }
 
     /** Names what a change of position will need first. */
-    void expectSlots(int instrument, int family, ReadAhead reads) {
-        entries.expectSlots(instrument, family, reads);
+    void expectPosition(int instrument, ReadAhead reads) {
+        entries.expectPosition(instrument, reads);
         dependencies.expect(reads);
         reads.add(totals.cells(), Totals.equityCell(usdSleeve));
     }
@@ -336,6 +337,10 @@ final class Exposure {
         int sleeve = totals.open(account);
         totals.setHasExempt(sleeve, hasHouseMultiplier());
         return sleeve;
+    }
+
+    int usdSleeve() {
+        return usdSleeve;
     }
 
     int sleeve(int currency) {

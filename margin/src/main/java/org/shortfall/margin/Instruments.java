@@ -128,6 +128,14 @@ final class Instruments implements Market {
                 && Rules.hasFloor(version, terms(underlying(instrument)).kind(), isOverridden(instrument));
     }
 
+    /** Whether the instrument, or its underlying, rises as its class falls. */
+    boolean isInverse(int instrument) {
+        return has(RuleChange.CLASSES_AND_GROUPS)
+                && ClassCharge.ownPoint(
+                                terms(terms(instrument).head(instrument)).rates(), 0)
+                        != 0;
+    }
+
     Gains scenarios(int instrument) {
         return scenarios[instrument];
     }
@@ -151,17 +159,17 @@ final class Instruments implements Market {
                 : vector(option).gains();
     }
 
-    /** Prices the options that have these stressed places, unless that is done, and reads ahead what they gain. */
-    long touchGains(int[] places, int count) {
+    /** Prices these options, unless that is done, and reads ahead what they gain. */
+    long touchGains(int[] options, int count) {
         long read = 0;
         for (int i = 0; i < count; i++) {
-            read += vectors[places[i] / 2] instanceof RiskVector.Modelled ? 1 : 0;
+            read += vectors[options[i]] instanceof RiskVector.Modelled ? 1 : 0;
         }
         for (int i = 0; i < count; i++) {
-            read += vectors[places[i] / 2] instanceof RiskVector.Modelled modelled ? modelled.touch() : 0;
+            read += vectors[options[i]] instanceof RiskVector.Modelled modelled ? modelled.touch() : 0;
         }
         for (int i = 0; i < count; i++) {
-            RiskVector vector = vectors[places[i] / 2];
+            RiskVector vector = vectors[options[i]];
             read += vector == null ? 0 : vector.gains().size();
         }
         return read;
@@ -208,10 +216,6 @@ final class Instruments implements Market {
     long touch(int instrument) {
         Terms known = terms(instrument);
         return known.strike() + known.feed() + known.multiplier().hundredMillionths();
-    }
-
-    long touchRates(int instrument) {
-        return terms(instrument).rates().optionRate();
     }
 
     IntArrayList optionsOn(int underlying) {

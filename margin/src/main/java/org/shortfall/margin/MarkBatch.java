@@ -45,7 +45,7 @@ final class MarkBatch {
         if (positions.addIf(index.withPositions.get(instrument), instrument, mark)) {
             movePositions();
         }
-        index.families().ticked(instrument, mark);
+        index.families().ticked(instrument);
         if (bands.addIf(floors.hasBand(instrument), instrument, mark)) {
             checkBands();
         }
@@ -75,7 +75,7 @@ final class MarkBatch {
             read += index.positions(ids[i]).touch();
         }
         for (int i = 0; i < count; i++) {
-            read += index.positions(ids[i]).data.length + index.touchValue(ids[i]);
+            read += index.positions(ids[i]).data.length + index.value(ids[i]);
         }
         for (int i = 0; i < count; i++) {
             read += index.positions(ids[i]).touchTerms();

@@ -15,6 +15,8 @@ record Mixed(long whole, long part) {
     static final int PLACES = Quantity.PLACES + Decimals.PLACES;
     static final long PARTS = Quantity.ONE * Decimals.ONE;
 
+    static final Mixed ZERO = new Mixed(0, 0);
+
     private static final double ONE_PART = 1.0 / PARTS;
 
     /** The parts may be negative, or make up wholes. */
@@ -52,6 +54,10 @@ record Mixed(long whole, long part) {
 
     Mixed min(Mixed other) {
         return whole < other.whole || (whole == other.whole && part <= other.part) ? this : other;
+    }
+
+    Mixed max(Mixed other) {
+        return min(other).equals(this) ? other : this;
     }
 
     long ceiling() {

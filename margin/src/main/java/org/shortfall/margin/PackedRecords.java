@@ -35,7 +35,7 @@ abstract class PackedRecords {
         return end / width;
     }
 
-    final boolean isEmpty() {
+    public final boolean isEmpty() {
         return end == freeCount * width;
     }
 

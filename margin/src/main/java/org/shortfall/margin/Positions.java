@@ -11,7 +11,7 @@ import org.shortfall.model.Scenarios;
 
 /**
  * Everyone's net position in one instrument. It keeps in the {@link Totals} their values, their concentration add-ons
- * and what each is charged on its own. A {@link Family} adds the charges that involve other instruments. A position's
+ * and what each is charged on its own. {@link Nets} add the charges that involve other instruments. A position's
  * owner is twice its sleeve, plus one under the portfolio method, and its part is in millionths.
  *
  * <p>An option has no charge of its own. In place of a method it has whether its value counts in the requirement, as it does
@@ -98,11 +98,6 @@ final class Positions extends Quantities {
         put(slot, 2 * sleeve + (method == Method.PORTFOLIO ? 1 : 0), quantity, millionths - quantity * Quantity.ONE);
         count(slot, 1, totals);
         noteSize(slot);
-    }
-
-    /** For an option. */
-    void countValue(int slot, boolean isCounted, Totals totals) {
-        set(slot, sleeve(slot), methodOfOption(isCounted), millionths(slot), totals);
     }
 
     static Method methodOfOption(boolean isValueCounted) {

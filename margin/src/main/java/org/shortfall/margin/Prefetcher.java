@@ -1,5 +1,7 @@
 package org.shortfall.margin;
 
+import static org.shortfall.margin.PackedRecords.NO_SLOT;
+
 /**
  * The next few changes of position, whose time would go in waiting for memory a dozen times in a row. Each loop here
  * is short and goes one pointer deeper for all of them, so that their waits overlap: see {@link ReadAhead}. It changes no
@@ -7,15 +9,16 @@ package org.shortfall.margin;
  */
 final class Prefetcher {
     private static final int FILLS = Book.PREFETCH_FILLS;
-    private static final int MOST_LEGS = 3;
-    private static final int MOST_READS_EACH = 1 + 2 * MOST_LEGS;
+    private static final int MOST_READS_EACH = 12;
 
     private final ReadAhead reads = new ReadAhead(MOST_READS_EACH * FILLS);
     private final int[] accounts = new int[FILLS];
     private final int[] books = new int[FILLS];
     private final int[] traded = new int[FILLS];
     private final int[] familyKeys = new int[FILLS];
+    private final int[] legs = new int[FILLS];
     private final int[] nets = new int[FILLS];
+    private final int[] paired = new int[MOST_READS_EACH * FILLS];
 
     private int count;
 
@@ -51,22 +54,13 @@ final class Prefetcher {
         // A book that only stores accounts follows none, and need not know their instruments.
         keepFollowed(engine);
         long read = fetchTerms(engine.index().instruments());
-        read += fetchOwners(engine) + fetchFamilies(engine);
-
+        read += fetchOwners(engine);
         for (int i = 0; i < count; i++) {
-            engine.followed(accounts[i]).expectSlots(traded[i], familyKeys[i], reads);
+            engine.followed(accounts[i]).expectPosition(traded[i], reads);
         }
         read += reads.fetch();
-        for (int i = 0; i < count; i++) {
-            nets[i] = engine.followed(accounts[i]).entries().expectRecords(traded[i], familyKeys[i], reads);
-        }
-        read += reads.fetch();
-        for (int i = 0; i < count; i++) {
-            if (nets[i] != PackedRecords.NO_SLOT) {
-                engine.index().families().get(familyKeys[i]).expectMembers(nets[i], MOST_LEGS, reads);
-            }
-        }
-        sum = read + reads.fetch();
+        read += keepThoseWithNets(engine) + fetchNets(engine) + fetchPairedLegs(engine.index());
+        sum = read;
         count = 0;
     }
 
@@ -109,19 +103,66 @@ final class Prefetcher {
         return read;
     }
 
-    private long fetchFamilies(Engine engine) {
-        Families families = engine.index().families();
+    /** Leaves out a position that is known to have no leg, once its record is named. Other currencies are not looked for. */
+    private long keepThoseWithNets(Engine engine) {
+        int kept = 0;
+        for (int i = 0; i < count; i++) {
+            Exposure owner = engine.followed(accounts[i]);
+            long slots = owner.entries().slotsOf(traded[i]);
+            int position = Entries.positionIn(slots);
+            engine.index().positions(traded[i]).expectRecord(position, reads);
+            if (position == NO_SLOT || Entries.legIn(slots) != NO_SLOT) {
+                accounts[kept] = accounts[i];
+                legs[kept] = Entries.legIn(slots);
+                traded[kept++] = traded[i];
+            }
+        }
+        count = kept;
         for (int i = 0; i < count; i++) {
             familyKeys[i] = engine.followed(accounts[i]).entries().familyOf(traded[i]);
         }
+        for (int i = 0; i < count; i++) {
+            Exposure owner = engine.followed(accounts[i]);
+            owner.entries().expectNet(owner.usdSleeve(), familyKeys[i], reads);
+            owner.entries().expectPosition(FamilyKeys.numberOf(familyKeys[i]), reads);
+        }
+        return reads.fetch();
+    }
+
+    private long fetchNets(Engine engine) {
+        Families families = engine.index().families();
         long read = 0;
         for (int i = 0; i < count; i++) {
-            Family family = families.find(familyKeys[i]);
-            read += family == null ? 0 : family.key;
+            Nets store = families.find(familyKeys[i]);
+            StressedLegs list = families.stressed.find(traded[i]);
+            read += (store == null ? 0 : store.touch()) + (list == null ? 0 : list.touch());
         }
         for (int i = 0; i < count; i++) {
-            Family family = families.find(familyKeys[i]);
-            read += family == null ? 0 : family.touchNets() + family.touch();
+            Exposure owner = engine.followed(accounts[i]);
+            nets[i] = owner.entries().netOf(owner.usdSleeve(), familyKeys[i]);
+            Nets store = families.find(familyKeys[i]);
+            StressedLegs list = families.stressed.find(traded[i]);
+            if (store != null) {
+                store.expectNet(nets[i], reads);
+            }
+            if (list != null && store instanceof StressedNets) {
+                list.expectLeg(legs[i], reads);
+            }
+        }
+        return read + reads.fetch();
+    }
+
+    private long fetchPairedLegs(ByInstrument index) {
+        int found = 0;
+        for (int i = 0; i < count; i++) {
+            if (nets[i] != NO_SLOT && index.families().find(familyKeys[i]) instanceof PairedNets run) {
+                paired[found++] = FamilyKeys.numberOf(familyKeys[i]);
+                found = run.addInstruments(nets[i], MOST_READS_EACH - 1, paired, found);
+            }
+        }
+        long read = 0;
+        for (int i = 0; i < found; i++) {
+            read += index.instruments().touch(paired[i]) + index.instruments().mark(paired[i]) + index.value(paired[i]);
         }
         return read;
     }

@@ -6,11 +6,11 @@ package org.shortfall.margin;
  */
 final class ReadAhead {
     static final int LONGS_PER_LINE = 8;
+    /** So much of an array is read in one go. It fits the fastest cache. */
+    static final int STREAMED_LONGS = 2048;
 
     /** Storing a reference in an old array costs a fence, which ends the overlap, so the array is kept young. */
     private static final int FETCHES_PER_ARRAY = 64;
-
-    private static final int FETCHED_LONGS = 512;
 
     private final int[] indexes;
     private long[][] arrays;
@@ -42,9 +42,13 @@ final class ReadAhead {
 
     /** Reads the start of a list, which the processor cannot guess as it does the rest. */
     static long touchStart(long[] list, int end) {
+        return touch(list, 0, Math.min(end, STREAMED_LONGS));
+    }
+
+    static long touch(long[] array, int from, int to) {
         long read = 0;
-        for (int at = 0, until = Math.min(end, FETCHED_LONGS); at < until; at += LONGS_PER_LINE) {
-            read += list[at];
+        for (int at = from; at < to; at += LONGS_PER_LINE) {
+            read += array[at];
         }
         return read;
     }

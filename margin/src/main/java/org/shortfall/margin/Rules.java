@@ -131,20 +131,24 @@ final class Rules {
     /** The parts of a short option's charge that are the same for every option on an underlying. */
     record Underlying(long mark, long byRate, long callFloor, long floorRate) {
         Underlying(long mark, Rates rates) {
-            this(mark, share(rates.optionRate(), mark), share(rates.leveraged(TENTH), mark), rates.leveraged(TENTH));
+            this(mark, share(rates.optionRate(), mark), leastOnShort(rates, mark), rates.leveraged(TENTH));
         }
 
         /** {@code isCall} is 1 or 0: calls and puts come in no order, so a branch would be guessed wrong. */
         long shortOptionCharge(long isCall, long strike) {
             long outOfTheMoney = atLeastZero((2 * isCall - 1) * (strike - mark));
-            long floor = shortOptionFloor(isCall, strike);
-            return floor + atLeastZero(byRate - outOfTheMoney - floor);
+            long least = isCall * callFloor + (1 - isCall) * floor(floorRate, strike);
+            return least + atLeastZero(byRate - outOfTheMoney - least);
         }
+    }
 
-        /** The least of that charge, at this mark or any higher. */
-        long shortOptionFloor(long isCall, long strike) {
-            return isCall * callFloor + (1 - isCall) * (floorRate == TENTH ? tenth(strike) : share(floorRate, strike));
-        }
+    /** The least that a unit of a short option is charged. The price is a put's strike, or the mark of a call's underlying. */
+    static long leastOnShort(Rates underlyingRates, long price) {
+        return floor(underlyingRates.leveraged(TENTH), price);
+    }
+
+    private static long floor(long rate, long price) {
+        return rate == TENTH ? tenth(price) : share(rate, price);
     }
 
     /** A tenth of a price, rounded up. */

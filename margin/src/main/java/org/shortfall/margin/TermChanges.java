@@ -2,9 +2,11 @@ package org.shortfall.margin;
 
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import org.agrona.collections.IntArrayList;
+import org.agrona.collections.IntHashSet;
 import org.shortfall.model.RuleChange;
 
 /** Changes anything about an instrument but its mark, and has the {@link Engine} redo no more than that change affects. */
@@ -14,6 +16,8 @@ final class TermChanges {
     private final Instruments instruments;
 
     private record Held(int account, int instrument, BigDecimal quantity) {}
+
+    private record Leg(Exposure holder, int instrument) {}
 
     TermChanges(Engine engine) {
         this.engine = engine;
@@ -34,10 +38,8 @@ final class TermChanges {
         } else if (old.isHeldAlike(terms)) {
             recountUses(instrument, old.feed() != terms.feed(), () -> instruments.define(instrument, terms));
             index.termsChanged(instrument);
-            if (old.isStressedAlike(terms)) {
-                index.families().ratesChanged(instrument);
-            } else {
-                engine.withOptions(instrument).forEachInt(this::followOthersTerms);
+            if (!old.isStressedAlike(terms)) {
+                rejoin(engine.withOptions(instrument), true);
             }
         } else {
             relist(engine.withOptions(instrument), () -> instruments.define(instrument, terms));
@@ -50,29 +52,27 @@ final class TermChanges {
         }
     }
 
+    /** A group or an offset concerns only the nets that stress the class. The rest of the group is left alone. */
     private void regroup(int riskClass) {
-        instruments
-                .namedIn(riskClass)
-                .forEachInt(named -> engine.withOptions(named).forEachInt(this::moveLegs));
+        IntHashSet members = new IntHashSet();
+        instruments.namedIn(riskClass).forEachInt(named -> members.addAll(engine.withOptions(named)));
+        rejoin(members, false);
     }
 
-    /** A group or an offset concerns only the nets that stress the instrument. The rest of the group is left alone. */
-    private void moveLegs(int instrument) {
-        List<Exposure> holders = new ArrayList<>();
-        engine.holdersOf(instrument).forEachInt(account -> holders.add(engine.followed(account)));
-        holders.removeIf(holder -> FamilyKeys.isPaired(holder.entries().familyOf(instrument)));
-        holders.forEach(holder -> holder.entries().leaveNet(instrument));
-        index.families().keys.regroup(instrument);
-        holders.forEach(holder -> holder.entries().joinNet(instrument, holder.isWide(instrument)));
-    }
-
-    /** Terms have changed that the instrument's charge, or its family, may depend on. */
-    private void followOthersTerms(int instrument) {
-        if (index.families().keys.isOutdated(instrument)) {
-            relist(new IntArrayList(new int[] {instrument}, 1, IntArrayList.DEFAULT_NULL_VALUE), () -> {});
-        } else {
-            index.families().termsChanged(instrument);
+    /** Takes the positions in these instruments out of their nets, and puts them in those that the terms now call for. */
+    private void rejoin(Collection<Integer> affected, boolean pairedToo) {
+        List<Leg> legs = new ArrayList<>();
+        for (int instrument : affected) {
+            engine.holdersOf(instrument).forEachInt(account -> {
+                Exposure holder = engine.followed(account);
+                if (pairedToo || !FamilyKeys.isPaired(holder.entries().familyOf(instrument))) {
+                    legs.add(new Leg(holder, instrument));
+                }
+            });
         }
+        legs.forEach(leg -> leg.holder.entries().leaveNet(leg.instrument));
+        affected.forEach(index.families()::forget);
+        legs.forEach(leg -> leg.holder.entries().joinNet(leg.instrument, leg.holder.isWide(leg.instrument)));
     }
 
     void setOverridden(int instrument, boolean overridden) {

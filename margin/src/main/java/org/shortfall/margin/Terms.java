@@ -156,7 +156,7 @@ public record Terms(
     }
 
     /**
-     * Whether the two are alike in all that a resting net depends on. They may differ in their feed, their concentration add-on,
+     * Whether the two are alike in all that a net keeps of them. They may differ in their feed, their concentration add-on,
      * the rates of method {@code rules}, and the {@link Membership} that they state, which is their class's.
      */
     boolean isStressedAlike(Terms other) {

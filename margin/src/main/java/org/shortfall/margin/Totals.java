@@ -38,6 +38,10 @@ final class Totals {
     /** A bit for each sleeve whose account the last sweep found in shortfall. */
     private long[] inShortfall = new long[0];
 
+    /** Cells, each with an amount after it. */
+    private final long[] later = new long[512];
+
+    private int laterEnd;
     private int sleeves;
     private double reserved;
 
@@ -82,6 +86,7 @@ final class Totals {
     }
 
     void close(int sleeve) {
+        flush();
         setHasExempt(sleeve, false);
         put(equityCell(sleeve), BigInteger.ZERO);
         put(requirementCell(sleeve), BigInteger.ZERO);
@@ -149,6 +154,30 @@ final class Totals {
     void add(int cell, long amount) {
         cells[cell] += amount;
         spillIfLarge(cell);
+    }
+
+    /**
+     * Adds an amount of any size, but not until {@link #flush}. A cell is seldom in the cache, and only a loop that does nothing else waits for many
+     * at once.
+     */
+    void addLater(int cell, long amount) {
+        later[laterEnd] = cell;
+        later[laterEnd + 1] = amount;
+        laterEnd += 2;
+        if (laterEnd == later.length) {
+            flush();
+        }
+    }
+
+    boolean hasLater() {
+        return laterEnd != 0;
+    }
+
+    void flush() {
+        for (int at = 0; at < laterEnd; at += 2) {
+            add((int) later[at], 1, later[at + 1]);
+        }
+        laterEnd = 0;
     }
 
     void add(int cell, long count, long each) {

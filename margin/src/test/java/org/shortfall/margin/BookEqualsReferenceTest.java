@@ -58,7 +58,7 @@ class BookEqualsReferenceTest {
     }
 
     @Property(tries = 25, seed = "10", shrinking = ShrinkingMode.OFF)
-    void netsThatAreLargeEnoughToKeepTheirSums(@ForAll long seed) {
+    void largeNets(@ForAll long seed) {
         RandomDay.ofChains(seed, 3, 70, 150, seed % 4 == 0 ? 0.004 : 0).run(500);
     }
 
@@ -71,22 +71,16 @@ class BookEqualsReferenceTest {
     }
 
     @Test
-    void chainsReachEveryStrategyAndEveryStateOfANet() {
+    void chainsReachEveryStrategyAndSetAsideEverySortOfNet() {
         Set<String> reached = new TreeSet<>();
-        for (int seed = 0; seed < 160; seed++) {
+        for (int seed = 0; seed < 240; seed++) {
             RandomDay day = RandomDay.ofChains(seed, 12, 10 + seed % 26, seed % 9, seed % 8 == 0 ? 0.1 : 0);
             day.run(seed % 2 == 0 ? 500 : 20);
             reached.addAll(day.reached());
         }
         assertThat(reached)
                 .contains(
-                        "CLASS moving",
-                        "CLASS resting",
-                        "GROUP moving",
-                        "GROUP resting",
-                        "PAIRED moving",
-                        "PAIRED resting",
-                        "SCAN resting",
+                        "GROUP set aside",
                         "CLASS set aside",
                         "PAIRED set aside",
                         "SCAN set aside",

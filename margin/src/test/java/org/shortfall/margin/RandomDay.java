@@ -124,14 +124,14 @@ final class RandomDay {
         return crossingsSeen;
     }
 
-    /** The strategies that accounts were charged for, and the states that their nets were in. */
+    /** The strategies that accounts were charged for, and the sorts of net that were set aside. */
     Set<String> reached() {
         return reached;
     }
 
     private void noteWhatWasReached(int account) {
         checkValue(account);
-        reached.addAll(book.countNets().byState().keySet());
+        book.sortsSetAside().forEach(sort -> reached.add(sort + " set aside"));
         Breakdown charges = Reference.explain(plain.account(account).holdings(), plain);
         charges.strategies().forEach(strategy -> reached.add(strategy.name()));
         if (charges.groups().stream().anyMatch(group -> group.members().size() > 1)) {
