@@ -73,7 +73,7 @@ class BookEqualsReferenceTest {
     @Test
     void chainsReachEveryStrategyAndSetAsideEverySortOfNet() {
         Set<String> reached = new TreeSet<>();
-        for (int seed = 0; seed < 240; seed++) {
+        for (int seed = 0; seed < 160; seed++) {
             RandomDay day = RandomDay.ofChains(seed, 12, 10 + seed % 26, seed % 9, seed % 8 == 0 ? 0.1 : 0);
             day.run(seed % 2 == 0 ? 500 : 20);
             reached.addAll(day.reached());

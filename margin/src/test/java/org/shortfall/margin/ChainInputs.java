@@ -5,6 +5,7 @@ import static org.shortfall.model.Decimals.ONE;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Multiplier;
@@ -111,9 +112,13 @@ final class ChainInputs extends RandomInputs {
                 - (isFraction() ? random.nextLong(Quantity.ONE) : 0);
     }
 
-    /** The legs of an iron condor, a butterfly or a box, which trades at random would seldom form. */
+    /** The legs of an iron condor, a butterfly, a box or a calendar spread, which trades at random would seldom form. */
     @Override
     Map<Integer, Long> spread(Market market, int instruments) {
+        // Options 8 and 28 are calls at one strike, and the second may expire on another day.
+        if (instruments > 28 && random.nextInt(3) == 0) {
+            return new TreeMap<>(Map.of(8, -Quantity.ONE, 28, Quantity.ONE));
+        }
         long[][] shapes = {
             {-70, -85, 115, 130},
             {85, 100, 100, 115},
