@@ -33,7 +33,7 @@ import org.shortfall.storage.StorageException;
 
 /**
  * Answers recomputed from one node's files by the plain reference calculation. It only reads, so the node may be
- * running. A call replays on the caller's thread, and only {@link #recompute} goes on to use the workers that it is given. A position may
+ * running. A call replays on the caller's thread, and only {@link #recompute} goes on to use the threads that it is given. A position may
  * fall inside a batch.
  *
  * <p>A position past the recorded commit throws {@link NotRecordedException}, and one that is no longer kept, or
@@ -71,24 +71,24 @@ public final class Audit {
 
     /** Every account, at the last position that the files show as committed. */
     public Census recompute() {
-        return recompute(Workers.NONE);
+        return recompute(LentThreads.NONE);
     }
 
-    public Census recompute(Workers workers) {
+    public Census recompute(LentThreads lentThreads) {
         try (ScratchSpill spill = new ScratchSpill(scratch, Runnable::run)) {
             Reconstruction reconstruction = new Reconstruction(history, _ -> true, spill);
             play(reconstruction, Long.MAX_VALUE, Long.MAX_VALUE);
-            return reconstruction.census(workers);
+            return reconstruction.census(lentThreads);
         }
     }
 
     public Census recompute(long position) {
-        return recompute(position, Workers.NONE);
+        return recompute(position, LentThreads.NONE);
     }
 
-    public Census recompute(long position, Workers workers) {
+    public Census recompute(long position, LentThreads lentThreads) {
         List<Census> result = new ArrayList<>();
-        visit(_ -> true, new Stops(List.of(new Stop(position, found -> result.add(found.census(workers))))));
+        visit(_ -> true, new Stops(List.of(new Stop(position, found -> result.add(found.census(lentThreads))))));
         return result.getFirst();
     }
 

@@ -132,7 +132,7 @@ final class Reconstruction implements Effects {
     }
 
     /** Every chosen account. The plain calculation is slow, so the accounts are copied out and valued side by side. */
-    Census census(Workers workers) {
+    Census census(LentThreads lentThreads) {
         Names names = state.names().accounts();
         FrozenMarket market = state.frozenMarket();
         List<Map.Entry<String, AccountCopy>> copies = new ArrayList<>();
@@ -144,7 +144,7 @@ final class Reconstruction implements Effects {
         }
         Tag tag = state.tag();
         TaggedValuation[] values = new TaggedValuation[copies.size()];
-        workers.share(values.length, () -> row -> {
+        lentThreads.share(values.length, () -> row -> {
             Holdings holdings = copies.get(row).getValue().holdings();
             values[row] = TaggedValuation.of(copies.get(row).getKey(), Reference.value(holdings, market), tag);
         });

@@ -35,8 +35,8 @@ public final class Transcript {
     private final List<String> lines = new ArrayList<>();
     private final Map<String, String> answers = new HashMap<>();
 
-    private Transcript(int partitions) {
-        rig = new Rig(partitions, 1, Version.V1);
+    private Transcript(int workers) {
+        rig = new Rig(workers, 1, Version.V1);
     }
 
     public static void main(String[] arguments) throws IOException {
@@ -44,8 +44,8 @@ public final class Transcript {
     }
 
     /** Starts at the snapshot at this position, or at 0 with the first entry. */
-    static List<String> of(Path folder, long position, int partitions) throws IOException {
-        Transcript transcript = new Transcript(partitions);
+    static List<String> of(Path folder, long position, int workers) throws IOException {
+        Transcript transcript = new Transcript(workers);
         try (Replay replay = History.open(FileDisk.readOnly(folder), null).from(position)) {
             transcript.play(replay);
         }

@@ -4,7 +4,7 @@ import java.nio.file.Path;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.audit.Audit;
-import org.shortfall.audit.Workers;
+import org.shortfall.audit.LentThreads;
 import org.shortfall.commands.Subcommand;
 import org.shortfall.ledger.Census;
 import org.shortfall.model.Answer;
@@ -28,7 +28,7 @@ final class RecomputeCommand extends Subcommand {
     @Override
     protected void run() {
         Audit audit = Audit.of(folder, archive);
-        Workers everyCore = task -> IntStream.range(0, Runtime.getRuntime().availableProcessors())
+        LentThreads everyCore = task -> IntStream.range(0, Runtime.getRuntime().availableProcessors())
                 .parallel()
                 .forEach(_ -> task.run());
         Census census = position == null ? audit.recompute(everyCore) : audit.recompute(position, everyCore);

@@ -81,10 +81,9 @@ final class FuzzReplay {
         }
     }
 
-    private Ledger ledger(int partitions) {
+    private Ledger ledger(int workers) {
         Executor executor = tasks::add;
-        return new Ledger(
-                shard, executor, Collections.nCopies(partitions, executor), new LedgerListener() {}, Spill.HEAP);
+        return new Ledger(shard, executor, Collections.nCopies(workers, executor), new LedgerListener() {}, Spill.HEAP);
     }
 
     private Ledger restore(List<byte[]> chunks) {

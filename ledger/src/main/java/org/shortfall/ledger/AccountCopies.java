@@ -13,7 +13,7 @@ import org.shortfall.margin.FrozenAccount;
 import org.shortfall.model.Tag;
 
 /**
- * Many accounts, their values and the market, all at one position. The partitions only freeze the accounts, a slice at a
+ * Many accounts, their values and the market, all at one position. The workers only freeze the accounts, a slice at a
  * time, so whatever is worked out from them holds up no fill.
  */
 public final class AccountCopies {
@@ -26,29 +26,29 @@ public final class AccountCopies {
     private final Queue<Frozen> frozen = new ConcurrentLinkedQueue<>();
 
     /** On the apply thread. */
-    AccountCopies(Tag tag, FrozenMarket market, NameTables names, int partitions) {
+    AccountCopies(Tag tag, FrozenMarket market, NameTables names, int workers) {
         this.tag = tag;
         this.market = market;
         this.names = names;
-        values = new Findings(names.accounts(), tag, Findings.Order.BY_ID, partitions);
+        values = new Findings(names.accounts(), tag, Findings.Order.BY_ID, workers);
     }
 
-    /** From the apply thread. {@code done} runs on the executor of the last partition to finish. */
-    void start(Partitions partitions, Function<Book, IntPredicate> choice, Runnable done) {
-        Runnable arrive = Partitions.afterAll(2 * partitions.all().size(), done);
-        for (int index = 0; index < partitions.all().size(); index++) {
-            Partition partition = partitions.all().get(index);
+    /** From the apply thread. {@code done} runs on the executor of the last worker to finish. */
+    void start(Workers workers, Function<Book, IntPredicate> choice, Runnable done) {
+        Runnable arrive = Workers.afterAll(2 * workers.all().size(), done);
+        for (int index = 0; index < workers.all().size(); index++) {
+            Worker worker = workers.all().get(index);
             Book.Listener listener = values.listenerFor(index);
-            partition.submit(tag, tag, false, book -> {
+            worker.submit(tag, tag, false, book -> {
                 IntPredicate chosen = choice.apply(book);
-                partition.value(
+                worker.value(
                         book.valueEveryone((account, value) -> {
                             if (chosen.test(account)) {
                                 listener.valued(account, value);
                             }
                         }),
                         arrive);
-                partition.value(
+                worker.value(
                         book.visit(chosen, account -> frozen.add(new Frozen(account, book.freeze(account)))), arrive);
             });
         }

@@ -29,7 +29,7 @@ public final class AccountCopy {
         this(tag, () -> packed, doubts, market, names);
     }
 
-    /** The account is packed on first use, which for a large one would hold up its partition's fills. */
+    /** The account is packed on first use, which for a large one would hold up its worker's fills. */
     AccountCopy(Tag tag, FrozenAccount account, List<Reason> doubts, FrozenMarket market, NameTables names) {
         this(tag, () -> FrozenAccount.writer().apply(account), doubts, market, names);
     }

@@ -6,8 +6,8 @@ import org.agrona.collections.IntArrayList;
 import org.shortfall.margin.Book;
 
 /**
- * Moves accounts from the partition with the most trades to the one with the fewest. A burst ends with its slowest
- * partition, and a few accounts have most of the trades, so equal numbers of accounts are not equal work. It lives on the
+ * Moves accounts from the worker with the most trades to the one with the fewest. A burst ends with its slowest
+ * worker, and a few accounts have most of the trades, so equal numbers of accounts are not equal work. It lives on the
  * apply thread. No figure depends on where an account is.
  */
 final class Balancer {
@@ -15,7 +15,7 @@ final class Balancer {
     static final int ROUND = 1 << 16;
     /** A lot takes a few microseconds to move, while fills wait. A larger account stays where it is. */
     private static final int MOST_LOTS = 8192;
-    /** Accounts are chosen among those of a partition's latest trades, which favours the busy ones. */
+    /** Accounts are chosen among those of a worker's latest trades, which favours the busy ones. */
     private static final int SAMPLE = 256;
     /** A load is an average over about so many rounds, and a move closes at most one part in so many of a gap. */
     private static final int ROUNDS_AVERAGED = 4;
@@ -23,24 +23,24 @@ final class Balancer {
     private static final double LEAST_GAP = 0.2;
 
     private final Executor applyThread;
-    private final Partitions partitions;
+    private final Workers workers;
     private final int round;
     private final int[][] samples;
     private final int[] tradesInRound;
     private final double[] loads;
     private boolean isChoosing;
 
-    Balancer(Executor applyThread, Partitions partitions, int round) {
+    Balancer(Executor applyThread, Workers workers, int round) {
         this.applyThread = applyThread;
-        this.partitions = partitions;
+        this.workers = workers;
         this.round = round;
-        loads = new double[partitions.all().size()];
+        loads = new double[workers.all().size()];
         tradesInRound = new int[loads.length];
         samples = new int[loads.length][SAMPLE];
     }
 
-    void traded(int partition, int account) {
-        samples[partition][tradesInRound[partition]++ & (SAMPLE - 1)] = account;
+    void traded(int worker, int account) {
+        samples[worker][tradesInRound[worker]++ & (SAMPLE - 1)] = account;
     }
 
     /** Between bodies. */
@@ -67,16 +67,16 @@ final class Balancer {
     private void moveSome(int from, int to, int mostTrades) {
         isChoosing = true;
         int[] sample = Arrays.copyOf(samples[from], Math.min(SAMPLE, tradesInRound[from]));
-        partitions.all().get(from).submit(partitions.reached(), partitions.reached(), false, book -> {
+        workers.all().get(from).submit(workers.reached(), workers.reached(), false, book -> {
             int[] chosen = choose(book, sample, mostTrades);
             applyThread.execute(() -> {
                 isChoosing = false;
-                partitions.move(chosen, from, to);
+                workers.move(chosen, from, to);
             });
         });
     }
 
-    /** An account with too many of the sample's trades would only take the excess to the other partition. */
+    /** An account with too many of the sample's trades would only take the excess to the other worker. */
     private static int[] choose(Book book, int[] sample, int mostTrades) {
         IntArrayList chosen = new IntArrayList();
         long trades = 0;

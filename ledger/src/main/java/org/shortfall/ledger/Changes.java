@@ -9,7 +9,7 @@ import org.shortfall.ledger.state.Openings;
 import org.shortfall.ledger.state.Verdicts;
 import org.shortfall.margin.Book;
 
-/** What one body does to one partition, in order. Postings are four longs each, and anything rarer is a function. */
+/** What one body does to one worker, in order. Postings are four longs each, and anything rarer is a function. */
 final class Changes {
     private static final int WIDTH = 4;
     private static final int TRADE = -1;

@@ -16,7 +16,7 @@ import org.shortfall.model.Reason;
 import org.shortfall.model.Tag;
 
 /**
- * What a pass found in all partitions, at one tag. It is packed, as objects that the stream's history kept would lengthen
+ * What a pass found in all workers, at one tag. It is packed, as objects that the stream's history kept would lengthen
  * every collection's pause. Sorting can take many milliseconds, so its first reader does it.
  */
 final class Findings extends AbstractList<TaggedValuation> implements RandomAccess {
@@ -30,7 +30,7 @@ final class Findings extends AbstractList<TaggedValuation> implements RandomAcce
         WORST_FIRST
     }
 
-    /** One partition's part, filled on its executor. */
+    /** One worker's part, filled on its executor. */
     private static final class Part {
         final PackedMargins margins = new PackedMargins(0, NOTES);
         int capacity;
@@ -48,8 +48,8 @@ final class Findings extends AbstractList<TaggedValuation> implements RandomAcce
     /** The findings in order. Each is encoded as its row times the number of parts, plus the index of its part. */
     private volatile int @Nullable [] sortedPlaces;
 
-    Findings(Names names, Tag tag, Order order, int partitions) {
-        this(names, tag, order, new Part[partitions], new Part[partitions]);
+    Findings(Names names, Tag tag, Order order, int workers) {
+        this(names, tag, order, new Part[workers], new Part[workers]);
         Arrays.setAll(parts, _ -> new Part());
         Arrays.setAll(flaggedParts, _ -> new Part());
     }

@@ -19,7 +19,7 @@ import org.shortfall.model.Tag;
  * Finds what a shard's own holdings and fills have against firm-wide inputs. Once such an input is in the order every
  * shard must take it, so they are asked before.
  */
-record FirmInputCheck(Sections state, Partitions partitions) {
+record FirmInputCheck(Sections state, Workers workers) {
     /** On the apply thread. {@code done} runs on any of the ledger's executors. */
     void find(List<Input> inputs, Consumer<List<String>> done) {
         Map<Integer, String> objections = new ConcurrentSkipListMap<>();
@@ -44,11 +44,10 @@ record FirmInputCheck(Sections state, Partitions partitions) {
         }
         BitSet redefined = new BitSet();
         rowByRedefined.keySet().forEach(redefined::set);
-        Tag tag = partitions.reached();
-        Runnable arrive =
-                Partitions.afterAll(partitions.all().size(), () -> done.accept(List.copyOf(objections.values())));
-        for (Partition partition : partitions.all()) {
-            partition.submit(tag, tag, false, book -> {
+        Tag tag = workers.reached();
+        Runnable arrive = Workers.afterAll(workers.all().size(), () -> done.accept(List.copyOf(objections.values())));
+        for (Worker worker : workers.all()) {
+            worker.submit(tag, tag, false, book -> {
                 for (Book.Holder holder : book.holders(redefined)) {
                     int id = holder.lot().instrument();
                     objections.computeIfAbsent(

@@ -20,7 +20,7 @@ final class FirstCopies {
     private final long[] ring = new long[REMEMBERED];
     private int next;
 
-    /** {@code provisional} verdicts may yet be changed by a partition. */
+    /** {@code provisional} verdicts may yet be changed by a worker. */
     void note(long batch, Verdicts verdicts, boolean provisional) {
         if (batch == InputBatch.NO_BATCH) {
             return;

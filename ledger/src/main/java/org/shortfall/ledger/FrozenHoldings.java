@@ -100,13 +100,13 @@ public final class FrozenHoldings {
         kept = state.postings.after(cutOffNs);
     }
 
-    /** From the apply thread. {@code done} runs on the executor of the last partition to finish. */
-    void start(Partitions partitions, Runnable done) {
-        Runnable arrive = Partitions.afterAll(partitions.all().size(), done);
-        for (Partition partition : partitions.all()) {
-            partition.submit(tag, tag, false, book -> {
+    /** From the apply thread. {@code done} runs on the executor of the last worker to finish. */
+    void start(Workers workers, Runnable done) {
+        Runnable arrive = Workers.afterAll(workers.all().size(), done);
+        for (Worker worker : workers.all()) {
+            worker.submit(tag, tag, false, book -> {
                 Pass pass = book.visit(chosen::get, account -> frozen.add(new Frozen(account, book.freeze(account))));
-                partition.value(pass, arrive);
+                worker.value(pass, arrive);
             });
         }
     }

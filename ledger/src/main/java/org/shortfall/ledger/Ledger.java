@@ -45,7 +45,7 @@ import org.shortfall.protocol.service.PropagationStatus;
 import org.shortfall.protocol.service.Query;
 
 /**
- * A shard's deterministic state machine: an apply thread that runs {@link ShardState}, and partitions that hold the
+ * A shard's deterministic state machine: an apply thread that runs {@link ShardState}, and workers that hold the
  * accounts.
  *
  * <p>Every method may be called from any thread and returns at once; calls from one thread take effect in order.
@@ -54,8 +54,8 @@ import org.shortfall.protocol.service.Query;
  */
 public final class Ledger {
     private final Executor applyThread;
-    private final Partitions partitions;
-    private final PartitionEffects dispatcher;
+    private final Workers workers;
+    private final WorkerEffects dispatcher;
     private final ShardState state;
     private final Sweeps stream;
     private final Balancer balancer;
@@ -67,26 +67,26 @@ public final class Ledger {
     /** The receipt holds only if the batch {@linkplain RepeatedBatch#matches matches} its originals. */
     public record Repeated(RepeatedBatch batch, Applied receipt) {}
 
-    public Ledger(int shard, Executor applyThread, List<Executor> partitions, LedgerListener listener, Spill spill) {
-        this(shard, applyThread, partitions, listener, spill, Balancer.ROUND);
+    public Ledger(int shard, Executor applyThread, List<Executor> workers, LedgerListener listener, Spill spill) {
+        this(shard, applyThread, workers, listener, spill, Balancer.ROUND);
     }
 
     Ledger(
             int shard,
             Executor applyThread,
-            List<Executor> partitions,
+            List<Executor> workers,
             LedgerListener listener,
             Spill spill,
             int balancingRound) {
         this.applyThread = applyThread;
-        this.partitions = new Partitions(applyThread, partitions, new Tag(shard, 0, 0), listener::monotonicNs);
-        balancer = new Balancer(applyThread, this.partitions, balancingRound);
-        dispatcher = new PartitionEffects(
-                this.partitions, balancer, listener, () -> applyThread.execute(this::uncountShortfall));
+        this.workers = new Workers(applyThread, workers, new Tag(shard, 0, 0), listener::monotonicNs);
+        balancer = new Balancer(applyThread, this.workers, balancingRound);
+        dispatcher =
+                new WorkerEffects(this.workers, balancer, listener, () -> applyThread.execute(this::uncountShortfall));
         state = new ShardState(shard, dispatcher, spill);
-        stream = new Sweeps(applyThread, this.partitions, state.names().accounts(), listener);
-        localDoubts = new LocalDoubts(applyThread, this.partitions);
-        noAnswers = new Valuations(state.names().accounts(), new int[0], this.partitions);
+        stream = new Sweeps(applyThread, this.workers, state.names().accounts(), listener);
+        localDoubts = new LocalDoubts(applyThread, this.workers);
+        noAnswers = new Valuations(state.names().accounts(), new int[0], this.workers);
     }
 
     /** Applies the journal's next body, which must be backed by an array that nobody changes. */
@@ -99,12 +99,12 @@ public final class Ledger {
         applyThread.execute(() -> {
             Verdicts verdicts = judge(body);
             firstCopies.note(batch, verdicts, submitSteps(verdicts));
-            partitions.reach(state.tag());
+            workers.reach(state.tag());
         });
     }
 
     /**
-     * The same, with a receipt. A receipt that must wait for the partitions, because it has answers, opening positions
+     * The same, with a receipt. A receipt that must wait for the workers, because it has answers, opening positions
      * or changes of terms, may come after those of later bodies.
      */
     public void apply(ByteBuffer body, boolean withAnswers, Consumer<Applied> done) {
@@ -123,13 +123,13 @@ public final class Ledger {
             Tag tag = state.tag();
             Consumer<Valuations> answered = answers -> done.accept(Applied.of(verdicts, tag, answers));
             if (withAnswers) {
-                partitions.answer(names().accounts(), verdicts.accounts(), tag, answered);
+                workers.answer(names().accounts(), verdicts.accounts(), tag, answered);
             } else if (provisional) {
-                partitions.whenApplied(tag, () -> answered.accept(noAnswers));
+                workers.whenApplied(tag, () -> answered.accept(noAnswers));
             } else {
                 answered.accept(noAnswers);
             }
-            partitions.reach(tag);
+            workers.reach(tag);
         });
     }
 
@@ -148,12 +148,12 @@ public final class Ledger {
 
     /**
      * Applies a body to the shard's state. An epoch keeps the apply thread busy for a long time, so the fills before it
-     * are first handed to the partitions.
+     * are first handed to the workers.
      */
     private Verdicts judge(ByteBuffer body) {
         if (state.finishFork()) {
             submitSteps(new Verdicts(0));
-            partitions.reach(state.tag());
+            workers.reach(state.tag());
             // No event says that an account has left, so subscribers must take the list again.
             stream.skip();
         }
@@ -161,7 +161,7 @@ public final class Ledger {
             balancer.review();
         }
         if (Body.isEpoch(body)) {
-            partitions.handOver();
+            workers.handOver();
             return stream.epochWork.time(() -> state.judge(body));
         }
         return state.judge(body);
@@ -172,7 +172,7 @@ public final class Ledger {
     }
 
     private boolean submitSteps(Verdicts verdicts) {
-        Tag before = partitions.reached();
+        Tag before = workers.reached();
         Tag after = state.tag();
         boolean provisional = dispatcher.send(before, after, verdicts, !catchingUp);
         if (after.epoch() != before.epoch()) {
@@ -195,17 +195,17 @@ public final class Ledger {
         applyThread.execute(() -> state.sections.identities.passOriginalsTo(sink));
     }
 
-    /** Calls back, in order, once every partition has applied all that came before. */
+    /** Calls back, in order, once every worker has applied all that came before. */
     public void whenApplied(Consumer<Tag> done) {
         applyThread.execute(() -> {
-            Tag tag = partitions.reached();
-            partitions.whenApplied(tag, () -> done.accept(tag));
+            Tag tag = workers.reached();
+            workers.whenApplied(tag, () -> done.accept(tag));
         });
     }
 
     /** How far the apply thread has applied. A read may ask for any position up to this one. */
     public Tag applied() {
-        return partitions.sent();
+        return workers.sent();
     }
 
     /**
@@ -287,17 +287,17 @@ public final class Ledger {
 
     /**
      * Values accounts at {@code atLeastPosition} or later. Null is an unknown account. The read goes straight to the
-     * partitions, so the position may be no more than one that {@link #applied}, a receipt or an answer has shown.
+     * workers, so the position may be no more than one that {@link #applied}, a receipt or an answer has shown.
      */
     public void read(AccountRefs accounts, long atLeastPosition, Consumer<? super Valuations> done) {
-        Tag sent = partitions.sent();
+        Tag sent = workers.sent();
         if (sent.position() >= atLeastPosition) {
             read(accounts, sent, atLeastPosition, done);
         } else {
             // An answer or a receipt has come from a body that the apply thread has not finished handing over.
             applyThread.execute(() -> {
-                partitions.handOver();
-                read(accounts, partitions.sent(), atLeastPosition, done);
+                workers.handOver();
+                read(accounts, workers.sent(), atLeastPosition, done);
             });
         }
     }
@@ -319,7 +319,7 @@ public final class Ledger {
                 ids[row] = ids[row] < 0 ? names.id(accounts.literal(ids[row])) : ids[row];
             }
         }
-        partitions.read(names, ids, sent, atLeastPosition, done);
+        workers.read(names, ids, sent, atLeastPosition, done);
     }
 
     /** One account, or null if it is unknown, at the position reached by the calls before this one. */
@@ -330,12 +330,11 @@ public final class Ledger {
                 done.accept(null);
                 return;
             }
-            Tag tag = partitions.reached();
+            Tag tag = workers.reached();
             FrozenMarket market = state.frozenMarket().withDoubts(localDoubts.frozen());
             List<Reason> doubts = state.doubtsOf(id);
-            partitions
-                    .all()
-                    .get(partitions.indexOf(id))
+            workers.all()
+                    .get(workers.indexOf(id))
                     .submit(
                             tag,
                             tag,
@@ -360,11 +359,11 @@ public final class Ledger {
     private void copyMany(Function<Book, IntPredicate> choice, Consumer<AccountCopies> done) {
         applyThread.execute(() -> {
             AccountCopies copies = new AccountCopies(
-                    partitions.reached(),
+                    workers.reached(),
                     state.frozenMarket(),
                     names(),
-                    partitions.all().size());
-            copies.start(partitions, choice, () -> done.accept(copies));
+                    workers.all().size());
+            copies.start(workers, choice, () -> done.accept(copies));
         });
     }
 
@@ -372,7 +371,7 @@ public final class Ledger {
     public void frozenHoldings(@Nullable List<String> accounts, long cutOffNs, Consumer<FrozenHoldings> done) {
         applyThread.execute(() -> {
             FrozenHoldings frozenHoldings = new FrozenHoldings(state.sections, accounts, cutOffNs);
-            frozenHoldings.start(partitions, () -> done.accept(frozenHoldings));
+            frozenHoldings.start(workers, () -> done.accept(frozenHoldings));
         });
     }
 
@@ -393,9 +392,9 @@ public final class Ledger {
 
     private void list(BiFunction<Book, Book.Listener, Pass> start, Findings.Order order, Consumer<Census> done) {
         applyThread.execute(() -> {
-            Tag tag = partitions.reached();
+            Tag tag = workers.reached();
             Consumer<Findings> listed = accounts -> done.accept(new Census(tag, accounts, accounts.flagged()));
-            partitions.collect(names().accounts(), tag, start, order, listed);
+            workers.collect(names().accounts(), tag, start, order, listed);
         });
     }
 
@@ -423,7 +422,7 @@ public final class Ledger {
 
     /** What this shard's own holdings and fills have against firm-wide inputs. */
     public void objections(List<Input> inputs, Consumer<List<String>> done) {
-        applyThread.execute(() -> new FirmInputCheck(state.sections, partitions).find(inputs, done));
+        applyThread.execute(() -> new FirmInputCheck(state.sections, workers).find(inputs, done));
     }
 
     /**
@@ -432,7 +431,7 @@ public final class Ledger {
      */
     public void doubts(Query.Doubts query, long lateFeeds, Consumer<OpenDoubts> done) {
         applyThread.execute(
-                () -> new OpenDoubts(query, state.sections, localDoubts).findHolders(partitions, lateFeeds, done));
+                () -> new OpenDoubts(query, state.sections, localDoubts).findHolders(workers, lateFeeds, done));
     }
 
     public void actions(Consumer<ActionList> done) {
@@ -456,7 +455,7 @@ public final class Ledger {
     public void counts(Consumer<Counts> done) {
         Sections sections = state.sections;
         applyThread.execute(() -> done.accept(new Counts(
-                partitions.reached(),
+                workers.reached(),
                 sections.accounts.count(),
                 sections.instruments.count(),
                 sections.identities.openSources(),
@@ -469,14 +468,14 @@ public final class Ledger {
 
     /** Writes the state at the position reached by the calls before this one, while later bodies are applied. */
     public void snapshot(SnapshotSink sink) {
-        applyThread.execute(() -> new SnapshotJob(applyThread, state, sink).start(partitions, !catchingUp));
+        applyThread.execute(() -> new SnapshotJob(applyThread, state, sink).start(workers, !catchingUp));
     }
 
     /** The same, if the body before this call began a fork with children. {@code sinks} gets the version of its table. */
     public void snapshotForChildren(IntFunction<SnapshotSink> sinks, Runnable otherwise) {
         applyThread.execute(() -> {
             if (ownership().awaitsChildren()) {
-                new SnapshotJob(applyThread, state, sinks.apply(ownership().version())).start(partitions, false);
+                new SnapshotJob(applyThread, state, sinks.apply(ownership().version())).start(workers, false);
             } else {
                 otherwise.run();
             }
@@ -487,9 +486,9 @@ public final class Ledger {
     public void restore(byte[] chunk, Runnable taken) {
         applyThread.execute(() -> {
             state.restore(chunk);
-            Tag tag = partitions.reached();
+            Tag tag = workers.reached();
             dispatcher.send(tag, tag, new Verdicts(0), false);
-            partitions.whenApplied(tag, taken);
+            workers.whenApplied(tag, taken);
         });
     }
 
@@ -499,8 +498,8 @@ public final class Ledger {
             state.finishRestore();
             Tag tag = state.tag();
             stream.skip();
-            partitions.whenApplied(tag, () -> done.accept(tag));
-            partitions.reach(tag);
+            workers.whenApplied(tag, () -> done.accept(tag));
+            workers.reach(tag);
         });
     }
 }

@@ -21,18 +21,18 @@ public final class LocalDoubts {
     private record Key(int instrument, Reason.Cause cause) {}
 
     private final Executor applyThread;
-    private final Partitions partitions;
+    private final Workers workers;
     private final Map<Key, InstrumentReason> open = new HashMap<>();
 
     /** Ended, but the apply thread has not reached the place where they end. */
     private final List<List<InstrumentReason>> ending = new ArrayList<>();
 
-    LocalDoubts(Executor applyThread, Partitions partitions) {
+    LocalDoubts(Executor applyThread, Workers workers) {
         this.applyThread = applyThread;
-        this.partitions = partitions;
+        this.workers = workers;
     }
 
-    /** Each call wakes every partition, so give many at once. One that is open with the same cause is passed over. */
+    /** Each call wakes every worker, so give many at once. One that is open with the same cause is passed over. */
     public synchronized void raise(List<InstrumentReason> doubts) {
         List<InstrumentReason> raised = new ArrayList<>();
         for (InstrumentReason doubt : doubts) {
@@ -44,7 +44,7 @@ public final class LocalDoubts {
             }
         }
         if (!raised.isEmpty()) {
-            partitions.all().forEach(partition -> partition.atOnce(book -> book.raiseDoubtsAtOnce(raised)));
+            workers.all().forEach(worker -> worker.atOnce(book -> book.raiseDoubtsAtOnce(raised)));
         }
     }
 
@@ -81,8 +81,8 @@ public final class LocalDoubts {
 
     private synchronized void endOldest() {
         List<InstrumentReason> ended = ending.removeFirst();
-        for (Partition partition : partitions.all()) {
-            partition.submit(partitions.reached(), partitions.reached(), true, book -> book.endDoubts(ended));
+        for (Worker worker : workers.all()) {
+            worker.submit(workers.reached(), workers.reached(), true, book -> book.endDoubts(ended));
         }
     }
 }

@@ -27,7 +27,7 @@ import org.shortfall.protocol.service.DoubtList;
 import org.shortfall.protocol.service.Query;
 
 /**
- * The open doubts at one position. The apply thread copies them, the partitions find their holders, and any thread
+ * The open doubts at one position. The apply thread copies them, the workers find their holders, and any thread
  * lists them.
  */
 public final class OpenDoubts {
@@ -49,7 +49,7 @@ public final class OpenDoubts {
     /** Null if no mark is suspect. */
     private final @Nullable Stakes stakes;
 
-    /** What one partition found. */
+    /** What one worker found. */
     private final class Share implements HolderListener {
         final Map<Integer, Holders> byInstrument = new HashMap<>();
         final Map<Integer, Holders> byFeed = new HashMap<>();
@@ -120,17 +120,17 @@ public final class OpenDoubts {
         stakes = suspect.isEmpty() ? null : new Stakes(state.doubts.frozenMarket());
     }
 
-    void findHolders(Partitions partitions, long lateFeeds, Consumer<OpenDoubts> done) {
+    void findHolders(Workers workers, long lateFeeds, Consumer<OpenDoubts> done) {
         if (query.account() != null || (onInstruments.isEmpty() && lateFeeds == 0)) {
             done.accept(this);
             return;
         }
-        Runnable arrive = Partitions.afterAll(partitions.all().size(), () -> done.accept(this));
-        for (Partition partition : partitions.all()) {
-            partition.submit(tag, tag, false, book -> {
+        Runnable arrive = Workers.afterAll(workers.all().size(), () -> done.accept(this));
+        for (Worker worker : workers.all()) {
+            worker.submit(tag, tag, false, book -> {
                 Share share = new Share(book);
                 shares.add(share);
-                partition.value(book.findHolders(lateFeeds, share), arrive);
+                worker.value(book.findHolders(lateFeeds, share), arrive);
             });
         }
     }

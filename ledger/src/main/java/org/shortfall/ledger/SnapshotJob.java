@@ -19,7 +19,7 @@ import org.shortfall.model.Tag;
 import org.shortfall.protocol.ByteWriter;
 
 /**
- * Writes one snapshot while the shard carries on: first the apply thread's frozen sections, then the partitions'
+ * Writes one snapshot while the shard carries on: first the apply thread's frozen sections, then the workers'
  * accounts. The apply thread hands out every slice of the work, and only while the sink keeps up. An account that is
  * about to change is frozen out of turn, so a stalled sink costs at most one copy of the accounts. Accounts are encoded
  * from the start, since a frozen one makes its fills copy pages, and their chunks are held until the sections are
@@ -54,15 +54,15 @@ final class SnapshotJob {
     }
 
     /** @param withValuations whether to value every account too, for the digest */
-    void start(Partitions partitions, boolean withValuations) {
+    void start(Workers workers, boolean withValuations) {
         sink.begin(tag);
-        for (Partition partition : partitions.all()) {
+        for (Worker worker : workers.all()) {
             unfinishedShares += withValuations ? 2 : 1;
-            partition.submit(tag, tag, false, book -> {
-                Share share = new Share(partition, book);
+            worker.submit(tag, tag, false, book -> {
+                Share share = new Share(worker, book);
                 applyThread.execute(() -> sliced(share, List.of(), false));
                 if (withValuations) {
-                    ValuationHash.start(partition, book, part -> applyThread.execute(() -> valued(part)));
+                    ValuationHash.start(worker, book, part -> applyThread.execute(() -> valued(part)));
                 }
             });
         }
@@ -88,7 +88,7 @@ final class SnapshotJob {
         if (unwrittenChunks >= MOST_UNWRITTEN_CHUNKS || finished) {
             return;
         }
-        idle.forEach(share -> share.partition.execute(share::slice));
+        idle.forEach(share -> share.worker.execute(share::slice));
         idle.clear();
         if (!sections.isWritten()) {
             queueSliceOfSections();
@@ -134,9 +134,9 @@ final class SnapshotJob {
 
     private record Frozen(int id, FrozenAccount account) {}
 
-    /** One partition's accounts. A slice is frozen on the partition's executor, and then encoded on the sink's. */
+    /** One worker's accounts. A slice is frozen on the worker's executor, and then encoded on the sink's. */
     private final class Share {
-        private final Partition partition;
+        private final Worker worker;
         private final Pass pass;
         private List<Frozen> frozen = new ArrayList<>();
 
@@ -145,8 +145,8 @@ final class SnapshotJob {
         private final Function<FrozenAccount, byte[]> encoder = FrozenAccount.writer();
         private final ByteWriter item = new ByteWriter();
 
-        Share(Partition partition, Book book) {
-            this.partition = partition;
+        Share(Worker worker, Book book) {
+            this.worker = worker;
             pass = book.visitEveryone(account -> frozen.add(new Frozen(account, book.freeze(account))));
         }
 

@@ -17,7 +17,7 @@ import org.shortfall.margin.Holdings;
 import org.shortfall.model.Margin;
 import org.shortfall.protocol.service.DoubtList;
 
-/** What each suspect mark puts at stake. The partitions only freeze its holders, so the arithmetic holds up no fill. */
+/** What each suspect mark puts at stake. The workers only freeze its holders, so the arithmetic holds up no fill. */
 final class Stakes {
     /** A frozen account can be used only once, and both its holdings and its margin are needed. */
     private record Holder(String name, FrozenAccount forHoldings, FrozenAccount forMargin) {}

@@ -24,7 +24,7 @@ final class Sweeps {
 
     private static final long NOT_KNOWN = Long.MAX_VALUE;
 
-    /** Something to deliver in its turn, once the partitions have finished it. */
+    /** Something to deliver in its turn, once the workers have finished it. */
     private static final class Turn {
         @Nullable
         Runnable delivery;
@@ -34,7 +34,7 @@ final class Sweeps {
     final Stopwatch epochWork;
 
     private final Executor applyThread;
-    private final Partitions partitions;
+    private final Workers workers;
     private final Names accounts;
     private final LedgerListener listener;
     private final Queue<Turn> turns = new ArrayDeque<>();
@@ -46,9 +46,9 @@ final class Sweeps {
     private List<Reason> staleMarksInUse = List.of();
     private volatile int unswept;
 
-    Sweeps(Executor applyThread, Partitions partitions, Names accounts, LedgerListener listener) {
+    Sweeps(Executor applyThread, Workers workers, Names accounts, LedgerListener listener) {
         this.applyThread = applyThread;
-        this.partitions = partitions;
+        this.workers = workers;
         this.accounts = accounts;
         this.listener = listener;
         epochWork = new Stopwatch(listener::monotonicNs);
@@ -83,13 +83,13 @@ final class Sweeps {
             unswept--;
             deliver(tag, crossed);
         });
-        partitions.collect(accounts, tag, Book::sweep, Findings.Order.BY_ID, swept);
+        workers.collect(accounts, tag, Book::sweep, Findings.Order.BY_ID, swept);
         if (!awaitingEpoch.isEmpty()) {
             List<Consumer<Census>> waiting = awaitingEpoch;
             awaitingEpoch = new ArrayList<>();
             Consumer<Findings> listed =
                     inTurn(list -> waiting.forEach(done -> done.accept(new Census(tag, list, list.flagged()))));
-            partitions.collect(accounts, tag, Book::valueShortfalls, Findings.Order.WORST_FIRST, listed);
+            workers.collect(accounts, tag, Book::valueShortfalls, Findings.Order.WORST_FIRST, listed);
         }
     }
 
@@ -150,8 +150,8 @@ final class Sweeps {
         listener.staleMarksInUse(staleMarksInUse);
         listener.swept(crossings);
         long workNs = epochWork.takeNs();
-        for (Partition partition : partitions.all()) {
-            workNs = Math.max(workNs, partition.epochWork.takeNs());
+        for (Worker worker : workers.all()) {
+            workNs = Math.max(workNs, worker.epochWork.takeNs());
         }
         listener.epochTook(workNs);
     }

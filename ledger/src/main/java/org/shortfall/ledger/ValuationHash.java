@@ -7,16 +7,16 @@ import java.util.function.LongConsumer;
 import org.shortfall.margin.Book;
 import org.shortfall.model.Margin;
 
-/** Hashes one partition's valuations. The hash is a sum, so it does not depend on how the accounts are shared out. */
+/** Hashes one worker's valuations. The hash is a sum, so it does not depend on how the accounts are shared out. */
 final class ValuationHash implements Book.Listener {
     private long sum;
 
     private ValuationHash() {}
 
-    /** From within a step of the partition. {@code done} runs on its executor. */
-    static void start(Partition partition, Book book, LongConsumer done) {
+    /** From within a step of the worker. {@code done} runs on its executor. */
+    static void start(Worker worker, Book book, LongConsumer done) {
         ValuationHash hash = new ValuationHash();
-        partition.value(book.valueEveryone(hash), () -> done.accept(hash.sum));
+        worker.value(book.valueEveryone(hash), () -> done.accept(hash.sum));
     }
 
     @Override

@@ -13,7 +13,7 @@ import org.shortfall.model.Reason;
 import org.shortfall.model.Tag;
 import org.shortfall.protocol.service.AnswerRows;
 
-/** The values of a batch's accounts, with null for an unknown one. Each partition fills a share in memory of its own. */
+/** The values of a batch's accounts, with null for an unknown one. Each worker fills a share in memory of its own. */
 public final class Valuations extends AbstractList<@Nullable TaggedValuation> implements RandomAccess {
     private static final int FEEDS = 0;
 
@@ -30,15 +30,15 @@ public final class Valuations extends AbstractList<@Nullable TaggedValuation> im
     private final int[] accounts;
     private final Share[] shares;
 
-    Valuations(Names names, int[] accounts, Partitions partitions) {
+    Valuations(Names names, int[] accounts, Workers workers) {
         this.names = names;
         this.accounts = accounts;
-        int[] sizes = new int[partitions.all().size()];
+        int[] sizes = new int[workers.all().size()];
         // Each is looked up once, as it may move meanwhile.
         byte[] places = new byte[accounts.length];
         for (int row = 0; row < accounts.length; row++) {
             if (accounts[row] != Names.UNKNOWN) {
-                places[row] = (byte) partitions.indexOf(accounts[row]);
+                places[row] = (byte) workers.indexOf(accounts[row]);
                 sizes[places[row]]++;
             }
         }
@@ -56,11 +56,11 @@ public final class Valuations extends AbstractList<@Nullable TaggedValuation> im
         return accounts;
     }
 
-    Share share(int partition) {
-        return shares[partition];
+    Share share(int worker) {
+        return shares[worker];
     }
 
-    /** Whether a partition lacked an account that it was asked for. */
+    /** Whether a worker lacked an account that it was asked for. */
     boolean missedAny() {
         for (Share share : shares) {
             if (share.size < share.rows.length) {
@@ -103,12 +103,12 @@ public final class Valuations extends AbstractList<@Nullable TaggedValuation> im
         return accounts.length;
     }
 
-    /** One partition's rows, in order. */
+    /** One worker's rows, in order. */
     static final class Share {
         /** A busy account has many rows in a batch. This many accounts are remembered, so as to value it once. */
         private static final int RECENT = 32;
 
-        /** Valuing this many accounts costs about as much as waking their partition. */
+        /** Valuing this many accounts costs about as much as waking their worker. */
         private static final int FEW = 32;
 
         private final int[] rows;
@@ -139,7 +139,7 @@ public final class Valuations extends AbstractList<@Nullable TaggedValuation> im
             return true;
         }
 
-        /** On the partition's executor. Rows of accounts that the book lacks are dropped. */
+        /** On the worker's executor. Rows of accounts that the book lacks are dropped. */
         void value(Book book, Tag at) {
             size = 0;
             for (int i = 0; i < rows.length; i++) {

@@ -1,4 +1,4 @@
-/** Runs a shard's {@linkplain org.shortfall.ledger.state.ShardState state} on threads: partitions, reads, sweeps and snapshots. */
+/** Runs a shard's {@linkplain org.shortfall.ledger.state.ShardState state} on threads: workers, reads, sweeps and snapshots. */
 @NullMarked
 package org.shortfall.ledger;
 

@@ -24,31 +24,30 @@ class BalancerTest {
 
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private final Random random = new Random(1);
-    private final Partitions partitions =
-            new Partitions(tasks::add, Collections.<Executor>nCopies(3, tasks::add), START, () -> 0);
-    private final Balancer balancer = new Balancer(tasks::add, partitions, ROUND);
+    private final Workers workers =
+            new Workers(tasks::add, Collections.<Executor>nCopies(3, tasks::add), START, () -> 0);
+    private final Balancer balancer = new Balancer(tasks::add, workers, ROUND);
 
     BalancerTest() {
         IntStream.range(0, ACCOUNTS)
-                .forEach(account -> partitions
-                        .all()
-                        .get(partitions.indexOf(account))
+                .forEach(account -> workers.all()
+                        .get(workers.indexOf(account))
                         .submit(START, START, false, book -> book.defineAccount(account, Method.RULES)));
         settle();
     }
 
     @Test
-    void aBusyAccountStaysAndOthersLeaveItsPartition() {
+    void aBusyAccountStaysAndOthersLeaveItsWorker() {
         IntSupplier oneInFour = () -> random.nextInt(4) == 0 ? 0 : random.nextInt(ACCOUNTS);
 
         trade(100, oneInFour);
 
-        assertThat(partitions.indexOf(0)).isZero();
+        assertThat(workers.indexOf(0)).isZero();
         assertThat(IntStream.generate(oneInFour)
                         .limit(ROUND)
-                        .filter(account -> partitions.indexOf(account) == 0)
+                        .filter(account -> workers.indexOf(account) == 0)
                         .count())
-                .as("its partition's trades, which were half of all")
+                .as("its worker's trades, which were half of all")
                 .isBetween(ROUND * 30L / 100, ROUND * 39L / 100);
     }
 
@@ -56,15 +55,15 @@ class BalancerTest {
     void evenTradesMoveNothing() {
         trade(100, () -> random.nextInt(ACCOUNTS));
 
-        assertThat(IntStream.range(0, ACCOUNTS)).allMatch(account -> partitions.indexOf(account) == account % 3);
+        assertThat(IntStream.range(0, ACCOUNTS)).allMatch(account -> workers.indexOf(account) == account % 3);
     }
 
     @Test
-    void aReadFindsAnAccountThatIsBetweenPartitions() {
+    void aReadFindsAnAccountThatIsBetweenWorkers() {
         List<Valuations> read = new ArrayList<>();
 
-        partitions.move(new int[] {0}, 0, 1);
-        partitions.read(new Names(), new int[] {0}, START, 0, read::add);
+        workers.move(new int[] {0}, 0, 1);
+        workers.read(new Names(), new int[] {0}, START, 0, read::add);
         settle();
 
         assertThat(read).singleElement().matches(values -> !values.missedAny());
@@ -74,7 +73,7 @@ class BalancerTest {
         for (int round = 0; round < rounds; round++) {
             IntStream.generate(accounts)
                     .limit(ROUND)
-                    .forEach(account -> balancer.traded(partitions.indexOf(account), account));
+                    .forEach(account -> balancer.traded(workers.indexOf(account), account));
             balancer.review();
             settle();
         }

@@ -30,7 +30,7 @@ class FirstCopiesTest {
     }
 
     @Test
-    void theSameHoldsWhereAPartitionHasTheLastWord() {
+    void theSameHoldsWhereAWorkerHasTheLastWord() {
         desk.send(new OpeningPosition("A", "old", "X", 5));
         Body openings = Inputs.openings(
                 List.of(new OpeningPosition("A", "old", "X", 5), new OpeningPosition("A", "new", "X", 5)));

@@ -36,7 +36,7 @@ import org.shortfall.protocol.Records;
 
 /**
  * Times a ledger alone, on 120,000 accounts with 9 million positions in 60,000 stocks. The argument is the number of
- * partitions; with 0, one partition shares the apply thread's thread.
+ * workers; with 0, one worker shares the apply thread's thread.
  */
 public final class LedgerBench {
     private static final int ACCOUNTS = 120_000;
@@ -46,13 +46,13 @@ public final class LedgerBench {
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final LongAccumulator longestFrontTaskNs = new LongAccumulator(Math::max, 0);
-    private final LongAccumulator longestPartitionTaskNs = new LongAccumulator(Math::max, 0);
-    private final int partitions;
+    private final LongAccumulator longestWorkerTaskNs = new LongAccumulator(Math::max, 0);
+    private final int workers;
     private final Ledger ledger;
     private long sequence;
 
-    private LedgerBench(int partitions) {
-        this.partitions = partitions;
+    private LedgerBench(int workers) {
+        this.workers = workers;
         ledger = newLedger();
     }
 
@@ -144,11 +144,11 @@ public final class LedgerBench {
 
     private Ledger newLedger() {
         Executor applyThread = thread(longestFrontTaskNs);
-        List<Executor> others = Stream.generate(() -> thread(longestPartitionTaskNs))
-                .limit(partitions)
+        List<Executor> others = Stream.generate(() -> thread(longestWorkerTaskNs))
+                .limit(workers)
                 .toList();
         return new Ledger(
-                1, applyThread, partitions == 0 ? List.of(applyThread) : others, new LedgerListener() {}, Spill.HEAP);
+                1, applyThread, workers == 0 ? List.of(applyThread) : others, new LedgerListener() {}, Spill.HEAP);
     }
 
     private List<ByteBuffer> book() {
@@ -249,11 +249,11 @@ public final class LedgerBench {
         work.run();
         double seconds = (System.nanoTime() - startNs) / 1e9;
         System.out.printf(
-                "%-26s %7.3f s %6.2f M/s; longest task: front %.1f ms, partition %.1f ms%n",
+                "%-26s %7.3f s %6.2f M/s; longest task: front %.1f ms, worker %.1f ms%n",
                 what,
                 seconds,
                 count / seconds / 1e6,
                 longestFrontTaskNs.getThenReset() / 1e6,
-                longestPartitionTaskNs.getThenReset() / 1e6);
+                longestWorkerTaskNs.getThenReset() / 1e6);
     }
 }

@@ -60,7 +60,7 @@ class RandomJournalTest {
 
     @ParameterizedTest
     @MethodSource("seeds")
-    void aReplicaRestoredWithOtherPartitionsAgrees(int seed) {
+    void aReplicaRestoredWithOtherWorkersAgrees(int seed) {
         start(seed);
         Random random = new Random(seed);
         int cut = random.nextInt(BODIES);

@@ -23,7 +23,7 @@ import org.shortfall.protocol.Records;
 
 /** A ledger whose executors take turns on the test's thread, in an order drawn from a seed. */
 public final class Rig implements LedgerListener {
-    /** So short that accounts keep moving between partitions. */
+    /** So short that accounts keep moving between workers. */
     private static final int BALANCING_ROUND = 1;
 
     public final Ledger ledger;
@@ -71,21 +71,21 @@ public final class Rig implements LedgerListener {
         }
     }
 
-    public Rig(int partitions, long seed) {
-        this(partitions, seed, Version.CURRENT);
+    public Rig(int workers, long seed) {
+        this(workers, seed, Version.CURRENT);
     }
 
     /** At {@link Version#V1} it has applied nothing, and can take a snapshot's chunks. */
-    public Rig(int partitions, long seed, Version version) {
-        this(1, partitions, seed, version);
+    public Rig(int workers, long seed, Version version) {
+        this(1, workers, seed, version);
     }
 
-    private Rig(int shard, int partitions, long seed, Version version) {
+    private Rig(int shard, int workers, long seed, Version version) {
         random = new Random(seed);
         ledger = new Ledger(
                 shard,
                 executor(),
-                Stream.generate(this::executor).limit(partitions).toList(),
+                Stream.generate(this::executor).limit(workers).toList(),
                 this,
                 Spill.HEAP,
                 BALANCING_ROUND);
@@ -94,12 +94,12 @@ public final class Rig implements LedgerListener {
         }
     }
 
-    static Rig restored(List<byte[]> chunks, int partitions, long seed) {
-        return restored(1, chunks, partitions, seed);
+    static Rig restored(List<byte[]> chunks, int workers, long seed) {
+        return restored(1, chunks, workers, seed);
     }
 
-    static Rig restored(int shard, List<byte[]> chunks, int partitions, long seed) {
-        Rig rig = new Rig(shard, partitions, seed, Version.V1);
+    static Rig restored(int shard, List<byte[]> chunks, int workers, long seed) {
+        Rig rig = new Rig(shard, workers, seed, Version.V1);
         chunks.forEach(chunk -> rig.ledger.restore(chunk, () -> {}));
         rig.<Tag>await(rig.ledger::finishRestore);
         return rig;

@@ -194,8 +194,8 @@ class SplitOrderTest {
     }
 
     /** One day in four is under version 1. */
-    private static Rig opened(int partitions, long seed) {
-        Rig rig = new Rig(partitions, seed, seed % 4 == 3 ? Version.V1 : Version.CURRENT);
+    private static Rig opened(int workers, long seed) {
+        Rig rig = new Rig(workers, seed, seed % 4 == 3 ? Version.V1 : Version.CURRENT);
         rig.apply(
                 stock("ACME", 100),
                 Instrument.option("CALL", Kind.CALL, 4 * ONE, "ACME", 110 * ONE),

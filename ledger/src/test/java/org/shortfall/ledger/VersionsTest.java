@@ -61,7 +61,7 @@ class VersionsTest {
     }
 
     @Test
-    void theHashOfValuationsFollowsTheFiguresAndNotThePartitions() {
+    void theHashOfValuationsFollowsTheFiguresAndNotTheWorkers() {
         assertThat(valuations(1, 50)).isPresent().isEqualTo(valuations(3, 50)).isNotEqualTo(valuations(3, 51));
     }
 
@@ -73,8 +73,8 @@ class VersionsTest {
         assertThat(rig.snapshot().digest.valuations()).isEmpty();
     }
 
-    private static OptionalLong valuations(int partitions, long mark) {
-        Rig rig = new Rig(partitions, partitions);
+    private static OptionalLong valuations(int workers, long mark) {
+        Rig rig = new Rig(workers, workers);
         rig.apply(stock("X", mark), account("A", 100), account("B", 200), account("C", 300));
         rig.apply(fill(1, "B", "X", 10, 50));
         return rig.snapshot().digest.valuations();

@@ -43,7 +43,7 @@ final class RunningReplica implements AutoCloseable {
             loop = opened.keep(new NetworkLoop(node.name() + "-sequencer"));
             threads = new StageThreads(node.name(), onFailure);
             Sizing sizing = Sizing.of(cluster.config(), node);
-            Stages stages = threads.start(loop, sizing.partitions());
+            Stages stages = threads.start(loop, sizing.workers());
             PeerLinks links = new PeerLinks(
                     node.name(), cluster.path().resolve(node.name() + ".audit.log"), loop, threads, onDiverged);
             Supplier<Audit> files = () -> Audit.of(

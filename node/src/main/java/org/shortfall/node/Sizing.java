@@ -4,8 +4,8 @@ import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.NodeConfig;
 
 /** How many threads a node gives to the stages that can have several. */
-record Sizing(int partitions, int clientLoops) {
-    private static final int MOST_PARTITIONS = 8;
+record Sizing(int workers, int clientLoops) {
+    private static final int MOST_WORKERS = 8;
 
     /** Nodes on one host share its cores. The property {@code shortfall.partitions} sets the count outright. */
     static Sizing of(ClusterConfig config, NodeConfig node) {
@@ -13,7 +13,7 @@ record Sizing(int partitions, int clientLoops) {
                 .filter(other -> other.host().equals(node.host()))
                 .count();
         long cores = Runtime.getRuntime().availableProcessors() / neighbours;
-        int partitions = Integer.getInteger("shortfall.partitions", Math.clamp(cores * 7 / 8, 1, MOST_PARTITIONS));
-        return new Sizing(partitions, Math.clamp(cores / 4, 1, 4));
+        int workers = Integer.getInteger("shortfall.partitions", Math.clamp(cores * 7 / 8, 1, MOST_WORKERS));
+        return new Sizing(workers, Math.clamp(cores / 4, 1, 4));
     }
 }

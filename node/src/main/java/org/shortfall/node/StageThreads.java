@@ -25,24 +25,20 @@ final class StageThreads implements AutoCloseable {
         this.onFailure = onFailure;
     }
 
-    Stages start(Executor sequencer, int partitions) {
+    Stages start(Executor sequencer, int workers) {
         return new Stages(
                 guarded("sequencer", sequencer),
                 thread("journal"),
                 thread("snapshots"),
                 thread("ledger"),
-                IntStream.range(0, partitions)
-                        .mapToObj(i -> thread("book-" + i))
-                        .toList(),
+                IntStream.range(0, workers).mapToObj(i -> thread("book-" + i)).toList(),
                 thread("prices"),
                 thread("queries"),
                 thread("breakdowns"),
                 thread("history"),
                 thread("index"),
-                // Half as many as there are partitions, so that the partitions still have cores to run on.
-                task -> IntStream.range(0, Math.ceilDiv(partitions, 2))
-                        .parallel()
-                        .forEach(_ -> task.run()));
+                // Half as many as there are workers, so that the workers still have cores to run on.
+                task -> IntStream.range(0, Math.ceilDiv(workers, 2)).parallel().forEach(_ -> task.run()));
     }
 
     void run(Runnable task) {

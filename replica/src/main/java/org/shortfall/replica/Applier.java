@@ -79,7 +79,7 @@ final class Applier {
         trusted = isTrusted;
     }
 
-    /** The last entry that every partition has applied; -1 while a snapshot loads. */
+    /** The last entry that every worker has applied; -1 while a snapshot loads. */
     long appliedIndex() {
         return run == null ? -1 : run.queue.appliedIndex();
     }

@@ -51,7 +51,7 @@ final class LedgerQueue {
         }
     }
 
-    /** Follows the entries just given with a check, which then reaches the partitions along with them. */
+    /** Follows the entries just given with a check, which then reaches the workers along with them. */
     void watch() {
         if (given.index != lastChecked().index) {
             checks.add(given);

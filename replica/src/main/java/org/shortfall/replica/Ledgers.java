@@ -60,7 +60,7 @@ final class Ledgers {
         Ledger ledger = new Ledger(
                 shard,
                 stages.applyThread(),
-                stages.partitions(),
+                stages.workers(),
                 connections,
                 new ScratchSpill(folder::scratch, stages.history()));
         ledger.setSkipMarkers(folder.skipMarkers());

@@ -9,8 +9,8 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.audit.Audit;
+import org.shortfall.audit.LentThreads;
 import org.shortfall.audit.NotRecordedException;
-import org.shortfall.audit.Workers;
 import org.shortfall.ledger.AccountCopy;
 import org.shortfall.ledger.Census;
 import org.shortfall.ledger.TaggedValuation;
@@ -46,9 +46,9 @@ record PastQueries(Supplier<Audit> files, ShardRoom room) {
         return listing(applied, answers);
     }
 
-    Listing export(long position, Workers workers, Tag applied) {
+    Listing export(long position, LentThreads lentThreads, Tag applied) {
         requireReached(position, applied);
-        Census census = replay(audit -> audit.recompute(position, workers));
+        Census census = replay(audit -> audit.recompute(position, lentThreads));
         return listing(
                 census.tag(), census.accounts().stream().map(PastQueries::stale).toList());
     }

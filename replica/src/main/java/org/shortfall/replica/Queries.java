@@ -161,7 +161,7 @@ final class Queries {
             case Query.PositionAt(long timeNs) ->
                 call.finish(() -> past.positionAt(timeNs, clock.wallNs(), ledger.applied()));
             case Query.ExportAt(long position) ->
-                call.finish(() -> past.export(position, stages.workers(), ledger.applied()));
+                call.finish(() -> past.export(position, stages.lentThreads(), ledger.applied()));
             case Query.ActivityOf activity -> call.finish(() -> past.activity(activity, ledger.applied()));
             case Query.Why why -> call.finish(() -> past.why(why, ledger.applied()));
             case Query.Status _, Query.Attest _, Query.ForkFiles _, Query.ForkFile _ ->
@@ -194,7 +194,7 @@ final class Queries {
                     accounts.size() + copies.names().instruments().size()));
             Listing actual = call.listing(copies.census(), Integer.MAX_VALUE);
             return new StressRun(shock, new NamedMarket(copies.market(), copies.names()))
-                    .over(actual, accounts, shock.limit(), stages.workers());
+                    .over(actual, accounts, shock.limit(), stages.lentThreads());
         });
     }
 

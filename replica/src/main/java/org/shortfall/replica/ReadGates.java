@@ -95,7 +95,7 @@ final class ReadGates {
         }
     }
 
-    /** @param appliedIndex the last entry that every partition has applied */
+    /** @param appliedIndex the last entry that every worker has applied */
     void release(long appliedIndex) {
         Ledger ledger = progress.readable();
         if (ledger == null || waiting.isEmpty()) {

@@ -2,7 +2,7 @@ package org.shortfall.replica;
 
 import java.util.List;
 import java.util.concurrent.Executor;
-import org.shortfall.audit.Workers;
+import org.shortfall.audit.LentThreads;
 
 /**
  * Where a replica's work runs. Each executor runs one task at a time, in order. A task that throws must end the replica.
@@ -12,32 +12,32 @@ import org.shortfall.audit.Workers;
  * @param breakdowns for details, what-ifs and exports, which can take a second
  * @param history for replaying the files, which takes seconds
  * @param index for the fill index's files
- * @param workers for valuing every account in a stress, or in an export of the past
+ * @param lentThreads for valuing every account in a stress, or in an export of the past
  */
 public record Stages(
         Executor sequencer,
         Executor journal,
         Executor snapshots,
         Executor applyThread,
-        List<Executor> partitions,
+        List<Executor> workers,
         Executor prices,
         Executor queries,
         Executor breakdowns,
         Executor history,
         Executor index,
-        Workers workers) {
+        LentThreads lentThreads) {
     Stages withSequencer(Executor other) {
         return new Stages(
                 other,
                 journal,
                 snapshots,
                 applyThread,
-                partitions,
+                workers,
                 prices,
                 queries,
                 breakdowns,
                 history,
                 index,
-                workers);
+                lentThreads);
     }
 }

@@ -3,7 +3,7 @@ package org.shortfall.replica;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
-import org.shortfall.audit.Workers;
+import org.shortfall.audit.LentThreads;
 import org.shortfall.margin.Appraiser;
 import org.shortfall.margin.FrozenAccount;
 import org.shortfall.model.Answer;
@@ -23,9 +23,9 @@ final class StressRun {
     }
 
     /** {@code actual} has an answer for each of the accounts. */
-    Stress over(Listing actual, List<FrozenAccount> accounts, int limit, Workers workers) {
+    Stress over(Listing actual, List<FrozenAccount> accounts, int limit, LentThreads lentThreads) {
         Forecast[] all = new Forecast[accounts.size()];
-        workers.share(
+        lentThreads.share(
                 all.length, () -> row -> all[row] = forecast(actual.answers().get(row), accounts.get(row)));
         return new Stress(
                 Arrays.stream(all).sorted(Stress.WORST_FIRST).limit(limit).toList(),

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
-import org.shortfall.audit.Workers;
+import org.shortfall.audit.LentThreads;
 import org.shortfall.model.Clock;
 import org.shortfall.replica.Stages;
 
@@ -39,9 +39,9 @@ final class Incarnation implements Clock {
         return Timeline.START_WALL_NS + timeline.nowNs() + machine.clockErrorNs;
     }
 
-    /** The count of partitions changes from start to start, since no answer may depend on it. */
+    /** The count of workers changes from start to start, since no answer may depend on it. */
     Stages stages() {
-        List<Executor> partitions = IntStream.range(0, (int) timeline.between(1, 3))
+        List<Executor> workers = IntStream.range(0, (int) timeline.between(1, 3))
                 .mapToObj(_ -> computing(() -> machine.bookDelayNs))
                 .toList();
         return new Stages(
@@ -49,13 +49,13 @@ final class Incarnation implements Clock {
                 onDisk(),
                 onDisk(),
                 computing(this::costOfLastTaskNs),
-                partitions,
+                workers,
                 computing(),
                 computing(),
                 computing(),
                 computing(),
                 onDisk(),
-                Workers.NONE);
+                LentThreads.NONE);
     }
 
     boolean isAlive() {

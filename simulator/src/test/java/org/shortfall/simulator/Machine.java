@@ -35,7 +35,7 @@ final class Machine implements Environment {
     final SimulatedDisk disk;
     long clockErrorNs;
     long clockErrorAtStartNs;
-    /** Added to each task of its partitions. */
+    /** Added to each task of its workers. */
     long bookDelayNs;
 
     /** The time that its ledger takes over each input. */

@@ -19,7 +19,7 @@ import org.shortfall.model.Answer;
 import org.shortfall.protocol.service.Listing;
 
 /** Reads every account each few seconds. The sites take turns, and now and then one also asks for an export. */
-final class BookReader extends Worker implements Handler<Optional<Answer>> {
+final class BookReader extends Actor implements Handler<Optional<Answer>> {
     private static final int TURNS_PER_EXPORT = 10;
 
     private final WorkloadAccounts accounts;

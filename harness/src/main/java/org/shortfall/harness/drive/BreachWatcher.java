@@ -14,7 +14,7 @@ import org.shortfall.model.Answer;
  * Follows the shortfall stream at one site, and times each probe's breach from the arrival of the tick that caused it.
  * If a breach is never reported, because the price had recovered by the next epoch, its wait runs on to the next.
  */
-final class BreachWatcher extends Worker {
+final class BreachWatcher extends Actor {
     private final Probes probes;
     private final long[] nextBreaches;
     private final long sampledEpochs;

@@ -12,7 +12,7 @@ import org.shortfall.model.Fill;
  * Sends some venues' fills and reads through a client, open loop: each when it falls due, whatever has been answered.
  * When the client pushes back the desk falls behind, and the waits still run from the schedule.
  */
-final class Desk extends Worker {
+final class Desk extends Actor {
     /** With this many waits left open by stale answers, nothing new is sent. That bounds the memory. */
     private static final int MAX_QUEUED_REREADS = 500_000;
 

@@ -5,7 +5,7 @@ import org.shortfall.harness.floor.FloorClient;
 import org.shortfall.harness.results.Measure;
 
 /** Times the floor from one site, open loop, beside the run. */
-final class FloorTimer extends Worker {
+final class FloorTimer extends Actor {
     /** Not a whole number of milliseconds, so as not to stay in step with anything. */
     private static final long PERIOD_NS = 4_987_000;
 

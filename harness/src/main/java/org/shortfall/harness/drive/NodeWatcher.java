@@ -14,7 +14,7 @@ import org.shortfall.protocol.service.NodeStatus;
 import org.shortfall.protocol.service.Query;
 
 /** Reads the status of one site's nodes at every second of the run. A node that is down leaves no reading. */
-final class NodeWatcher extends Worker {
+final class NodeWatcher extends Actor {
     private final ClusterConfig config;
     private final Queue<NodeReading> readings = new ConcurrentLinkedQueue<>();
 

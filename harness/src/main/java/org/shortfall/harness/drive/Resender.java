@@ -13,7 +13,7 @@ import org.shortfall.harness.workload.TrafficShape.Resend;
 import org.shortfall.model.Fill;
 
 /** Sends sources' history again, as after a lost session. It wants no answers, and gives up at the end of the run. */
-final class Resender extends Worker implements Handler<Ack> {
+final class Resender extends Actor implements Handler<Ack> {
     private static final int MOST_AT_ONCE = 512;
     private static final long PACE_NS = Math.max(Stage.PACE_NS, 1_000_000);
 

@@ -17,12 +17,12 @@ import org.shortfall.harness.workload.WorkloadAccounts;
 import org.shortfall.harness.workload.WorkloadInstruments;
 import org.shortfall.model.Fill;
 
-/** What the workers of one load process share. */
+/** What the actors of one load process share. */
 public record Stage(
         ClusterFolder folder, Workload workload, Run run, TrafficShare part, RunClock clock, TermsDay terms) {
     private static final int CORES = Runtime.getRuntime().availableProcessors();
 
-    /** The least time between a worker's sends. It is part of every wait, so it is short unless cores are scarce. */
+    /** The least time between an actor's sends. It is part of every wait, so it is short unless cores are scarce. */
     static final long PACE_NS = CORES < 4 ? 5_000_000 : CORES < 8 ? 1_000_000 : 250_000;
 
     /** After the schedule, feeds stay live this long, for the waits that are still open in any load process. */

@@ -7,7 +7,7 @@ import org.shortfall.harness.workload.TermsDay;
 import org.shortfall.model.Input;
 
 /** Sends a {@link TermsDay}'s changes. One load process does this for all. */
-final class TermsChanger extends Worker {
+final class TermsChanger extends Actor {
 
     TermsChanger(Stage stage) {
         super(stage);

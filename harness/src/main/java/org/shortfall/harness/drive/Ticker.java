@@ -17,7 +17,7 @@ import org.shortfall.harness.workload.WorkloadInstruments;
  * Publishes some feeds to one site. A run opens and closes with a tick of every instrument, so that its first and last
  * marks are known. Like a handler whose ticks have no numbers, it vouches by the clock, whatever is late or lost.
  */
-final class Ticker extends Worker {
+final class Ticker extends Actor {
     /** A ticker that has fallen behind still says how far each feed is complete after this much of it. */
     private static final long LONGEST_STRIDE_NS = 20 * Stage.PACE_NS;
 

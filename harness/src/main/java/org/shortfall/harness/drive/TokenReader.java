@@ -14,7 +14,7 @@ import org.shortfall.model.Answer;
  * Reads an account at another site, and then at its own with the token that it was given there. The second answer must
  * be no older than the first, and the same if its tag is.
  */
-final class TokenReader extends Worker {
+final class TokenReader extends Actor {
     private static final long PAUSE_NS = Math.max(10_000_000, 10 * Stage.PACE_NS);
 
     TokenReader(Stage stage) {

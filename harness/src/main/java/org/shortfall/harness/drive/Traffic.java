@@ -34,7 +34,7 @@ public final class Traffic {
 
     private final Stage stage;
     private final NodeWatcher nodeWatcher;
-    private final List<Worker> workers = new ArrayList<>();
+    private final List<Actor> actors = new ArrayList<>();
     private final List<CompletableFuture<Void>> jobs = new ArrayList<>();
 
     /**
@@ -111,12 +111,12 @@ public final class Traffic {
         jobs.add(CompletableFuture.allOf(desks).whenComplete((_, _) -> client.close()));
     }
 
-    private CompletableFuture<Void> start(Worker worker) {
-        String name = worker.getClass().getSimpleName().toLowerCase(Locale.ROOT) + "-"
+    private CompletableFuture<Void> start(Actor actor) {
+        String name = actor.getClass().getSimpleName().toLowerCase(Locale.ROOT) + "-"
                 + stage.part().site();
-        workers.add(worker);
+        actors.add(actor);
         return CompletableFuture.runAsync(
-                worker::work, job -> Thread.ofPlatform().daemon().name(name).start(job));
+                actor::work, job -> Thread.ofPlatform().daemon().name(name).start(job));
     }
 
     public String site() {
@@ -130,16 +130,16 @@ public final class Traffic {
                 .sum();
     }
 
-    /** For a live display. The figures may trail the workers' by a moment. */
+    /** For a live display. The figures may trail the actors' by a moment. */
     public Stream<Timeline> timelines() {
-        return workers.stream().flatMap(worker -> worker.meters().stream()).map(Meter::timeline);
+        return actors.stream().flatMap(actor -> actor.meters().stream()).map(Meter::timeline);
     }
 
     /** Waits until every fill has been acknowledged. */
     public Results finish() {
         jobs.forEach(CompletableFuture::join);
         Meter sum = Meter.of(stage.schedule());
-        workers.forEach(worker -> worker.meters().forEach(sum::add));
+        actors.forEach(actor -> actor.meters().forEach(sum::add));
         return Results.of(stage.run(), stage.part(), sum, nodeWatcher.readings());
     }
 }

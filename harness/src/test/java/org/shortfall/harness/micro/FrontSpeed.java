@@ -41,14 +41,14 @@ import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Records;
 
 /**
- * Prints what the benchmark's fills, epochs and snapshots cost the ledger's front, whose partitions drop their work. The
+ * Prints what the benchmark's fills, epochs and snapshots cost the ledger's front, whose workers drop their work. The
  * arguments are the book's scale and the fills a second. There is a shard for each unit of scale, and this is one.
  */
 public final class FrontSpeed {
     private static final long MS = 1_000_000;
     private static final int SECONDS = 8;
     private static final int ROUND_MS = 48;
-    private static final int PARTITIONS = 5;
+    private static final int WORKERS = 5;
 
     /** Walking this between bodies empties every cache. */
     private final long[] ballast = new long[8 << 20];
@@ -74,7 +74,7 @@ public final class FrontSpeed {
         shards = (int) Math.max(1, shape.scale());
         Executor dropping = _ -> {};
         ledger = new Ledger(
-                1, frontQueue::add, Collections.nCopies(PARTITIONS, dropping), new LedgerListener() {}, Spill.HEAP);
+                1, frontQueue::add, Collections.nCopies(WORKERS, dropping), new LedgerListener() {}, Spill.HEAP);
         ledger.apply(ByteBuffer.wrap(new Activation(Version.CURRENT).encode()));
         sources = Source.all().stream()
                 .map(source -> workload.fills(schedule, source))

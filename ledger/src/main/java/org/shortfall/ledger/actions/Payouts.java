@@ -13,7 +13,7 @@ import org.shortfall.margin.PastLot;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Quantity;
 
-/** What an instrument's splits owe, oldest first, and the changes to a partition's accounts that follow from it. */
+/** What an instrument's splits owe, oldest first, and the changes to a worker's accounts that follow from it. */
 public record Payouts(int instrument, int currency, List<Payout> bySplit) {
 
     /** Converts every lot of these instruments by its newest split, except in accounts that have the new shares. */

@@ -1,4 +1,4 @@
-/** The arithmetic of splits and expiries, and what they do to a partition's accounts. */
+/** The arithmetic of splits and expiries, and what they do to a worker's accounts. */
 @NullMarked
 package org.shortfall.ledger.actions;
 

@@ -56,7 +56,7 @@ public enum Part {
     OPENING_TIMES(86),
     UNDATED_HOLDERS(87),
     UNDATED_PRICES(88),
-    /** Cash and positions. These come from the partitions, with the accounts in no particular order. */
+    /** Cash and positions. These come from the workers, with the accounts in no particular order. */
     HOLDINGS(100),
     /** The state hash. */
     END(101);

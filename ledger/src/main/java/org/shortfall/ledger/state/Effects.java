@@ -19,7 +19,7 @@ import org.shortfall.protocol.Epoch;
 
 /**
  * What inputs do to cash, positions and prices, once repeats, refusals and suspense are dealt with. Names are ids in
- * the shard's tables, and each is defined before an effect uses it. The live partitions take these, and so does
+ * the shard's tables, and each is defined before an effect uses it. The live workers take these, and so does
  * the audit.
  */
 public interface Effects {

@@ -47,7 +47,7 @@ public final class Verdicts {
         number = given;
     }
 
-    /** Which inputs were saved. It follows a partition's later word, and keeps nothing else alive. */
+    /** Which inputs were saved. It follows a worker's later word, and keeps nothing else alive. */
     public IntPredicate saved() {
         Outcome[] each = outcomes;
         return input -> input < each.length && each[input] == Outcome.SAVED;
@@ -58,7 +58,7 @@ public final class Verdicts {
         savedBefore = inputs;
     }
 
-    /** Called by the account's partition, after the apply thread has finished with the body. */
+    /** Called by the account's worker, after the apply thread has finished with the body. */
     public void overrule(int input, Verdict verdict) {
         if (verdict.outcome() != Outcome.SAVED) {
             set(input, verdict, accounts[input]);
@@ -70,7 +70,7 @@ public final class Verdicts {
         return accounts;
     }
 
-    /** Gives the outcomes their final form, once the partitions have had their word. */
+    /** Gives the outcomes their final form, once the workers have had their word. */
     public void conclude() {
         for (int input = 0; savedBefore != null && input < outcomes.length; input++) {
             if (savedBefore.test(input)) {
@@ -97,7 +97,7 @@ public final class Verdicts {
         return questions;
     }
 
-    /** Called by the account's partition, as {@link #overrule} is. */
+    /** Called by the account's worker, as {@link #overrule} is. */
     synchronized void addHeldDelivery(long position) {
         heldDeliveries.add(position);
     }

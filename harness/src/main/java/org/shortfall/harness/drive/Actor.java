@@ -4,12 +4,12 @@ import java.util.List;
 import org.shortfall.harness.results.Meter;
 
 /** One job of a load process, with a thread to itself. */
-abstract class Worker {
+abstract class Actor {
     final Stage stage;
     final AnswerCheck check;
     final Meter meter;
 
-    Worker(Stage stage) {
+    Actor(Stage stage) {
         this.stage = stage;
         check = new AnswerCheck(stage);
         meter = check.meter();

@@ -24,9 +24,9 @@ import org.shortfall.model.Tag;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.Epoch;
 
-/** Gathers one body's effects for each partition, and sends each its share as one step. */
-final class PartitionEffects implements Effects {
-    private final Partitions partitions;
+/** Gathers one body's effects for each worker, and sends each its share as one step. */
+final class WorkerEffects implements Effects {
+    private final Workers workers;
     private final Balancer balancer;
     private final LedgerListener listener;
     private final Runnable onRemovedInShortfall;
@@ -51,18 +51,18 @@ final class PartitionEffects implements Effects {
         }
     }
 
-    /** @param onRemovedInShortfall runs on a partition, for each account that leaves the shard while it is counted as short */
-    PartitionEffects(Partitions partitions, Balancer balancer, LedgerListener listener, Runnable onRemovedInShortfall) {
+    /** @param onRemovedInShortfall runs on a worker, for each account that leaves the shard while it is counted as short */
+    WorkerEffects(Workers workers, Balancer balancer, LedgerListener listener, Runnable onRemovedInShortfall) {
         this.onRemovedInShortfall = onRemovedInShortfall;
-        this.partitions = partitions;
+        this.workers = workers;
         this.balancer = balancer;
         this.listener = listener;
-        changes = new Changes[partitions.all().size()];
+        changes = new Changes[workers.all().size()];
         Arrays.setAll(changes, _ -> new Changes());
     }
 
     /**
-     * Ends the body. Returns whether its receipt must wait for the partitions: they judge opening positions, and a change
+     * Ends the body. Returns whether its receipt must wait for the workers: they judge opening positions, and a change
      * of terms can cost them so much that its sender should feel it.
      */
     boolean send(Tag before, Tag after, Verdicts verdicts, boolean willSweep) {
@@ -75,13 +75,13 @@ final class PartitionEffects implements Effects {
                 changes[index].toMarket(vectors::applyTo);
             }
             if (changes[index].rowCount() > 0 && changes[index].hasOnlyTrades()) {
-                partitions.all().get(index).trade(before, after, changes[index]);
+                workers.all().get(index).trade(before, after, changes[index]);
             } else if (changes[index].rowCount() > 0) {
                 Changes share = changes[index].take();
                 provisional |= share.movesMarket();
-                Partition partition = partitions.all().get(index);
+                Worker worker = workers.all().get(index);
                 if (epoch != null) {
-                    partition.reprice(
+                    worker.reprice(
                             before,
                             after,
                             book -> book.reprice(
@@ -91,7 +91,7 @@ final class PartitionEffects implements Effects {
                                     vectors.vectors,
                                     Book.MARKS_IN_SLICE));
                 } else {
-                    partition.submit(before, after, share.movesMarket(), book -> share.applyTo(book, verdicts));
+                    worker.submit(before, after, share.movesMarket(), book -> share.applyTo(book, verdicts));
                 }
             }
         }
@@ -138,9 +138,9 @@ final class PartitionEffects implements Effects {
 
     @Override
     public void trade(int account, int book, int instrument, long millionths, long price) {
-        int partition = partitions.indexOf(account);
-        balancer.traded(partition, account);
-        changes[partition].trade(account, book, instrument, millionths, price);
+        int worker = workers.indexOf(account);
+        balancer.traded(worker, account);
+        changes[worker].trade(account, book, instrument, millionths, price);
     }
 
     @Override
@@ -260,6 +260,6 @@ final class PartitionEffects implements Effects {
     }
 
     private Changes changesOf(int account) {
-        return changes[partitions.indexOf(account)];
+        return changes[workers.indexOf(account)];
     }
 }

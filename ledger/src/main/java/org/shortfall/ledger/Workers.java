@@ -15,40 +15,40 @@ import org.shortfall.margin.Pass;
 import org.shortfall.model.Tag;
 
 /**
- * Knows where each account is, asks the partitions together and joins their answers. Waking a thread costs as much as
+ * Knows where each account is, asks the workers together and joins their answers. Waking a thread costs as much as
  * dozens of fills, so the steps of all the bodies that reached the apply thread together are handed over together.
  */
-final class Partitions {
+final class Workers {
     /**
-     * Once this many inputs are held, they are handed over without waiting for more, so that the partitions don't sit
+     * Once this many inputs are held, they are handed over without waiting for more, so that the workers don't sit
      * idle.
      */
     private static final int MOST_INPUTS_HELD = 1024;
 
     private interface Asker {
-        void ask(Partition partition, Valuations.Share share, Runnable valued);
+        void ask(Worker worker, Valuations.Share share, Runnable valued);
     }
 
     private final Executor applyThread;
-    private final List<Partition> all;
+    private final List<Worker> all;
     private final int count;
     private final Runnable scheduledHandOver;
     private boolean handOverScheduled;
     private Tag reached;
     private volatile Tag sent;
-    /** Each account's partition plus one, or zero if it has never moved. Other threads may see an outdated one. */
+    /** Each account's worker plus one, or zero if it has never moved. Other threads may see an outdated one. */
     private volatile byte[] movedTo = {};
 
-    Partitions(Executor applyThread, List<Executor> executors, Tag start, LongSupplier monotonicNs) {
+    Workers(Executor applyThread, List<Executor> executors, Tag start, LongSupplier monotonicNs) {
         this.applyThread = applyThread;
         count = executors.size();
         if (count == 0 || count > Byte.MAX_VALUE) {
-            throw new IllegalArgumentException("a ledger needs from 1 to " + Byte.MAX_VALUE + " partitions");
+            throw new IllegalArgumentException("a ledger needs from 1 to " + Byte.MAX_VALUE + " workers");
         }
         reached = start;
         sent = start;
         all = executors.stream()
-                .map(executor -> new Partition(executor, start, this::handOverSoon, new Stopwatch(monotonicNs)))
+                .map(executor -> new Worker(executor, start, this::handOverSoon, new Stopwatch(monotonicNs)))
                 .toList();
         scheduledHandOver = () -> {
             handOverScheduled = false;
@@ -56,11 +56,11 @@ final class Partitions {
         };
     }
 
-    List<Partition> all() {
+    List<Worker> all() {
         return all;
     }
 
-    /** On any thread but the apply thread, the account may have left that partition, or be yet to reach it. */
+    /** On any thread but the apply thread, the account may have left that worker, or be yet to reach it. */
     int indexOf(int account) {
         byte[] moved = movedTo;
         int plusOne = account < moved.length ? moved[account] : 0;
@@ -124,17 +124,17 @@ final class Partitions {
     /** From the apply thread, which is at {@code now}. */
     void whenApplied(Tag now, Runnable done) {
         Runnable arrive = afterAll(count, done);
-        all.forEach(partition -> partition.submit(now, now, false, _ -> arrive.run()));
+        all.forEach(worker -> worker.submit(now, now, false, _ -> arrive.run()));
     }
 
     /** From the apply thread: values accounts at {@code now}, which is where it is, or after the fills that follow at once. */
     void answer(Names names, int[] accounts, Tag now, Consumer<? super Valuations> done) {
-        ask(names, accounts, done, (partition, share, valued) -> partition.answer(now, share, valued));
+        ask(names, accounts, done, (worker, share, valued) -> worker.answer(now, share, valued));
     }
 
     /**
      * From any thread, which has seen {@code known} as {@link #sent}. An account that is not found may be on its way between
-     * partitions, so the read is then made again in the journal's order.
+     * workers, so the read is then made again in the journal's order.
      */
     void read(Names names, int[] accounts, Tag known, long atLeastPosition, Consumer<? super Valuations> done) {
         Consumer<Valuations> checked = values -> {
@@ -144,11 +144,7 @@ final class Partitions {
                 done.accept(values);
             }
         };
-        ask(
-                names,
-                accounts,
-                checked,
-                (partition, share, valued) -> partition.read(known, atLeastPosition, share, valued));
+        ask(names, accounts, checked, (worker, share, valued) -> worker.read(known, atLeastPosition, share, valued));
     }
 
     private void ask(Names names, int[] accounts, Consumer<? super Valuations> done, Asker asker) {
@@ -170,7 +166,7 @@ final class Partitions {
         }
     }
 
-    /** From the apply thread, which is at {@code now}: runs a pass in each partition and joins what it reports. */
+    /** From the apply thread, which is at {@code now}: runs a pass in each worker and joins what it reports. */
     void collect(
             Names names,
             Tag now,
@@ -180,9 +176,9 @@ final class Partitions {
         Findings found = new Findings(names, now, order, count);
         Runnable arrive = afterAll(count, () -> done.accept(found));
         for (int index = 0; index < count; index++) {
-            Partition partition = all.get(index);
+            Worker worker = all.get(index);
             Book.Listener listener = found.listenerFor(index);
-            partition.submit(now, now, false, book -> partition.value(start.apply(book, listener), arrive));
+            worker.submit(now, now, false, book -> worker.value(start.apply(book, listener), arrive));
         }
     }
 

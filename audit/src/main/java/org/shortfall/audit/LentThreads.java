@@ -7,9 +7,9 @@ import java.util.function.Supplier;
 
 /** Threads that the host lends for a long calculation. */
 @FunctionalInterface
-public interface Workers {
+public interface LentThreads {
     /** Only the caller's own thread. */
-    Workers NONE = Runnable::run;
+    LentThreads NONE = Runnable::run;
 
     /** Runs the task once on each thread, and returns when all have ended. */
     void runOnEach(Runnable task);

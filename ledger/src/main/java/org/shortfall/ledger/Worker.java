@@ -25,10 +25,10 @@ import org.shortfall.model.Tag;
  * read waits only for the steps that it needs and for one run. A step that moves the market waits until no pass needs the
  * marks as they are, and later steps wait with it.
  */
-final class Partition {
+final class Worker {
     /**
      * @param before the last tag for which the book is right until this step has ended
-     * @param needed what it waits for from another partition
+     * @param needed what it waits for from another worker
      * @param advance does some of it, and says whether that was all
      */
     private record Step(
@@ -68,7 +68,7 @@ final class Partition {
     private @Nullable Tag beforeTrades;
 
     /** @param onFirstHeld must see to a later call of {@link #handOver} */
-    Partition(Executor executor, Tag start, Runnable onFirstHeld, Stopwatch epochWork) {
+    Worker(Executor executor, Tag start, Runnable onFirstHeld, Stopwatch epochWork) {
         this.epochWork = epochWork;
         this.onFirstHeld = onFirstHeld;
         heldUpTo = start;
@@ -83,7 +83,7 @@ final class Partition {
         submit(before, after, movesMarket, null, action);
     }
 
-    /** From the apply thread: a step that needs something from another partition. Later steps wait with it. */
+    /** From the apply thread: a step that needs something from another worker. Later steps wait with it. */
     <T> void submitWhen(Tag now, CompletableFuture<T> needed, BiConsumer<Book, T> action) {
         submit(now, now, false, needed, book -> action.accept(book, needed.resultNow()));
         var _ = needed.thenRun(() -> executor.execute(this::scheduleWork));
