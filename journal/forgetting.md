@@ -12,7 +12,11 @@ instrument's id, in the ledger, in each book and in the price desk. So dropping 
 | Undefine the id everywhere | The desk's backlog, feed assignments and the books all assume that a defined id stays so |
 | Redefine the id as a nameless stub, and later as a new instrument | Chosen. Books and desk already know how to redefine |
 
-Only the last was built. Its month is in [docs/limits.md](../docs/limits.md#what-is-given-back): level from the tenth day.
+Only the last was built. Its month is in [docs/limits.md](../docs/limits.md#what-is-given-back). I first read it as level from the tenth day, but a longer run showed
+a steady 3.5 MiB a day at the node that took the calls. Heap dumps put three quarters of that in the client's dictionary and the connections' copies of it, which kept
+every name up to two million. Heartbeats now carry the names' generation, and a client numbers its instruments afresh when that has risen and it has no call
+in flight. That alone left 0.8 MiB a day, in buffers that have limits. A daily reset would have needed no change to the protocol, but a constant.
+A feed's publisher still keeps every instrument, as its handles are its slots.
 
 ## When
 
