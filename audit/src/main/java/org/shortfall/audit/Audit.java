@@ -18,7 +18,7 @@ import org.shortfall.ledger.AccountCopy;
 import org.shortfall.ledger.Census;
 import org.shortfall.ledger.TaggedValuation;
 import org.shortfall.ledger.state.LaterPostings;
-import org.shortfall.margin.Holdings;
+import org.shortfall.margin.rules.Holdings;
 import org.shortfall.model.Activity;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Movement;

@@ -3,11 +3,11 @@ package org.shortfall.audit;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.state.FrozenMarket;
-import org.shortfall.margin.Anchor;
-import org.shortfall.margin.MarkedTerms;
-import org.shortfall.margin.Market;
-import org.shortfall.margin.Membership;
-import org.shortfall.margin.RiskVector;
+import org.shortfall.margin.rules.Anchor;
+import org.shortfall.margin.rules.MarkedTerms;
+import org.shortfall.margin.rules.Market;
+import org.shortfall.margin.rules.Membership;
+import org.shortfall.margin.rules.RiskVector;
 import org.shortfall.model.Version;
 
 /**

@@ -1,6 +1,7 @@
 package org.shortfall.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
@@ -70,6 +71,11 @@ class ArchitectureTest {
                 .dependOnClassesThat()
                 .resideInAPackage("org.shortfall.ledger")
                 .check(SIMULATED);
+    }
+
+    @Test
+    void rulesAccountsAndEngineAreLayers() {
+        slices().matching("org.shortfall.margin.(*)").should().beFreeOfCycles().check(SIMULATED);
     }
 
     /** {@link Clock} itself holds the one real clock. */

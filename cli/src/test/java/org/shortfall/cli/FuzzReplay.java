@@ -23,7 +23,7 @@ import org.shortfall.ledger.SnapshotSink;
 import org.shortfall.ledger.StateDigest;
 import org.shortfall.ledger.TaggedValuation;
 import org.shortfall.ledger.reports.Spill;
-import org.shortfall.margin.Reference;
+import org.shortfall.margin.rules.Reference;
 import org.shortfall.model.Tag;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.ByteReader;

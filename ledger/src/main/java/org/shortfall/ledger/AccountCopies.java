@@ -8,8 +8,8 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.shortfall.ledger.state.FrozenMarket;
 import org.shortfall.ledger.state.NameTables;
-import org.shortfall.margin.Book;
-import org.shortfall.margin.FrozenAccount;
+import org.shortfall.margin.accounts.FrozenAccount;
+import org.shortfall.margin.engine.Book;
 import org.shortfall.model.Tag;
 
 /**

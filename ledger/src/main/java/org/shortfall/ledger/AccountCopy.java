@@ -6,14 +6,14 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.state.FrozenMarket;
 import org.shortfall.ledger.state.NameTables;
-import org.shortfall.margin.Book;
-import org.shortfall.margin.FrozenAccount;
-import org.shortfall.margin.Holdings;
+import org.shortfall.margin.accounts.FrozenAccount;
+import org.shortfall.margin.engine.Book;
+import org.shortfall.margin.rules.Holdings;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Tag;
 
 /**
- * An account and the market at one tag, for a breakdown or a what-if by {@link org.shortfall.margin.Reference}. That
+ * An account and the market at one tag, for a breakdown or a what-if by {@link org.shortfall.margin.rules.Reference}. That
  * takes long for a large account, so do it away from the ledger's executors. Ids are those of {@link #names}.
  */
 public final class AccountCopy {

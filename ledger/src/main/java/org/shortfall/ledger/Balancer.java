@@ -3,7 +3,7 @@ package org.shortfall.ledger;
 import java.util.Arrays;
 import java.util.concurrent.Executor;
 import org.agrona.collections.IntArrayList;
-import org.shortfall.margin.Book;
+import org.shortfall.margin.engine.Book;
 
 /**
  * Moves accounts from the worker with the most trades to the one with the fewest. A burst ends with its slowest

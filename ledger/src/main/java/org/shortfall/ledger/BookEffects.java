@@ -1,8 +1,8 @@
 package org.shortfall.ledger;
 
 import org.shortfall.ledger.state.ListedInstrument;
-import org.shortfall.margin.Book;
-import org.shortfall.margin.Terms;
+import org.shortfall.margin.engine.Book;
+import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.Method;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Version;

@@ -7,7 +7,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.shortfall.ledger.state.Openings;
 import org.shortfall.ledger.state.Verdicts;
-import org.shortfall.margin.Book;
+import org.shortfall.margin.engine.Book;
 
 /** What one body does to one worker, in order. Postings are four longs each, and anything rarer is a function. */
 final class Changes {

@@ -10,7 +10,7 @@ import java.util.RandomAccess;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.state.Names;
-import org.shortfall.margin.Book;
+import org.shortfall.margin.engine.Book;
 import org.shortfall.model.PackedMargins;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Tag;
@@ -66,12 +66,12 @@ final class Findings extends AbstractList<TaggedValuation> implements RandomAcce
         Part part = parts[index];
         return new Book.Listener() {
             @Override
-            public void valued(int account, org.shortfall.margin.Valuation value) {
+            public void valued(int account, org.shortfall.margin.rules.Valuation value) {
                 add(part, account, value);
             }
 
             @Override
-            public void flagged(int account, org.shortfall.margin.Valuation value) {
+            public void flagged(int account, org.shortfall.margin.rules.Valuation value) {
                 add(flaggedParts[index], account, value);
             }
 
@@ -95,7 +95,7 @@ final class Findings extends AbstractList<TaggedValuation> implements RandomAcce
         return reasons.isEmpty() ? List.of() : Reason.summary(reasons.stream());
     }
 
-    private static void add(Part part, int account, org.shortfall.margin.Valuation value) {
+    private static void add(Part part, int account, org.shortfall.margin.rules.Valuation value) {
         if (part.size == part.capacity) {
             part.capacity += Math.max(16, part.capacity / 2);
             part.margins.resize(part.capacity);

@@ -9,7 +9,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.state.Sections;
-import org.shortfall.margin.Book;
+import org.shortfall.margin.engine.Book;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;

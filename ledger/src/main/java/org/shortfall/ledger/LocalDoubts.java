@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
-import org.shortfall.margin.InstrumentReason;
+import org.shortfall.margin.rules.InstrumentReason;
 import org.shortfall.model.Reason;
 
 /**

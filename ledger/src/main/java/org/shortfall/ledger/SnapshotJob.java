@@ -12,9 +12,9 @@ import org.shortfall.ledger.snapshot.ChunkWriter;
 import org.shortfall.ledger.snapshot.FrozenSections;
 import org.shortfall.ledger.snapshot.Part;
 import org.shortfall.ledger.state.ShardState;
-import org.shortfall.margin.Book;
-import org.shortfall.margin.FrozenAccount;
-import org.shortfall.margin.Pass;
+import org.shortfall.margin.accounts.FrozenAccount;
+import org.shortfall.margin.accounts.Pass;
+import org.shortfall.margin.engine.Book;
 import org.shortfall.model.Tag;
 import org.shortfall.protocol.ByteWriter;
 

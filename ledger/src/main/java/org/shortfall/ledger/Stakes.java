@@ -10,10 +10,10 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import org.shortfall.ledger.state.FrozenMarket;
-import org.shortfall.margin.Appraiser;
-import org.shortfall.margin.Book;
-import org.shortfall.margin.FrozenAccount;
-import org.shortfall.margin.Holdings;
+import org.shortfall.margin.accounts.FrozenAccount;
+import org.shortfall.margin.engine.Appraiser;
+import org.shortfall.margin.engine.Book;
+import org.shortfall.margin.rules.Holdings;
 import org.shortfall.model.Margin;
 import org.shortfall.protocol.service.DoubtList;
 

@@ -13,7 +13,7 @@ import org.shortfall.model.Tag;
  */
 public record TaggedValuation(String account, Margin margin, long feeds, Tag tag, List<Reason> staleReasons) {
 
-    public static TaggedValuation of(String account, org.shortfall.margin.Valuation value, Tag tag) {
+    public static TaggedValuation of(String account, org.shortfall.margin.rules.Valuation value, Tag tag) {
         return new TaggedValuation(account, value.margin(), value.feedMask(), tag, value.staleReasons());
     }
 }

@@ -4,7 +4,7 @@ import static org.shortfall.ledger.snapshot.Hashes.mix;
 
 import java.math.BigDecimal;
 import java.util.function.LongConsumer;
-import org.shortfall.margin.Book;
+import org.shortfall.margin.engine.Book;
 import org.shortfall.model.Margin;
 
 /** Hashes one worker's valuations. The hash is a sum, so it does not depend on how the accounts are shared out. */
@@ -20,7 +20,7 @@ final class ValuationHash implements Book.Listener {
     }
 
     @Override
-    public void valued(int account, org.shortfall.margin.Valuation valuation) {
+    public void valued(int account, org.shortfall.margin.rules.Valuation valuation) {
         Margin margin = valuation.margin();
         long flags = (margin.incomplete() ? 1 : 0) | (margin.overridden() ? 2 : 0);
         sum += mix(mix(mix(mix(0, account), cents(margin.equity())), cents(margin.requirement())), flags);

@@ -7,7 +7,7 @@ import java.util.Objects;
 import java.util.RandomAccess;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.state.Names;
-import org.shortfall.margin.Book;
+import org.shortfall.margin.engine.Book;
 import org.shortfall.model.PackedMargins;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Tag;

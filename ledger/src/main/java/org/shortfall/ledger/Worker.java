@@ -16,8 +16,8 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.state.Verdicts;
-import org.shortfall.margin.Book;
-import org.shortfall.margin.Pass;
+import org.shortfall.margin.accounts.Pass;
+import org.shortfall.margin.engine.Book;
 import org.shortfall.model.Tag;
 
 /**

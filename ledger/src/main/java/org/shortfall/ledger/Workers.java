@@ -9,9 +9,9 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.shortfall.ledger.state.Names;
-import org.shortfall.margin.Book;
-import org.shortfall.margin.MovedAccount;
-import org.shortfall.margin.Pass;
+import org.shortfall.margin.accounts.Pass;
+import org.shortfall.margin.engine.Book;
+import org.shortfall.margin.engine.MovedAccount;
 import org.shortfall.model.Tag;
 
 /**

@@ -3,10 +3,10 @@ package org.shortfall.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigDecimal;
-import org.shortfall.margin.Lot;
-import org.shortfall.margin.MarkedTerms;
-import org.shortfall.margin.RiskVector;
-import org.shortfall.margin.Terms;
+import org.shortfall.margin.rules.Lot;
+import org.shortfall.margin.rules.MarkedTerms;
+import org.shortfall.margin.rules.RiskVector;
+import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Fill;
 import org.shortfall.model.Input;

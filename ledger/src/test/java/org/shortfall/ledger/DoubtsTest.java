@@ -20,7 +20,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.shortfall.ledger.doubts.AccountDoubts;
-import org.shortfall.margin.InstrumentReason;
+import org.shortfall.margin.rules.InstrumentReason;
 import org.shortfall.model.Dismissal;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionBust;

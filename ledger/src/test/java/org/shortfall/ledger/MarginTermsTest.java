@@ -10,7 +10,7 @@ import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.shortfall.margin.RiskProfile;
+import org.shortfall.margin.rules.RiskProfile;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.Fill;
 import org.shortfall.model.Input;

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.shortfall.ledger.state.FrozenMarket;
 import org.shortfall.ledger.state.ListedInstrument;
-import org.shortfall.margin.Reference;
+import org.shortfall.margin.rules.Reference;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
 import org.shortfall.model.OpeningPosition;

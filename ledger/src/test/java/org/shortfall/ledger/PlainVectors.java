@@ -7,9 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
-import org.shortfall.margin.Anchor;
-import org.shortfall.margin.Market;
-import org.shortfall.margin.RiskVector;
+import org.shortfall.margin.rules.Anchor;
+import org.shortfall.margin.rules.Market;
+import org.shortfall.margin.rules.RiskVector;
 import org.shortfall.model.Scenarios;
 
 /** Which vector each option has within one day, worked out with plain maps and none of the ledger's code. */

@@ -12,7 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.shortfall.ledger.state.Propagation;
-import org.shortfall.margin.RiskVector;
+import org.shortfall.margin.rules.RiskVector;
 import org.shortfall.model.CloseSource;
 import org.shortfall.model.Dismissal;
 import org.shortfall.model.Expiry;

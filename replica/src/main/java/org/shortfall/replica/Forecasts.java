@@ -6,10 +6,10 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.AccountCopy;
 import org.shortfall.ledger.TaggedValuation;
-import org.shortfall.margin.Holdings;
-import org.shortfall.margin.MarkedTerms;
-import org.shortfall.margin.Market;
-import org.shortfall.margin.Reference;
+import org.shortfall.margin.rules.Holdings;
+import org.shortfall.margin.rules.MarkedTerms;
+import org.shortfall.margin.rules.Market;
+import org.shortfall.margin.rules.Reference;
 import org.shortfall.model.Answer;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
@@ -41,7 +41,7 @@ record Forecasts(AccountCopy copy) {
                 supposed.margin());
     }
 
-    private org.shortfall.margin.Valuation value(Holdings actual, Supposition supposition) {
+    private org.shortfall.margin.rules.Valuation value(Holdings actual, Supposition supposition) {
         Holdings holdings = actual;
         NamedMarket named = new NamedMarket(copy.market(), copy.names());
         Market market = named.shocked(supposition.stockMove(), supposition.prices());

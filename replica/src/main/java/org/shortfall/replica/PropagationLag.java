@@ -7,7 +7,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.shortfall.ledger.Ledger;
 import org.shortfall.ledger.state.Names;
-import org.shortfall.margin.InstrumentReason;
+import org.shortfall.margin.rules.InstrumentReason;
 import org.shortfall.model.Reason;
 
 /** What a replica makes of the word that other shards have accepted inputs which it lacks. Safe on any thread. */

@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.shortfall.margin.MarkedTerms;
+import org.shortfall.margin.rules.MarkedTerms;
 import org.shortfall.model.Account;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Margin;

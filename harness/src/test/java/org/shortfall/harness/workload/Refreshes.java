@@ -6,11 +6,11 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.agrona.collections.IntArrayList;
 import org.shortfall.ledger.marks.AnchorTable;
-import org.shortfall.margin.Anchor;
-import org.shortfall.margin.MarkedTerms;
-import org.shortfall.margin.Market;
-import org.shortfall.margin.RiskVector;
-import org.shortfall.margin.Terms;
+import org.shortfall.margin.rules.Anchor;
+import org.shortfall.margin.rules.MarkedTerms;
+import org.shortfall.margin.rules.Market;
+import org.shortfall.margin.rules.RiskVector;
+import org.shortfall.margin.rules.Terms;
 
 /** The vectors that a ledger would hand its books at each epoch if none were supplied, for a bench that has no ledger. */
 final class Refreshes implements Market {

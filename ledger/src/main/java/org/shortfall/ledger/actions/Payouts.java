@@ -7,9 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntPredicate;
-import org.shortfall.margin.Book;
-import org.shortfall.margin.Lot;
-import org.shortfall.margin.PastLot;
+import org.shortfall.margin.accounts.PastLot;
+import org.shortfall.margin.engine.Book;
+import org.shortfall.margin.rules.Lot;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Quantity;
 

@@ -1,7 +1,7 @@
 package org.shortfall.ledger.actions;
 
 import java.math.BigDecimal;
-import org.shortfall.margin.Book;
+import org.shortfall.margin.engine.Book;
 import org.shortfall.model.Added;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Multiplier;

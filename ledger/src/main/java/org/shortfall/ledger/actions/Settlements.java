@@ -4,7 +4,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import org.shortfall.margin.Book;
+import org.shortfall.margin.engine.Book;
 
 /**
  * Expiries that share one visit to their holders, since thousands of options expire together. No other effect depends

@@ -11,8 +11,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
-import org.shortfall.margin.Book;
-import org.shortfall.margin.InstrumentReason;
+import org.shortfall.margin.engine.Book;
+import org.shortfall.margin.rules.InstrumentReason;
 import org.shortfall.model.Reason;
 import org.shortfall.protocol.ByteReader;
 

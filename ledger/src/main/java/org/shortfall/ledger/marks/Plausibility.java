@@ -1,6 +1,6 @@
 package org.shortfall.ledger.marks;
 
-import org.shortfall.margin.Terms;
+import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Limits;

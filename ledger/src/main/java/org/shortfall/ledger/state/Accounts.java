@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
-import org.shortfall.margin.Terms;
+import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.Account;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Method;

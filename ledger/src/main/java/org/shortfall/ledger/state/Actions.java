@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Adjustment;
 import org.shortfall.ledger.actions.Settlement;
-import org.shortfall.margin.Terms;
+import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.ActionList;
 import org.shortfall.model.Expiry;
 import org.shortfall.model.Instrument;

@@ -8,7 +8,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.identity.IdentityMatch;
-import org.shortfall.margin.Terms;
+import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Delivery;
 import org.shortfall.model.Instrument;

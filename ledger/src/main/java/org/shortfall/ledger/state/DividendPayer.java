@@ -19,7 +19,7 @@ import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.state.CutOffs.Closed;
 import org.shortfall.ledger.state.Dividends.Entry;
-import org.shortfall.margin.Book;
+import org.shortfall.margin.engine.Book;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Kind;

@@ -11,7 +11,7 @@ import org.shortfall.ledger.doubts.Awaited;
 import org.shortfall.ledger.doubts.InstrumentDoubts;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.StoredReason;
-import org.shortfall.margin.Book;
+import org.shortfall.margin.engine.Book;
 import org.shortfall.model.Reason;
 import org.shortfall.model.ReportId;
 import org.shortfall.model.RuleChange;

@@ -7,9 +7,9 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import org.shortfall.ledger.actions.Settlement;
-import org.shortfall.margin.Book;
-import org.shortfall.margin.RiskVector;
-import org.shortfall.margin.Terms;
+import org.shortfall.margin.engine.Book;
+import org.shortfall.margin.rules.RiskVector;
+import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.Method;
 import org.shortfall.model.Multiplier;
 import org.shortfall.model.Outcome;
@@ -105,6 +105,6 @@ public interface Effects {
     /** Hands over the set of instruments that their own feeds have never named. */
     default void unmentioned(BitSet instruments) {}
 
-    /** An account from a snapshot, as {@link org.shortfall.margin.Book#write} gave it. */
+    /** An account from a snapshot, as {@link org.shortfall.margin.engine.Book#write} gave it. */
     void restored(int account, ByteBuffer holdings);
 }

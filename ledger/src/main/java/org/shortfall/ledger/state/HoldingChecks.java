@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
 import org.shortfall.ledger.actions.SplitHistory;
-import org.shortfall.margin.Book;
+import org.shortfall.margin.engine.Book;
 import org.shortfall.model.Delivery;
 import org.shortfall.model.Outcome;
 import org.shortfall.protocol.HeldDeliveries;

@@ -3,7 +3,7 @@ package org.shortfall.ledger.state;
 import org.shortfall.ledger.actions.Adjustment;
 import org.shortfall.ledger.actions.Settlement;
 import org.shortfall.ledger.doubts.Phrase;
-import org.shortfall.margin.Anchor;
+import org.shortfall.margin.rules.Anchor;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
 

@@ -11,7 +11,7 @@ import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
-import org.shortfall.margin.Terms;
+import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Reason;
 import org.shortfall.protocol.ByteReader;

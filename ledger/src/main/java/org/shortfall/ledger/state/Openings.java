@@ -3,7 +3,7 @@ package org.shortfall.ledger.state;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
-import org.shortfall.margin.Book;
+import org.shortfall.margin.engine.Book;
 import org.shortfall.model.Kind;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Outcome;

@@ -2,7 +2,7 @@ package org.shortfall.ledger.state;
 
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.marks.Plausibility;
-import org.shortfall.margin.Terms;
+import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Kind;

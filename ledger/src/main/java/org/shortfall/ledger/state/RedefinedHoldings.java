@@ -7,7 +7,7 @@ import java.util.TreeMap;
 import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
-import org.shortfall.margin.Terms;
+import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.Reason;
 
 /**

@@ -10,7 +10,7 @@ import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.actions.Quote;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
-import org.shortfall.margin.Book;
+import org.shortfall.margin.engine.Book;
 import org.shortfall.model.Alias;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Instrument;

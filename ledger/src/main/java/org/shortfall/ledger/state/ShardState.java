@@ -12,7 +12,7 @@ import org.shortfall.ledger.snapshot.Chunk;
 import org.shortfall.ledger.snapshot.FrozenSections;
 import org.shortfall.ledger.snapshot.SectionRestorer;
 import org.shortfall.ledger.state.DatedPostings.Posting;
-import org.shortfall.margin.Market;
+import org.shortfall.margin.rules.Market;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Tag;

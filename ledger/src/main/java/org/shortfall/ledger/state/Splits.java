@@ -14,7 +14,7 @@ import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.identity.IdentityMatch;
-import org.shortfall.margin.Terms;
+import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.Kind;
 import org.shortfall.model.OptionAdjustment;
 import org.shortfall.model.RuleChange;

@@ -12,7 +12,7 @@ import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.marks.Plausibility;
 import org.shortfall.ledger.marks.TrustTable;
 import org.shortfall.ledger.marks.TrustedMark;
-import org.shortfall.margin.Terms;
+import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.Reason;

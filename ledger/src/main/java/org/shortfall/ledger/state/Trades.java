@@ -13,7 +13,7 @@ import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.state.DatedPostings.Amended;
 import org.shortfall.ledger.state.DatedPostings.Traded;
-import org.shortfall.margin.Book;
+import org.shortfall.margin.engine.Book;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;

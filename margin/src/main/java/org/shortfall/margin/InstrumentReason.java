@@ -1,6 +1,0 @@
-package org.shortfall.margin;
-
-import org.shortfall.model.Reason;
-
-/** A doubt on the instrument with this id. */
-public record InstrumentReason(int instrument, Reason reason) {}

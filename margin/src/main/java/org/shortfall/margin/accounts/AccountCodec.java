@@ -1,0 +1,260 @@
+package org.shortfall.margin.accounts;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Method;
+import org.shortfall.model.Quantity;
+
+/**
+ * An account as bytes. Equal accounts give equal bytes, whatever their histories.
+ *
+ * <pre>
+ * account  = version, flags (1 portfolio, 2 incomplete, 4 past, 8 fractions, 16 provenance, 32 house), [house multiplier],
+ *            count, balance..., count, lot..., [count, past...], [provenance]
+ * balance  = currency + 1, big
+ * lot      = instrument less the one before, book x 2 + opened, zigzag quantity, [big, if the quantity is -2^63]
+ * past     = instrument, book, split, big
+ * provenance = count, fingerprint less the one before..., count, (instrument, book, zigzag price)...,
+ *            count, (instrument, book, big in millionths)...
+ * big      = length, two's complement bytes
+ * </pre>
+ *
+ * Every number is a base-128 varint. Cash counts hundred-millionths, and quantities are whole. In an account with
+ * fractions, each big has all the decimals that it could have, and a lot's book and flag are doubled again, plus one if
+ * its quantity is in millionths.
+ */
+public final class AccountCodec {
+    private static final int VERSION = 1;
+    private static final int PORTFOLIO = 1;
+    private static final int INCOMPLETE = 2;
+    private static final int PAST = 4;
+    private static final int FRACTIONS = 8;
+    private static final int PROVENANCE = 16;
+    private static final int HOUSE = 32;
+    private static final int MAX_VARINT_BYTES = 10;
+
+    private byte[] bytes = new byte[1024];
+    private int length;
+    private int lastInstrument;
+
+    public byte[] write(AccountState account) {
+        length = 0;
+        lastInstrument = 0;
+        boolean fractions = hasFractions(account);
+        put(VERSION);
+        put((account.method == Method.PORTFOLIO ? PORTFOLIO : 0)
+                | (account.incomplete ? INCOMPLETE : 0)
+                | (account.houseMultiplier == Decimals.ONE ? 0 : HOUSE)
+                | (fractions ? FRACTIONS : 0)
+                | (account.provenance.isEmpty() ? 0 : PROVENANCE)
+                | (account.pastLots.all().isEmpty() ? 0 : PAST));
+        if (account.houseMultiplier != Decimals.ONE) {
+            put(account.houseMultiplier);
+        }
+        List<Integer> currencies = account.currencies();
+        put(currencies.size());
+        for (int currency : currencies) {
+            put(currency + 1L);
+            putBig(account.cash(currency).amount(), cashPlaces(fractions));
+        }
+        put(account.lots.size());
+        account.lots.forEachInOrder((instrument, book, opened, quantity) -> {
+            put(instrument - lastInstrument);
+            lastInstrument = instrument;
+            long bookAndOpened = 2L * book + (opened ? 1 : 0);
+            boolean inMillionths = quantity != Lots.WIDE && quantity % Quantity.ONE != 0;
+            put(fractions ? 2 * bookAndOpened + (inMillionths ? 1 : 0) : bookAndOpened);
+            if (quantity == Lots.WIDE) {
+                putWide(account.lots.exact(instrument, book, quantity), fractions);
+            } else {
+                putZigzag(inMillionths ? quantity : quantity / Quantity.ONE);
+            }
+        });
+        writePastLots(account.pastLots.all(), fractions);
+        if (!account.provenance.isEmpty()) {
+            write(account.provenance);
+        }
+        return Arrays.copyOf(bytes, length);
+    }
+
+    private void write(Provenance provenance) {
+        int[] fingerprints = provenance.openings.inOrder();
+        put(fingerprints.length);
+        long last = Integer.MIN_VALUE;
+        for (int fingerprint : fingerprints) {
+            put(fingerprint - last);
+            last = fingerprint;
+        }
+        write(provenance.carriedAt, this::putZigzag);
+        write(provenance.settled, quantity -> putBig(quantity, Quantity.PLACES));
+    }
+
+    private <T> void write(Map<Provenance.Key, T> byLot, Consumer<T> writer) {
+        put(byLot.size());
+        byLot.forEach((lot, value) -> {
+            put(lot.instrument());
+            put(lot.book());
+            writer.accept(value);
+        });
+    }
+
+    private static void read(ByteBuffer in, Provenance provenance) {
+        long fingerprint = Integer.MIN_VALUE;
+        for (long left = get(in); left > 0; left--) {
+            fingerprint += get(in);
+            provenance.openings.add((int) fingerprint);
+        }
+        for (long left = get(in); left > 0; left--) {
+            provenance.carriedAt.put(new Provenance.Key((int) get(in), (int) get(in)), getZigzag(in));
+        }
+        for (long left = get(in); left > 0; left--) {
+            provenance.settled.put(new Provenance.Key((int) get(in), (int) get(in)), getBig(in, Quantity.PLACES));
+        }
+    }
+
+    private static long getZigzag(ByteBuffer in) {
+        long zigzag = get(in);
+        return zigzag >>> 1 ^ -(zigzag & 1);
+    }
+
+    private static boolean hasFractions(AccountState account) {
+        for (int currency : account.currencies()) {
+            if (account.cash(currency).amount().scale() > Decimals.PLACES) {
+                return true;
+            }
+        }
+        return account.lots.hasFractions()
+                || account.pastLots.all().stream()
+                        .anyMatch(lot -> lot.quantity().scale() > 0);
+    }
+
+    private static int cashPlaces(boolean fractions) {
+        return fractions ? Balance.PLACES : Decimals.PLACES;
+    }
+
+    private static int quantityPlaces(boolean fractions) {
+        return fractions ? Quantity.PLACES : 0;
+    }
+
+    /** Too many millionths for a long may still be a whole number that fits one. */
+    private void putWide(BigDecimal quantity, boolean fractions) {
+        boolean fits = quantity.scale() == 0 && quantity.toBigInteger().bitLength() < Long.SIZE;
+        long whole = fits ? quantity.longValue() : Lots.WIDE;
+        putZigzag(whole);
+        if (whole == Lots.WIDE) {
+            putBig(quantity, quantityPlaces(fractions));
+        }
+    }
+
+    private void putZigzag(long value) {
+        put(value << 1 ^ value >> 63);
+    }
+
+    private void writePastLots(Collection<PastLot> lots, boolean fractions) {
+        if (!lots.isEmpty()) {
+            put(lots.size());
+        }
+        for (PastLot lot : lots) {
+            put(lot.instrument());
+            put(lot.book());
+            put(lot.split());
+            putBig(lot.quantity(), quantityPlaces(fractions));
+        }
+    }
+
+    public static AccountState read(ByteBuffer in) {
+        long version = get(in);
+        if (version != VERSION) {
+            throw new IllegalStateException("an account is stored in format " + version + ", not " + VERSION);
+        }
+        long flags = get(in);
+        boolean fractions = (flags & FRACTIONS) != 0;
+        AccountState account = new AccountState((flags & PORTFOLIO) != 0 ? Method.PORTFOLIO : Method.RULES);
+        account.incomplete = (flags & INCOMPLETE) != 0;
+        account.houseMultiplier = (flags & HOUSE) == 0 ? Decimals.ONE : get(in);
+        for (long left = get(in); left > 0; left--) {
+            account.cash(Math.toIntExact(get(in) - 1)).add(getBig(in, cashPlaces(fractions)));
+        }
+        readLots(in, account.lots, fractions);
+        for (long left = (flags & PAST) == 0 ? 0 : get(in); left > 0; left--) {
+            account.pastLots.put(
+                    new PastLot((int) get(in), (int) get(in), (int) get(in), getBig(in, quantityPlaces(fractions))));
+        }
+        if ((flags & PROVENANCE) != 0) {
+            read(in, account.provenance);
+        }
+        return account;
+    }
+
+    private static void readLots(ByteBuffer in, Lots lots, boolean fractions) {
+        int instrument = 0;
+        int count = Math.toIntExact(get(in));
+        lots.makeRoomFor(Math.min(count, in.remaining()));
+        for (int left = count; left > 0; left--) {
+            instrument += Math.toIntExact(get(in));
+            long head = get(in);
+            boolean inMillionths = fractions && (head & 1) != 0;
+            long bookAndOpened = fractions ? head >>> 1 : head;
+            int book = Math.toIntExact(bookAndOpened >>> 1);
+            boolean opened = (bookAndOpened & 1) != 0;
+            long quantity = getZigzag(in);
+            if (quantity == Lots.WIDE) {
+                lots.set(instrument, book, opened, getBig(in, quantityPlaces(fractions)));
+            } else if (inMillionths || Math.abs(quantity) <= Long.MAX_VALUE / Quantity.ONE) {
+                lots.put(instrument, book, opened, inMillionths ? quantity : quantity * Quantity.ONE);
+            } else {
+                lots.set(instrument, book, opened, BigDecimal.valueOf(quantity));
+            }
+        }
+    }
+
+    private void put(long value) {
+        reserve(MAX_VARINT_BYTES);
+        byte[] out = bytes;
+        int at = length;
+        long rest = value;
+        for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
+            out[at++] = (byte) (rest | 0x80);
+        }
+        out[at] = (byte) rest;
+        length = at + 1;
+    }
+
+    private void putBig(BigDecimal value, int places) {
+        byte[] digits = value.setScale(places).unscaledValue().toByteArray();
+        put(digits.length);
+        reserve(digits.length);
+        System.arraycopy(digits, 0, bytes, length, digits.length);
+        length += digits.length;
+    }
+
+    private void reserve(int more) {
+        if (length + more > bytes.length) {
+            bytes = Arrays.copyOf(bytes, 2 * (length + more));
+        }
+    }
+
+    private static long get(ByteBuffer in) {
+        long value = 0;
+        for (int shift = 0; ; shift += 7) {
+            byte next = in.get();
+            value |= (next & 0x7FL) << shift;
+            if (next >= 0) {
+                return value;
+            }
+        }
+    }
+
+    private static BigDecimal getBig(ByteBuffer in, int places) {
+        byte[] digits = new byte[Math.toIntExact(get(in))];
+        in.get(digits);
+        return new BigDecimal(new BigInteger(digits), places);
+    }
+}

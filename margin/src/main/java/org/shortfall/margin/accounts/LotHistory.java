@@ -1,0 +1,146 @@
+package org.shortfall.margin.accounts;
+
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.margin.rules.Lot;
+
+/** What a {@code Book}'s lots held in the past, for statements and for trades that come after a split. No value depends on it. */
+public final class LotHistory {
+    private final AccountStore accounts;
+    private final Map<Integer, Set<Integer>> pastHolders = new HashMap<>();
+
+    public LotHistory(AccountStore accounts) {
+        this.accounts = accounts;
+    }
+
+    /** Takes each lot that was opened without provenance to have been opened with what it holds now. */
+    public void noteOpeningQuantities() {
+        accounts.defined().stream()
+                .mapToObj(accounts::toChange)
+                .forEach(state -> state.lots.forEach((instrument, book, opened, held) -> {
+                    if (opened) {
+                        state.provenance.openings.add(instrument, book, held);
+                    }
+                }));
+    }
+
+    /** Notes the price at which a statement carries a future. */
+    public void carry(int account, int book, int instrument, long price) {
+        accounts.toChange(account).provenance.carriedAt.put(new Provenance.Key(instrument, book), price);
+    }
+
+    public @Nullable Long carriedAt(int account, int book, int instrument) {
+        return accounts.get(account).provenance.carriedAt.get(new Provenance.Key(instrument, book));
+    }
+
+    /** All that the account's lots held when they were settled. */
+    public List<Lot> settledLots(int account) {
+        List<Lot> lots = new ArrayList<>();
+        accounts.get(account)
+                .provenance
+                .settled
+                .forEach((lot, held) -> lots.add(new Lot(lot.instrument(), lot.book(), held)));
+        return lots;
+    }
+
+    /** What the account holds of an instrument in all its books, with what it held of it when that was settled. */
+    public BigDecimal heldOrSettled(int account, int instrument) {
+        AccountState state = accounts.get(account);
+        return Arrays.stream(accounts.holders.of(instrument))
+                .filter(lot -> Holders.accountIn(lot) == account)
+                .mapToInt(Holders::bookIn)
+                .mapToObj(book -> state.lots
+                        .quantity(instrument, book)
+                        .add(state.provenance.settled.getOrDefault(
+                                new Provenance.Key(instrument, book), BigDecimal.ZERO)))
+                .reduce(BigDecimal.ZERO, BigDecimal::add);
+    }
+
+    /** What the account held of an instrument in all its books, just before one of its splits. */
+    public BigDecimal heldBeforeSplit(int account, int instrument, int split) {
+        return accounts.get(account).pastLots.of(instrument).stream()
+                .filter(lot -> lot.split() == split)
+                .map(PastLot::quantity)
+                .reduce(BigDecimal.ZERO, BigDecimal::add);
+    }
+
+    public List<PastLot> pastLots(int account) {
+        return List.copyOf(accounts.get(account).pastLots.all());
+    }
+
+    public BigDecimal pastQuantity(int account, int book, int instrument, int split) {
+        return accounts.get(account).pastLots.quantity(instrument, book, split);
+    }
+
+    public void setPastLot(int account, PastLot lot) {
+        accounts.toChange(account).pastLots.put(lot);
+        notePastHolder(account, lot);
+    }
+
+    /** The visitor may change the account. */
+    public void forEachPastLot(int instrument, ObjIntConsumer<PastLot> visitor) {
+        for (int account : pastHolders.getOrDefault(instrument, Set.of())) {
+            // It may have left the book since.
+            if (accounts.has(account)) {
+                accounts.get(account).pastLots.of(instrument).forEach(lot -> visitor.accept(lot, account));
+            }
+        }
+    }
+
+    /** Drops all that is known of instruments that nobody holds, so that their ids can be given to others. */
+    public void forget(BitSet instruments) {
+        instruments.stream().forEach(this::forgetLots);
+        Predicate<Provenance.Key> isForgotten = lot -> instruments.get(lot.instrument());
+        accounts.defined().stream().forEach(account -> {
+            Provenance provenance = accounts.get(account).provenance;
+            if (anyIn(provenance.settled, isForgotten) || anyIn(provenance.carriedAt, isForgotten)) {
+                accounts.toChange(account).provenance.settled.keySet().removeIf(isForgotten);
+                provenance.carriedAt.keySet().removeIf(isForgotten);
+            }
+        });
+    }
+
+    private static boolean anyIn(Map<Provenance.Key, ?> lots, Predicate<Provenance.Key> chosen) {
+        return !lots.isEmpty() && lots.keySet().stream().anyMatch(chosen);
+    }
+
+    private void forgetLots(int instrument) {
+        for (long lot : accounts.holders.of(instrument)) {
+            if (accounts.has(Holders.accountIn(lot))) {
+                accounts.toChange(Holders.accountIn(lot)).lots.forget(instrument, Holders.bookIn(lot));
+            }
+        }
+        accounts.holders.clear(instrument);
+        forEachPastLot(
+                instrument,
+                (lot, account) -> accounts.toChange(account)
+                        .pastLots
+                        .put(new PastLot(instrument, lot.book(), lot.split(), BigDecimal.ZERO)));
+        pastHolders.remove(instrument);
+    }
+
+    private void notePastHolder(int account, PastLot lot) {
+        pastHolders.computeIfAbsent(lot.instrument(), _ -> new HashSet<>()).add(account);
+    }
+
+    public void noteSettled(int account, int book, int instrument, BigDecimal held) {
+        accounts.get(account).provenance.settled.merge(new Provenance.Key(instrument, book), held, (before, more) -> {
+            BigDecimal sum = before.add(more);
+            return sum.signum() == 0 ? null : sum;
+        });
+    }
+
+    public void accountAdded(int account) {
+        accounts.get(account).pastLots.all().forEach(lot -> notePastHolder(account, lot));
+    }
+}

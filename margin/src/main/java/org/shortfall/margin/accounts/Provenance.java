@@ -1,0 +1,33 @@
+package org.shortfall.margin.accounts;
+
+import java.math.BigDecimal;
+import java.util.Comparator;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** What statements need to know of an account's lots beside their quantities. No value depends on it. */
+public final class Provenance {
+    public final OpeningQuantities openings = new OpeningQuantities();
+
+    /** The price at which the latest statement carried each future. */
+    final SortedMap<Key, Long> carriedAt = new TreeMap<>(Key.ORDER);
+
+    /** What each lot held when it was turned into cash. */
+    final SortedMap<Key, BigDecimal> settled = new TreeMap<>(Key.ORDER);
+
+    record Key(int instrument, int book) {
+        static final Comparator<Key> ORDER = (one, other) -> one.instrument != other.instrument
+                ? Integer.compare(one.instrument, other.instrument)
+                : Integer.compare(one.book, other.book);
+    }
+
+    boolean isEmpty() {
+        return openings.isEmpty() && carriedAt.isEmpty() && settled.isEmpty();
+    }
+
+    void copyFrom(Provenance original) {
+        openings.share(original.openings);
+        carriedAt.putAll(original.carriedAt);
+        settled.putAll(original.settled);
+    }
+}

@@ -1,0 +1,527 @@
+package org.shortfall.margin.engine;
+
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
+import org.shortfall.margin.accounts.AccountCodec;
+import org.shortfall.margin.accounts.AccountState;
+import org.shortfall.margin.accounts.AccountStore;
+import org.shortfall.margin.accounts.FrozenAccount;
+import org.shortfall.margin.accounts.LotHistory;
+import org.shortfall.margin.accounts.Lots;
+import org.shortfall.margin.accounts.Pass;
+import org.shortfall.margin.accounts.Passes;
+import org.shortfall.margin.rules.Holdings;
+import org.shortfall.margin.rules.InstrumentReason;
+import org.shortfall.margin.rules.Lot;
+import org.shortfall.margin.rules.Market;
+import org.shortfall.margin.rules.Membership;
+import org.shortfall.margin.rules.Mixed;
+import org.shortfall.margin.rules.Reference;
+import org.shortfall.margin.rules.RiskVector;
+import org.shortfall.margin.rules.Rules;
+import org.shortfall.margin.rules.Terms;
+import org.shortfall.margin.rules.Valuation;
+import org.shortfall.model.Method;
+import org.shortfall.model.Outcome;
+import org.shortfall.model.PackedMargins;
+import org.shortfall.model.Quantity;
+import org.shortfall.model.Reason;
+import org.shortfall.model.Version;
+
+/**
+ * The margin engine for one partition of the accounts, confined to one thread. Accounts, instruments and books are
+ * small ids that the caller assigns. An option's underlying and an instrument's currency may be defined in any order,
+ * but before an account that depends on them is traded or valued.
+ *
+ * <p>Nothing is valued until it is asked for, so a replica catches up by applying changes and starting no sweep.
+ * A change of terms or marks first does whatever part of a {@link Pass} depends on them.
+ */
+public final class Book {
+    /** The most fills that may be expected before a {@link #prefetch}. */
+    public static final int PREFETCH_FILLS = 64;
+    /** About half a millisecond of {@link #reprice}. An epoch that fits in one slice needs no copy of the totals. */
+    public static final int MARKS_IN_SLICE = 1536;
+
+    private final Instruments instruments = new Instruments();
+    private Engine engine = new Engine(instruments);
+    private TermChanges termChanges = new TermChanges(engine);
+    private final Passes passes = new Passes();
+    private final AccountStore accounts = new AccountStore(passes);
+    private final LotHistory history = new LotHistory(accounts);
+    private Surveys surveys = new Surveys(accounts, instruments, engine, passes);
+    private final Prefetcher prefetcher = new Prefetcher();
+    private final AccountCodec codec = new AccountCodec();
+    private boolean keepsProvenance;
+
+    /** Hears of accounts during a {@link Pass}. It may read the book, but not change it. */
+    @FunctionalInterface
+    public interface Listener {
+        void valued(int account, Valuation valuation);
+
+        /** An account that is reported only because of its flags. */
+        default void flagged(int account, Valuation valuation) {}
+
+        /** A sweep gives some of the doubts about the age of marks that are in use, if there are any. */
+        default void staleMarksInUse(List<Reason> reasons) {}
+    }
+
+    /** One account's lot. */
+    public record Holder(int account, Lot lot) {}
+
+    /** A new book has the rules of {@link Version#V1}. */
+    public void activate(Version version) {
+        passes.beforeMarksChange();
+        passes.beforeTermsChange();
+        instruments.setVersion(version);
+        engine = engine.afresh(accounts.defined());
+        termChanges = new TermChanges(engine);
+        surveys = new Surveys(accounts, instruments, engine, passes);
+    }
+
+    /** Sets the journal's date: see {@link Market#today}. */
+    public void setDate(int day) {
+        passes.beforeMarksChange();
+        instruments.setToday(day);
+        engine.index().families().dateChanged();
+    }
+
+    /** Defines an instrument at {@code openingMark}, or changes its terms and keeps its mark. */
+    public void defineInstrument(int instrument, Terms terms, long openingMark) {
+        if (!instruments.isDefined(instrument)) {
+            beforeGroupsChange(terms);
+            termChanges.define(instrument, terms);
+            instruments.setMark(instrument, openingMark);
+        } else if (!terms.equals(instruments.terms(instrument))) {
+            passes.beforeTermsChange();
+            termChanges.define(instrument, terms);
+        }
+    }
+
+    /** A new instrument can put a class that is held into a group. */
+    private void beforeGroupsChange(Terms terms) {
+        if (Membership.statedBy(terms) != null) {
+            passes.beforeTermsChange();
+        }
+    }
+
+    /** Gives options the vectors that version 2 charges them by. The arrays are only read, and not kept. */
+    public void setVectors(int[] options, RiskVector[] vectors) {
+        passes.beforeMarksChange();
+        termChanges.setVectors(options, vectors);
+    }
+
+    /** Sets the ten gains of an option's vector under version 1, or removes the vector if there are none. */
+    public void setScenarios(int instrument, List<Long> gains) {
+        if (!gains.equals(instruments.listing(instrument).scenarios())) {
+            passes.beforeTermsChange();
+            termChanges.setScenarios(instrument, gains);
+        }
+    }
+
+    public void setOverridden(int instrument, boolean overridden) {
+        if (overridden != instruments.listing(instrument).overridden()) {
+            passes.beforeTermsChange();
+            termChanges.setOverridden(instrument, overridden);
+        }
+    }
+
+    public void setMark(int instrument, long mark) {
+        passes.beforeMarksChange();
+        move(instrument, mark);
+    }
+
+    /** Sets the first {@code count} marks, as for an epoch. The arrays are only read, and not kept. */
+    public void setMarks(int[] changed, long[] marks, int count) {
+        passes.beforeMarksChange();
+        for (int i = 0; i < count; i++) {
+            move(changed[i], marks[i]);
+        }
+    }
+
+    /**
+     * Sets an epoch's marks and vectors, and brings every account up to them, about {@code most} at a time. Call it with the same
+     * arrays until it returns true. Until then the book shows the old marks, and may be read but not changed.
+     */
+    public boolean reprice(int[] changed, long[] marks, int[] options, RiskVector[] vectors, int most) {
+        if (!engine.isRepricing()) {
+            passes.beforeMarksChange();
+            if (changed.length + options.length > most) {
+                engine.startRepricing();
+            }
+            setMarks(changed, marks, changed.length);
+            setVectors(options, vectors);
+        }
+        return engine.reprice(most);
+    }
+
+    /** The sorts of family in which a net is too large for longs, as of the last value. */
+    Set<String> sortsSetAside() {
+        return engine.index().families().setAside.sorts();
+    }
+
+    /** A live view, for {@link Reference} on this book's thread. */
+    public Market market() {
+        return instruments;
+    }
+
+    /** Defines an empty account, or changes its method. */
+    public void defineAccount(int account, Method method) {
+        if (!hasAccount(account)) {
+            put(account, new AccountState(method));
+        } else if (method != accounts.get(account).method) {
+            accounts.toChange(account).method = method;
+            engine.forget(account);
+        }
+    }
+
+    /** For a defined account, as {@link org.shortfall.model.Decimals}. */
+    public void setHouseMultiplier(int account, long multiplier) {
+        if (multiplier != accounts.get(account).houseMultiplier) {
+            accounts.toChange(account).houseMultiplier = multiplier;
+            engine.houseMultiplierChanged(account);
+        }
+    }
+
+    /** Forgets an account, if it is defined. Returns whether the last sweep to reach it found it in shortfall. */
+    public boolean removeAccount(int account) {
+        if (!hasAccount(account)) {
+            return false;
+        }
+        passes.beforeAccountChanges(account);
+
+        boolean wasInShortfall = engine.wasInShortfall(account);
+        engine.remove(account);
+        accounts.remove(account);
+        return wasInShortfall;
+    }
+
+    /** Gives an account up to a book that has the same instruments and marks, and has started the same sweeps. */
+    public MovedAccount moveOut(int account) {
+        AccountState state = hasAccount(account) ? accounts.get(account) : null;
+        boolean wasInShortfall = removeAccount(account);
+        BookDoubts doubts = instruments.doubts;
+        List<Reason> own = doubts.ofAccount(account);
+        doubts.setOfAccount(account, List.of());
+        return new MovedAccount(account, state, own, wasInShortfall, doubts.noteSwept(account, false));
+    }
+
+    /** Takes over what {@link #moveOut} gave. */
+    public void moveIn(MovedAccount moved) {
+        setAccountDoubts(moved.id, moved.doubts);
+        instruments.doubts.noteSwept(moved.id, moved.wasIncomplete);
+        if (moved.state != null) {
+            put(moved.id, moved.state);
+            history.accountAdded(moved.id);
+            var _ = value(moved.id);
+            if (moved.wasInShortfall) {
+                engine.changeSides(moved.id);
+            }
+        }
+    }
+
+    /** About how many lots a defined account has. */
+    public int roughLotCount(int account) {
+        return accounts.get(account).lots.pairCount();
+    }
+
+    public boolean hasAccount(int account) {
+        return accounts.has(account);
+    }
+
+    public void setIncomplete(int account, boolean incomplete) {
+        accounts.toChange(account).incomplete = incomplete;
+    }
+
+    /** Replaces the account's own reasons to be incomplete. It need not be defined yet. */
+    public void setAccountDoubts(int account, List<Reason> reasons) {
+        passes.beforeValueChanges(account);
+        instruments.doubts.setOfAccount(account, reasons);
+    }
+
+    /** Flags every value that uses these marks. A doubt that is raised twice must be ended twice. */
+    public void raiseDoubts(List<InstrumentReason> doubts) {
+        beforeDoubtsChange(doubts);
+        raiseDoubtsAtOnce(doubts);
+    }
+
+    /** The same, but also for what a pass has yet to report, and it may come between the slices of an epoch. */
+    public void raiseDoubtsAtOnce(List<InstrumentReason> doubts) {
+        doubts.forEach(doubt -> outdateUsers(doubt).raise(doubt.instrument(), doubt.reason()));
+    }
+
+    public void endDoubts(List<InstrumentReason> doubts) {
+        beforeDoubtsChange(doubts);
+        doubts.forEach(doubt -> outdateUsers(doubt).end(doubt.instrument(), doubt.reason()));
+    }
+
+    private DoubtedMarks outdateUsers(InstrumentReason doubt) {
+        DoubtedMarks table = instruments.doubts.tableFor(doubt.reason());
+        engine.forEachUser(doubt.instrument(), account -> instruments.doubts.outdate(account, table));
+        return table;
+    }
+
+    private void beforeDoubtsChange(List<InstrumentReason> doubts) {
+        passes.beforeMarksChange();
+        if (!passes.areAllDone()) {
+            doubts.forEach(doubt -> engine.forEachUser(doubt.instrument(), passes::beforeValueChanges));
+        }
+    }
+
+    /** {@code currency} is {@link Terms#USD} or an instrument. The amount has any size, and at most 22 decimals. */
+    public void addCash(int account, int currency, BigDecimal amount) {
+        accounts.toChange(account).cash(currency).add(amount);
+        engine.cashMoved(account, currency, amount);
+    }
+
+    /** Names one of the next {@link #PREFETCH_FILLS} fills or opening positions, of a defined account and instrument. */
+    public void expectFill(int account, int book, int instrument) {
+        prefetcher.add(account, book, instrument);
+    }
+
+    /** Reads ahead what the expected fills will change. It only makes them faster. */
+    public void prefetch() {
+        prefetcher.fetchLots(accounts);
+        prefetcher.fetchPositions(engine);
+    }
+
+    /** Adds {@code millionths} of a share or contract to a lot, and takes their exact value from cash. */
+    public void fill(int account, int book, int instrument, long millionths, long price) {
+        Terms terms = instruments.terms(instrument);
+        AccountState state = accounts.toChange(account);
+        if (state.lots.add(instrument, book, millionths)) {
+            accounts.holders.add(instrument, account, book, false);
+        }
+        engine.lotChanged(account, instrument, millionths);
+        if (Math.abs(terms.roughUnits(millionths)) * Math.max(1, Math.abs(price)) >= Totals.SMALL) {
+            addCash(
+                    account,
+                    terms.currency(),
+                    Rules.times(Rules.units(terms, Quantity.toBigDecimal(millionths)), -price));
+        } else if (terms.isWhole(millionths)) {
+            addProceeds(account, state, terms.currency(), terms.unitsRoundedDown(millionths) * -price, 0);
+        } else {
+            Mixed proceeds = terms.units(millionths).times(-price);
+            addProceeds(account, state, terms.currency(), proceeds.whole(), proceeds.part());
+        }
+    }
+
+    /** Adds an opening position, if {@link #judgeOpening} allows it, and says whether it did. */
+    public boolean open(int account, int book, int instrument, long millionths) {
+        boolean isFirst = judgeOpening(account, book, instrument, millionths) == Outcome.SAVED;
+        if (isFirst) {
+            open(account, book, instrument, millionths, millionths);
+            engine.lotChanged(account, instrument, millionths);
+        }
+        return isFirst;
+    }
+
+    /** A lot can be opened once, before it has had fills. Without provenance, only a second opening can be told. */
+    public Outcome judgeOpening(int account, int book, int instrument, long millionths) {
+        AccountState state = accounts.get(account);
+        if (!state.lots.has(instrument, book)) {
+            return Outcome.SAVED;
+        } else if (!state.lots.isOpened(instrument, book)) {
+            return keepsProvenance ? Outcome.CONFLICT : Outcome.SAVED;
+        }
+        return !keepsProvenance || state.provenance.openings.contains(instrument, book, millionths)
+                ? Outcome.DUPLICATE
+                : Outcome.CONFLICT;
+    }
+
+    /** Notes an opening position that the caller books as a trade. Returns false if the lot has had one. */
+    public boolean markOpened(int account, int book, int instrument, long millionths) {
+        return open(account, book, instrument, millionths, 0);
+    }
+
+    private boolean open(int account, int book, int instrument, long stated, long added) {
+        AccountState state = accounts.toChange(account);
+        if (!state.lots.has(instrument, book)) {
+            accounts.holders.add(instrument, account, book, true);
+        }
+        boolean isFirst = state.lots.open(instrument, book, added);
+        if (isFirst && keepsProvenance) {
+            state.provenance.openings.add(instrument, book, stated);
+        }
+        return isFirst;
+    }
+
+    /** From now on accounts keep what statements need: flat lots, and opening and settled quantities. */
+    public void keepProvenance() {
+        keepsProvenance = true;
+        accounts.defined().stream()
+                .forEach(account -> accounts.toChange(account).lots.keepFlat());
+    }
+
+    /** Empties a lot that is being turned into cash, and returns what it held. */
+    public BigDecimal settle(int account, int book, int instrument) {
+        BigDecimal held = quantity(account, book, instrument);
+        setQuantity(account, book, instrument, BigDecimal.ZERO);
+        if (keepsProvenance && held.signum() != 0) {
+            history.noteSettled(account, book, instrument, held);
+        }
+        return held;
+    }
+
+    public LotHistory history() {
+        return history;
+    }
+
+    /**
+     * Every lot of these instruments that is not zero, by account, instrument and book. It visits no other account. Each lot
+     * may be changed when the walk has reached it, and not before.
+     */
+    public Iterable<Holder> holders(BitSet among) {
+        return () -> new HolderWalk(accounts, engine, among);
+    }
+
+    /** Includes every account that has a lot in the instrument or in an option on it. It looks at none of them. */
+    public BitSet possibleHolders(int instrument) {
+        BitSet found = new BitSet();
+        if (instrument >= 0 && instruments.isDefined(instrument)) {
+            accounts.holders.addAccountsTo(found, instrument);
+            instruments.optionsOn(instrument).forEachInt(option -> accounts.holders.addAccountsTo(found, option));
+        }
+        return found;
+    }
+
+    /** Replaces a lot's quantity and leaves cash alone, as for a split or an expiry. It has at most 6 decimals. */
+    public void setQuantity(int account, int book, int instrument, BigDecimal quantity) {
+        Lots lots = accounts.toChange(account).lots;
+        BigDecimal change = quantity.subtract(lots.quantity(instrument, book));
+        if (!lots.has(instrument, book)) {
+            accounts.holders.add(instrument, account, book, false);
+        }
+        lots.set(instrument, book, false, quantity);
+        engine.lotChanged(account, instrument, change);
+    }
+
+    public BigDecimal quantity(int account, int book, int instrument) {
+        return accounts.get(account).lots.quantity(instrument, book);
+    }
+
+    /** The account's exact value now. */
+    public Valuation value(int account) {
+        return engine.value(account, accounts.get(account));
+    }
+
+    /** The same as a row, which for most accounts makes no object. Returns the {@linkplain Valuation mask of feeds}. */
+    public long value(int account, PackedMargins into, int row) {
+        return engine.value(account, accounts.get(account), into, row);
+    }
+
+    /** Whether this defined account's value is at hand, and takes no work that grows with its size or the book's. */
+    public boolean isQuickToValue(int account) {
+        return engine.isQuickToValue(account);
+    }
+
+    /** Reads ahead what valuing the first {@code count} of these defined accounts will need. It only makes that faster. */
+    public void prefetchValues(int[] valued, int count) {
+        prefetcher.fetchValues(valued, count, engine);
+    }
+
+    /** A copy of the account, for {@link Reference}. */
+    public Holdings holdings(int account) {
+        return accounts.get(account).holdings().withDoubts(instruments.doubts.ofAccount(account));
+    }
+
+    /** The account's method, flag, cash and lots. Equal accounts give equal bytes. */
+    public byte[] write(int account) {
+        return codec.write(accounts.get(account));
+    }
+
+    /** Far quicker than {@link #write}, whose work it leaves to another thread. */
+    public FrozenAccount freeze(int account) {
+        return new FrozenAccount(accounts.get(account));
+    }
+
+    /** Defines a new account from what {@link #write} gave, and leaves {@code bytes} just after it. */
+    public void read(int account, ByteBuffer bytes) {
+        if (hasAccount(account)) {
+            throw new IllegalStateException("account " + account + " is already defined");
+        }
+        put(account, AccountCodec.read(bytes));
+        history.accountAdded(account);
+    }
+
+    /** The plain form of what {@link #write} gave. It needs no book, so any thread may call it. */
+    public static Holdings decode(ByteBuffer bytes) {
+        return AccountCodec.read(bytes).holdings();
+    }
+
+    /**
+     * Starts to find the accounts that are now on the other side of zero than at the last sweep, which it finishes
+     * first. Before its first sweep an account counts as not in shortfall, also after {@link #read}. Others that have
+     * become or ceased to be incomplete are reported as flagged.
+     */
+    public Pass sweep(Listener crossed) {
+        return surveys.sweep(crossed);
+    }
+
+    /** Whether the last sweep to reach the account found it in shortfall. */
+    public boolean wasInShortfall(int account) {
+        return engine.wasInShortfall(account);
+    }
+
+    /** Starts to value every account as of now, nearly all from a copy of the totals. Sweeps are not affected. */
+    public Pass valueEveryone(Listener listener) {
+        return surveys.valueFromCopy((BitSet) accounts.defined().clone(), listener);
+    }
+
+    /** The same for the accounts that are in shortfall now. Others that are incomplete are reported as flagged. */
+    public Pass valueShortfalls(Listener listener) {
+        return surveys.valueShortfalls(listener, false);
+    }
+
+    /** The same, but those that use a mark whose age is in doubt are flagged too. */
+    public Pass valueShortfallsAndStale(Listener listener) {
+        return surveys.valueShortfalls(listener, true);
+    }
+
+    /** Starts to find who uses each doubted mark, and each of these feeds. */
+    public Pass findHolders(long feeds, HolderListener listener) {
+        return surveys.findHolders(feeds, listener);
+    }
+
+    /** Starts to visit every account before it next changes, as for a snapshot. Marks may change meanwhile. */
+    public Pass visitEveryone(IntConsumer visitor) {
+        return surveys.visitAll((BitSet) accounts.defined().clone(), visitor);
+    }
+
+    /** The same for some accounts. */
+    public Pass visit(IntPredicate chosen, IntConsumer visitor) {
+        return surveys.visitAll(
+                accounts.defined().stream().filter(chosen).collect(BitSet::new, BitSet::set, BitSet::or), visitor);
+    }
+
+    private void addProceeds(int account, AccountState state, int currency, long amount, long part) {
+        state.cash(currency).add(amount, part);
+        engine.cashMoved(account, currency, amount, part);
+    }
+
+    private void requireDefined(int instrument) {
+        if (!instruments.isDefined(instrument)) {
+            throw new IllegalArgumentException("instrument " + instrument + " is not defined");
+        }
+    }
+
+    private void move(int instrument, long mark) {
+        requireDefined(instrument);
+        if (mark != instruments.mark(instrument)) {
+            instruments.setMark(instrument, mark);
+            engine.markMoved(instrument);
+        }
+    }
+
+    private void put(int account, AccountState state) {
+        if (keepsProvenance) {
+            state.lots.keepFlat();
+        }
+        accounts.put(account, state);
+        engine.forget(account);
+    }
+}

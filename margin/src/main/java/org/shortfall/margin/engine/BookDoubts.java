@@ -1,0 +1,161 @@
+package org.shortfall.margin.engine;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.shortfall.margin.rules.Valuation;
+import org.shortfall.model.PackedMargins;
+import org.shortfall.model.Reason;
+
+/** What a book has been told to doubt. It adds reasons to values, and changes no figure. */
+final class BookDoubts {
+    private final DoubtedMarks incomplete;
+    private final DoubtedMarks stale;
+
+    /** Apart from the other stale ones, which they must not crowd out of an answer: many prove too young to count. */
+    private final DoubtedMarks late;
+
+    /** Options that no model can price. They concern only those who are short of them, and are charged by their vectors. */
+    private final DoubtedMarks unpriced;
+
+    private final List<DoubtedMarks> all;
+    private final Map<Integer, List<Reason>> own = new HashMap<>();
+    private final BitSet withOwn = new BitSet();
+    private final BitSet changedSinceSweep = new BitSet();
+    private final BitSet incompleteAtSweep = new BitSet();
+
+    BookDoubts(Instruments instruments) {
+        incomplete = new DoubtedMarks(instruments, false);
+        stale = new DoubtedMarks(instruments, false);
+        late = new DoubtedMarks(instruments, false);
+        unpriced = new DoubtedMarks(instruments, true);
+        all = List.of(incomplete, stale, late, unpriced);
+    }
+
+    DoubtedMarks tableFor(Reason reason) {
+        if (reason.flag() == Reason.Flag.INCOMPLETE) {
+            return reason.cause() == Reason.Cause.NO_MODEL_PRICE ? unpriced : incomplete;
+        }
+        return reason.cause() == Reason.Cause.LATE_TICK ? late : stale;
+    }
+
+    List<Reason> ofInstrument(int instrument) {
+        return incomplete.isDoubted(instrument)
+                        || stale.isDoubted(instrument)
+                        || late.isDoubted(instrument)
+                        || unpriced.isDoubted(instrument)
+                ? all.stream().flatMap(table -> table.of(instrument).stream()).toList()
+                : List.of();
+    }
+
+    List<Reason> ofAccount(int account) {
+        return withOwn.get(account) ? own.getOrDefault(account, List.of()) : List.of();
+    }
+
+    void setOfAccount(int account, List<Reason> reasons) {
+        withOwn.set(account, !reasons.isEmpty());
+        changedSinceSweep.set(account);
+        if (reasons.isEmpty()) {
+            own.remove(account);
+        } else {
+            own.put(account, reasons);
+        }
+    }
+
+    /** The account has begun or ceased to use a mark through one of its positions. */
+    void useChanged(int account, int instrument) {
+        for (int i = 0; i < all.size(); i++) {
+            if (all.get(i).isDoubted(instrument)) {
+                outdate(account, all.get(i));
+            }
+        }
+    }
+
+    /** The account's position may have gone from long to short, or the other way. */
+    void sideMayHaveChanged(int account, int instrument) {
+        if (unpriced.isDoubted(instrument)) {
+            outdate(account, unpriced);
+        }
+    }
+
+    void outdate(int account, DoubtedMarks table) {
+        table.outdate(account);
+        if (table.equals(incomplete) || table.equals(unpriced)) {
+            changedSinceSweep.set(account);
+        }
+    }
+
+    /** Whatever was known of the marks that the account uses no longer holds. */
+    void outdate(int account) {
+        all.forEach(table -> outdate(account, table));
+    }
+
+    Valuation explain(int account, Exposure exposure, Valuation value) {
+        return value.withReasons(incompleteReasons(account, exposure), staleReasons(account, exposure));
+    }
+
+    void explain(int account, Exposure exposure, PackedMargins into, int row) {
+        into.setReasons(row, incompleteReasons(account, exposure));
+        into.setStaleReasons(row, staleReasons(account, exposure));
+    }
+
+    IntStream doubtedMarks(Exposure exposure) {
+        return all.stream().flatMapToInt(table -> table.allUsedBy(exposure)).distinct();
+    }
+
+    /** Adds the accounts that may have reasons, other than through currencies. */
+    void addConcerned(boolean withStale, BitSet accounts) {
+        accounts.or(withOwn);
+        (withStale ? all : List.of(incomplete, unpriced)).forEach(table -> accounts.or(table.mayConcern()));
+    }
+
+    /** As a sweep starts: adds the accounts that may have become or ceased to be incomplete since the last. */
+    void takeChanged(BitSet accounts) {
+        accounts.or(changedSinceSweep);
+        changedSinceSweep.clear();
+    }
+
+    /** Whether the account has become or ceased to be incomplete since the last sweep. */
+    boolean isNews(int account, Exposure exposure) {
+        return incompleteReasons(account, exposure).isEmpty() == incompleteAtSweep.get(account);
+    }
+
+    /** Returns whether that differs from what the last sweep found. */
+    boolean noteSwept(int account, boolean isIncomplete) {
+        boolean changed = isIncomplete != incompleteAtSweep.get(account);
+        incompleteAtSweep.set(account, isIncomplete);
+        return changed;
+    }
+
+    /**
+     * Some of the stale reasons of the followed accounts. Late ticks and currencies are few, and so are found by
+     * instrument. The others may be tens of thousands that nobody holds, and so are found by account.
+     */
+    List<Reason> someStaleInUse(Engine engine, Set<Integer> currencies) {
+        List<Reason> reasons = List.of();
+        BitSet concerned = stale.mayConcern();
+        for (int account = concerned.nextSetBit(0);
+                account >= 0 && reasons.isEmpty();
+                account = concerned.nextSetBit(account + 1)) {
+            reasons = engine.follows(account) ? stale.usedBy(account, engine.followed(account)) : reasons;
+        }
+        for (int currency : currencies) {
+            if ((stale.isDoubted(currency) || late.isDoubted(currency)) && engine.isCurrencyInUse(currency)) {
+                reasons = Reason.join(reasons, Reason.join(stale.of(currency), late.of(currency)));
+            }
+        }
+        return late.isEmpty() ? reasons : Reason.join(reasons, late.firstAmong(engine::isHeld));
+    }
+
+    private List<Reason> incompleteReasons(int account, Exposure exposure) {
+        List<Reason> ofMarks = Reason.join(incomplete.usedBy(account, exposure), unpriced.usedBy(account, exposure));
+        return withOwn.get(account) ? Reason.join(ofAccount(account), ofMarks) : ofMarks;
+    }
+
+    private List<Reason> staleReasons(int account, Exposure exposure) {
+        return Reason.join(stale.usedBy(account, exposure), late.usedBy(account, exposure));
+    }
+}

@@ -1,0 +1,214 @@
+package org.shortfall.margin.engine;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.margin.rules.Stresses;
+import org.shortfall.margin.rules.Terms;
+import org.shortfall.model.Reason;
+
+/**
+ * A book's doubts of one sort on instruments, and which of them each account's positions use. That is looked up when
+ * the account is next valued after a change that concerns it, so a doubt that comes and goes unread costs only a bit for
+ * each holder.
+ */
+final class DoubtedMarks {
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Used(int[] instruments, List<Reason> reasons) {}
+
+    private static final Used NONE = new Used(new int[0], List.of());
+
+    /** Looking an instrument up in an account costs about as much as passing this many of its positions. */
+    private static final int LOOKUP_COST = 4;
+
+    /** An account this large likely holds many of the doubted instruments, so a search soon has its fill. */
+    private static final int MANY_STEPS = 1000;
+
+    private final Instruments instruments;
+
+    /** Whether only a short option that is charged by its vector counts as a use. */
+    private final boolean ofShortsOnly;
+
+    private final BitSet doubted = new BitSet();
+
+    /** A reason is there once for each time that it was raised and not ended, so the order of those does not matter. */
+    private final Int2ObjectHashMap<List<Reason>> reasons = new Int2ObjectHashMap<>();
+
+    private final BitSet outdated = new BitSet();
+
+    /** Accounts that were found to use a doubted mark, or are outdated. */
+    private final BitSet concerned = new BitSet();
+
+    private @Nullable Used[] used = new Used[0];
+
+    DoubtedMarks(Instruments instruments, boolean ofShortsOnly) {
+        this.ofShortsOnly = ofShortsOnly;
+        this.instruments = instruments;
+    }
+
+    boolean isEmpty() {
+        return reasons.isEmpty();
+    }
+
+    List<Reason> of(int instrument) {
+        return reasons.getOrDefault(instrument, List.of());
+    }
+
+    void raise(int instrument, Reason reason) {
+        List<Reason> open = reasons.computeIfAbsent(instrument, (int _) -> new ArrayList<>(1));
+        open.add(reason);
+        Collections.sort(open);
+        doubted.set(instrument);
+    }
+
+    void end(int instrument, Reason reason) {
+        List<Reason> open = reasons.get(instrument);
+        if (open != null && open.remove(reason) && open.isEmpty()) {
+            reasons.remove(instrument);
+            doubted.clear(instrument);
+        }
+    }
+
+    boolean isDoubted(int instrument) {
+        return doubted.get(instrument);
+    }
+
+    /** The doubts on a mark that the account uses have changed, or its use of a doubted one has. */
+    void outdate(int account) {
+        outdated.set(account);
+        concerned.set(account);
+    }
+
+    /** The reasons of the doubted marks that the account uses, by instrument, as far as an answer has room. */
+    List<Reason> usedBy(int account, Exposure exposure) {
+        if (isEmpty()) {
+            return List.of();
+        }
+        Used byPositions = concerned.get(account) ? lookUp(account, exposure) : NONE;
+        if (ofShortsOnly || !exposure.mayUseOtherMarks(doubted)) {
+            return byPositions.reasons;
+        }
+        int[] others = exposure.otherMarks().filter(doubted::get).toArray();
+        return others.length == 0
+                ? byPositions.reasons
+                : first(IntStream.concat(IntStream.of(byPositions.instruments), IntStream.of(others))
+                                .toArray())
+                        .reasons;
+    }
+
+    /** Every doubted mark that the account uses, however many. */
+    IntStream allUsedBy(Exposure exposure) {
+        return isEmpty()
+                ? IntStream.empty()
+                : IntStream.concat(
+                        IntStream.of(ofPositions(exposure)),
+                        exposure.otherMarks().filter(mark -> !ofShortsOnly && doubted.get(mark)));
+    }
+
+    /** Includes every account whose positions use a doubted mark. It is not a copy. */
+    BitSet mayConcern() {
+        if (isEmpty()) {
+            concerned.clear();
+        }
+        return concerned;
+    }
+
+    List<Reason> firstAmong(IntPredicate chosen) {
+        return first(doubted.stream().filter(chosen).limit(Reason.MOST_PER_FLAG).toArray()).reasons;
+    }
+
+    private Used lookUp(int account, Exposure exposure) {
+        if (account >= used.length) {
+            used = Arrays.copyOf(used, 2 * account + 1);
+        }
+        Used found = used[account];
+        if (found == null || outdated.get(account)) {
+            found = search(exposure);
+            used[account] = found;
+            outdated.clear(account);
+            concerned.set(account, found.instruments.length > 0);
+        }
+        return found;
+    }
+
+    /** Goes through the doubted instruments, unless going through the positions is shorter. */
+    private Used search(Exposure exposure) {
+        int steps = exposure.entries().pairCount() / LOOKUP_COST;
+        if (reasons.size() > steps && steps < MANY_STEPS) {
+            return first(ofPositions(exposure));
+        }
+        IntArrayList found = new IntArrayList();
+        for (int instrument = doubted.nextSetBit(0);
+                instrument >= 0 && found.size() < Reason.MOST_PER_FLAG;
+                instrument = doubted.nextSetBit(instrument + 1)) {
+            if (!instruments.isDefined(instrument)) {
+                continue;
+            }
+            IntArrayList users = ofShortsOnly ? new IntArrayList() : instruments.optionsOn(instrument);
+            users.addInt(instrument);
+            steps -= users.size();
+            if (steps < 0) {
+                return first(ofPositions(exposure));
+            }
+            for (int i = users.size() - 1; i >= 0; i--) {
+                if (ofShortsOnly
+                        ? isShortUnderStress(exposure, instrument)
+                        : exposure.entries().quantity(users.getInt(i)) != 0) {
+                    found.addInt(instrument);
+                    break;
+                }
+            }
+        }
+        return first(found.toIntArray());
+    }
+
+    /** Some may be there twice. A crash sends most accounts through here at once, so it uses no stream. */
+    private int[] ofPositions(Exposure exposure) {
+        int[] held = exposure.entries().instruments();
+        int[] found = new int[2 * held.length];
+        int count = 0;
+        for (int instrument : held) {
+            if (doubted.get(instrument) && (!ofShortsOnly || isShortUnderStress(exposure, instrument))) {
+                found[count++] = instrument;
+            }
+            int underlying = instruments.underlying(instrument);
+            if (!ofShortsOnly && underlying != Terms.NO_UNDERLYING && doubted.get(underlying)) {
+                found[count++] = underlying;
+            }
+        }
+        return Arrays.copyOf(found, count);
+    }
+
+    private boolean isShortUnderStress(Exposure exposure, int instrument) {
+        int underlying = instruments.underlying(instrument);
+        return underlying != Terms.NO_UNDERLYING
+                && exposure.quantity(instrument).signum() < 0
+                && Stresses.usesVector(exposure.method(), instruments.terms(underlying));
+    }
+
+    /** Takes over the array. */
+    private Used first(int[] found) {
+        Arrays.sort(found);
+        List<Reason> given = new ArrayList<>(Reason.MOST_PER_FLAG);
+        int count = 0;
+        for (int i = 0; i < found.length && given.size() < Reason.MOST_PER_FLAG; i++) {
+            if (count == 0 || found[i] != found[count - 1]) {
+                found[count++] = found[i];
+                List<Reason> open = of(found[i]);
+                for (int at = 0; at < open.size() && given.size() < Reason.MOST_PER_FLAG; at++) {
+                    if (at == 0 || !open.get(at).equals(open.get(at - 1))) {
+                        given.add(open.get(at));
+                    }
+                }
+            }
+        }
+        return count == 0 ? NONE : new Used(Arrays.copyOf(found, count), List.copyOf(given));
+    }
+}

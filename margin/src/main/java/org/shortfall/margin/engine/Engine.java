@@ -1,0 +1,348 @@
+package org.shortfall.margin.engine;
+
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Objects;
+import java.util.function.IntConsumer;
+import java.util.function.IntToLongFunction;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.margin.accounts.AccountState;
+import org.shortfall.margin.accounts.Lots;
+import org.shortfall.margin.rules.Valuation;
+import org.shortfall.model.PackedMargins;
+
+/**
+ * The derived half of a {@link Book}, which hears of each change to the facts. It starts to follow an account when
+ * that is first valued. From then on a fill changes the account's totals by one position, and a mark by its holders'.
+ */
+final class Engine {
+    /** Changed nets are paired once there are this many, while they are still in the cache. */
+    private static final int MOST_CHANGED_NETS = 64;
+
+    private final Instruments instruments;
+    private final Totals totals = new Totals();
+    private final Totals beforeRepricing = new Totals();
+    private final ByInstrument index;
+    private final IntToLongFunction latestMarks;
+    /** Accounts that a sweep cannot judge by one sleeve, as they have other currencies or are not followed. */
+    private final BitSet irregular = new BitSet();
+
+    private final BitSet unfollowed = new BitSet();
+    private final BitSet inShortfall = new BitSet();
+    private final Prefetcher prefetcher = new Prefetcher();
+    private @Nullable Exposure[] exposures = new Exposure[0];
+    /** While an epoch is applied in slices: the currencies' marks that go with {@link #beforeRepricing}. */
+    private @Nullable IntToLongFunction ratesBeforeRepricing;
+
+    Engine(Instruments instruments) {
+        this.instruments = instruments;
+        index = new ByInstrument(instruments, totals, this::followed);
+        latestMarks = instruments::mark;
+    }
+
+    /** An engine that follows nobody yet, for rules under which every charge may differ. This one is then of no use. */
+    Engine afresh(BitSet accounts) {
+        Engine engine = new Engine(instruments);
+        engine.inShortfall.or(inShortfall);
+        accounts.stream().forEach(engine::forget);
+        accounts.stream().forEach(instruments.doubts::outdate);
+        return engine;
+    }
+
+    boolean follows(int account) {
+        return account < exposures.length && exposures[account] != null;
+    }
+
+    /** The account is new, or must be built afresh. */
+    void forget(int account) {
+        if (account >= exposures.length) {
+            exposures = Arrays.copyOf(exposures, 2 * account + 1);
+        }
+        Exposure exposure = exposures[account];
+        if (exposure != null) {
+            exposure.close();
+        }
+        exposures[account] = null;
+        unfollowed.set(account);
+        irregular.set(account);
+    }
+
+    /** The account has left the book. */
+    void remove(int account) {
+        forget(account);
+        unfollowed.clear(account);
+        irregular.clear(account);
+        inShortfall.clear(account);
+    }
+
+    void cashMoved(int account, int currency, long amount, long part) {
+        Exposure exposure = exposures[account];
+        if (exposure != null) {
+            exposure.addCash(currency, amount, part);
+            noteIfIrregular(account, exposure);
+        }
+    }
+
+    void cashMoved(int account, int currency, BigDecimal amount) {
+        Exposure exposure = exposures[account];
+        if (exposure != null) {
+            exposure.addCash(currency, amount);
+            noteIfIrregular(account, exposure);
+        }
+    }
+
+    void lotChanged(int account, int instrument, long millionths) {
+        Exposure exposure = exposures[account];
+        if (exposure != null) {
+            exposure.add(instrument, millionths);
+            afterChange(account, exposure);
+        }
+    }
+
+    void lotChanged(int account, int instrument, BigDecimal change) {
+        Exposure exposure = exposures[account];
+        if (exposure != null) {
+            exposure.add(instrument, change);
+            afterChange(account, exposure);
+        }
+    }
+
+    void houseMultiplierChanged(int account) {
+        Exposure exposure = exposures[account];
+        if (exposure != null) {
+            exposure.followHouseMultiplier();
+            irregular.clear(account);
+            afterChange(account, exposure);
+        }
+    }
+
+    private void afterChange(int account, Exposure exposure) {
+        noteIfIrregular(account, exposure);
+        if (index.families().changedCount() >= MOST_CHANGED_NETS) {
+            index.families().pairChanged();
+        }
+    }
+
+    Exposure followed(int account) {
+        return Objects.requireNonNull(exposures[account]);
+    }
+
+    ByInstrument index() {
+        return index;
+    }
+
+    void markMoved(int instrument) {
+        index.markMoved(instrument);
+    }
+
+    boolean isRepricing() {
+        return ratesBeforeRepricing != null;
+    }
+
+    /** Before an epoch's marks are set, if it is to be applied in slices. Until it ends, values come from a copy. */
+    void startRepricing() {
+        // An account could not be built while the totals are between two sets of marks.
+        if (unfollowed.isEmpty()) {
+            index.applyMarks();
+            totals.copyTo(beforeRepricing);
+            ratesBeforeRepricing = instruments.copyOfCurrencyMarks();
+        }
+    }
+
+    /** Applies about so many marks, or all if there is no copy to read meanwhile. Returns whether none are left. */
+    boolean reprice(int most) {
+        if (index.applyMarks(isRepricing() ? most : Integer.MAX_VALUE)) {
+            ratesBeforeRepricing = null;
+        }
+        return !isRepricing();
+    }
+
+    Valuation value(int account, AccountState state) {
+        Exposure exposure = upToDate(account, state);
+        return instruments.doubts.explain(account, exposure, exposure.value(visibleTotals(), visibleRates()));
+    }
+
+    /** Returns the mask of feeds. */
+    long value(int account, AccountState state, PackedMargins into, int row) {
+        Exposure exposure = upToDate(account, state);
+        long feeds = exposure.value(visibleTotals(), visibleRates(), into, row);
+        instruments.doubts.explain(account, exposure, into, row);
+        return feeds;
+    }
+
+    boolean isQuickToValue(int account) {
+        Exposure exposure = exposures[account];
+        return exposure != null && !index.hasMarksToApply();
+    }
+
+    long touchValue(int account) {
+        Exposure exposure = exposures[account];
+        return exposure == null ? 0 : exposure.touchValue();
+    }
+
+    private Totals visibleTotals() {
+        return isRepricing() ? beforeRepricing : totals;
+    }
+
+    private IntToLongFunction visibleRates() {
+        return ratesBeforeRepricing != null ? ratesBeforeRepricing : latestMarks;
+    }
+
+    private Exposure upToDate(int account, AccountState state) {
+        if (isRepricing()) {
+            return followed(account);
+        }
+        index.applyMarks();
+        Exposure exposure = exposures[account];
+        return exposure == null ? follow(account, state) : exposure;
+    }
+
+    private Exposure follow(int account, AccountState state) {
+        Exposure exposure = new Exposure(index, account, state);
+        exposures[account] = exposure;
+        LongArrayList batch = new LongArrayList();
+        state.lots.forEach((instrument, book, _, quantity) -> {
+            if (quantity == Lots.WIDE) {
+                exposure.add(instrument, state.lots.exact(instrument, book, quantity));
+            }
+            if (quantity == 0 || quantity == Lots.WIDE) {
+                return;
+            }
+            batch.addLong(instrument);
+            batch.addLong(quantity);
+            if (!prefetcher.add(account, book, instrument)) {
+                addAll(batch, exposure);
+            }
+        });
+        addAll(batch, exposure);
+        index.applyMarks();
+        exposure.setInShortfall(inShortfall.get(account));
+        unfollowed.clear(account);
+        irregular.clear(account);
+        noteIfIrregular(account, exposure);
+        return exposure;
+    }
+
+    /** Empties a batch of instruments and quantities, which the prefetcher has been told of. */
+    private void addAll(LongArrayList batch, Exposure exposure) {
+        prefetcher.fetchPositions(this);
+        for (int i = 0; i < batch.size(); i += 2) {
+            exposure.add((int) batch.getLong(i), batch.getLong(i + 1));
+        }
+        batch.clear();
+    }
+
+    Copy copy() {
+        index.applyMarks();
+        return new Copy();
+    }
+
+    /** The totals and exchange rates of one moment. It values an account until that changes, or any terms do. */
+    final class Copy {
+        private final Totals totalsThen = totals.copy();
+        private final IntToLongFunction ratesThen = instruments.copyOfCurrencyMarks();
+        private final BitSet leftOut = (BitSet) unfollowed.clone();
+
+        private Copy() {}
+
+        /** Those of the accounts that the totals do not cover, and that must be valued before a mark moves. */
+        BitSet leftOut(BitSet accounts) {
+            BitSet both = (BitSet) leftOut.clone();
+            both.and(accounts);
+            return both;
+        }
+
+        Valuation value(int account, AccountState state) {
+            return leftOut.get(account)
+                    ? Engine.this.value(account, state)
+                    : instruments.doubts.explain(
+                            account, followed(account), followed(account).value(totalsThen, ratesThen));
+        }
+    }
+
+    /** As the last sweep to reach the account found it. */
+    boolean wasInShortfall(int account) {
+        return inShortfall.get(account);
+    }
+
+    /** A sweep has found a followed account on the other side of zero. */
+    void changeSides(int account) {
+        inShortfall.flip(account);
+        followed(account).setInShortfall(inShortfall.get(account));
+    }
+
+    /** Includes every account that is no longer on the side that it was, and few others. */
+    BitSet mayHaveCrossed() {
+        return doubtfulAccounts(true);
+    }
+
+    /** Includes every account that is in shortfall, and few others. */
+    BitSet mayBeInShortfall() {
+        return doubtfulAccounts(false);
+    }
+
+    private BitSet doubtfulAccounts(boolean sinceLastSweep) {
+        index.applyMarks();
+        BitSet doubtful = new BitSet(exposures.length);
+        doubtful.or(irregular);
+        totals.addDoubtfulAccounts(sinceLastSweep, doubtful);
+        return doubtful;
+    }
+
+    /** A closer look at one that {@link #mayHaveCrossed}, which is still much cheaper than a conversion. */
+    boolean mayHaveLeftItsSide(int account) {
+        Exposure exposure = exposures[account];
+        return exposure == null || exposure.mayHaveLeft(inShortfall.get(account));
+    }
+
+    private void noteIfIrregular(int account, Exposure exposure) {
+        if (!exposure.isPlain()) {
+            irregular.set(account);
+        }
+    }
+
+    /** Whether a followed account has a position in the instrument, or in an option on it. */
+    boolean isHeld(int instrument) {
+        return instruments.isDefined(instrument)
+                && (index.isHeld(instrument)
+                        || instruments.optionsOn(instrument).intStream().anyMatch(index::isHeld));
+    }
+
+    /** Whether a followed account has cash or a position in the currency. */
+    boolean isCurrencyInUse(int currency) {
+        return irregular.stream()
+                .anyMatch(account -> follows(account) && followed(account).uses(currency));
+    }
+
+    /** Visits, perhaps twice, each account whose totals may use the instrument's mark. */
+    void forEachUser(int instrument, IntConsumer visitor) {
+        if (!instruments.isDefined(instrument)) {
+            return;
+        }
+        withOptions(instrument).forEachInt(each -> holdersOf(each).forEachInt(visitor));
+        if (instruments.currencies().contains(instrument)) {
+            irregular.stream().forEach(visitor);
+        }
+    }
+
+    /** The instrument, and the options on it. */
+    IntArrayList withOptions(int instrument) {
+        IntArrayList all = instruments.optionsOn(instrument);
+        if (instruments.underlying(instrument) != instrument) {
+            all.addInt(instrument);
+        }
+        return all;
+    }
+
+    /** The followed accounts that have a net position. */
+    IntArrayList holdersOf(int instrument) {
+        IntArrayList accounts = new IntArrayList();
+        if (index.isHeld(instrument)) {
+            index.positions(instrument).forEachSleeve(sleeve -> accounts.addInt(totals.account(sleeve)));
+        }
+        return accounts;
+    }
+}

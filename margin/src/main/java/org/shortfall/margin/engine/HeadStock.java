@@ -1,0 +1,174 @@
+package org.shortfall.margin.engine;
+
+import static org.shortfall.model.Scenarios.POINTS;
+
+import java.util.BitSet;
+import org.shortfall.margin.accounts.ReadAhead;
+import org.shortfall.margin.rules.Rules;
+import org.shortfall.margin.rules.Terms;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Rates;
+
+/**
+ * The stock after which a class in no group is named, as its {@link StressedNets} hold it in whole shares.
+ *
+ * <p>Most such nets do worst where the stock does. They cost what it costs alone plus a constant, so they <i>rest</i>, and its
+ * ticks pass them by. A net is judged at a floor a little under the mark. A higher mark only widens that point's lead, so a net that
+ * rests there rests at any mark above it. When the mark falls under the floor, every net is judged again.
+ */
+final class HeadStock {
+    /** The floor is set one part in so many under the mark. */
+    private static final int FALL = 32;
+
+    private static final int LAST = POINTS - 1;
+    private static final int AT_FLOOR = POINTS;
+
+    /** What {@link Positions} has charged the shares of the last {@link #worstLoss}, at the mark that was used. */
+    long alone;
+
+    private final StressedNets nets;
+    private final Rates rates;
+    private final long multiplier;
+    private final boolean isInverse;
+    /** What a share gains at each of the class's points: at the mark, and then at the floor. */
+    private final long[] gains = new long[2 * POINTS];
+
+    private final BitSet moving = new BitSet();
+    private int holders;
+    private long mark;
+    private long floor;
+    private double reach;
+
+    HeadStock(StressedNets nets, Terms terms, boolean isInverse, long mark) {
+        this.nets = nets;
+        this.isInverse = isInverse;
+        rates = terms.rates();
+        multiplier = terms.wholeMultiplier();
+        setMark(mark);
+        setFloor();
+    }
+
+    /** For a net that is being changed. Returns whether any net still has shares. */
+    boolean setShares(int net, long shares) {
+        holders += Long.signum(Math.abs(shares)) - Long.signum(Math.abs(nets.headShares(net)));
+        nets.setHeadShares(net, shares);
+        moving.clear(net);
+        return holders > 0;
+    }
+
+    /** Returns how many nets that went through. */
+    int follow(long newMark) {
+        setMark(newMark);
+        if (mark < floor) {
+            setFloor();
+            for (int net = 0; net < nets.size(); net++) {
+                if (nets.headShares(net) != 0) {
+                    nets.charge(net, true);
+                }
+            }
+            return nets.size();
+        } else if (mark - floor > 2 * (mark / FALL)) {
+            setFloor();
+        }
+        int count = 0;
+        for (int net = moving.nextSetBit(0); net >= 0; net = moving.nextSetBit(net + 1), count++) {
+            nets.charge(net, false);
+        }
+        return count;
+    }
+
+    private void setMark(long newMark) {
+        mark = newMark;
+        setGains(0, mark);
+        reach = multiplier * (1 + Math.abs((double) mark) * Math.max(rates.moveDown(), rates.moveUp()) / Decimals.ONE);
+    }
+
+    private void setFloor() {
+        floor = mark - mark / FALL;
+        setGains(AT_FLOOR, floor);
+    }
+
+    private void setGains(int at, long price) {
+        for (int point = 0; point < POINTS; point++) {
+            gains[at + (isInverse ? LAST - point : point)] = multiplier * Rules.stockGain(rates, price, point);
+        }
+    }
+
+    /** No gain of a share is larger in size. If that is too large for a long, the gains have wrapped. */
+    double reach() {
+        return reach;
+    }
+
+    long gain(int point) {
+        return gains[point];
+    }
+
+    long alone(long shares) {
+        return -Math.min(shares * gains[0], shares * gains[LAST]);
+    }
+
+    void wake(int net) {
+        moving.set(net);
+    }
+
+    /**
+     * Judges a net whose other legs' gains start at {@code from}, and sets {@link #alone}.
+     *
+     * @param minimum it rests only if it loses at least this
+     */
+    long worstLoss(int net, long shares, long[] others, int from, long minimum) {
+        if (minimum != Long.MAX_VALUE && floor > 0) {
+            int worst = shares > 0 == isInverse ? LAST : 0;
+            long ofStock = shares * gains[AT_FLOOR + worst];
+            long loss = -(others[from + worst] + ofStock);
+            int rest = worst == 0 ? 1 : 0;
+            // Each of a unit's gains is rounded by up to a half, here and at any other mark.
+            long lead = leastOfNine(shares, AT_FLOOR + rest, others, from + rest)
+                    + loss
+                    - 2 * Math.abs(shares) * multiplier;
+            if (lead >= 0 && loss >= minimum) {
+                moving.clear(net);
+                alone = -ofStock;
+                return loss;
+            }
+        }
+        moving.set(net);
+        alone = alone(shares);
+        return -Math.min(Math.min(0, others[from + LAST] + shares * gains[LAST]), leastOfNine(shares, 0, others, from));
+    }
+
+    private long leastOfNine(long shares, int at, long[] others, int from) {
+        long least = Long.MAX_VALUE;
+        for (int point = 0; point < LAST; point += 3) {
+            least = Math.min(least, others[from + point] + shares * gains[at + point]);
+            least = Math.min(least, others[from + point + 1] + shares * gains[at + point + 1]);
+            least = Math.min(least, others[from + point + 2] + shares * gains[at + point + 2]);
+        }
+        return least;
+    }
+
+    long touch() {
+        return holders + floor;
+    }
+
+    /** Reads what {@link #touch} leads to. */
+    long touchGains() {
+        return gains[0] + gains[POINTS] + gains[2 * POINTS - 1] + (moving.get(0) ? 1 : 0);
+    }
+
+    /** Reads the first few nets that a tick will charge. */
+    long touchMoving(int most) {
+        long read = 0;
+        for (int net = moving.nextSetBit(0), count = 0;
+                net >= 0 && count < most;
+                net = moving.nextSetBit(net + 1), count++) {
+            read += nets.touch(net, true);
+        }
+        return read;
+    }
+
+    void expect(ReadAhead reads) {
+        reads.add(gains, AT_FLOOR);
+        reads.add(gains, AT_FLOOR + LAST);
+    }
+}

@@ -1,0 +1,313 @@
+package org.shortfall.margin.engine;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.IntToLongFunction;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.margin.rules.ClassCharge;
+import org.shortfall.margin.rules.ClassGroups;
+import org.shortfall.margin.rules.FuturesScan;
+import org.shortfall.margin.rules.Maintenance;
+import org.shortfall.margin.rules.MarkedTerms;
+import org.shortfall.margin.rules.Market;
+import org.shortfall.margin.rules.Membership;
+import org.shortfall.margin.rules.RiskProfile;
+import org.shortfall.margin.rules.RiskVector;
+import org.shortfall.margin.rules.Rules;
+import org.shortfall.margin.rules.Terms;
+import org.shortfall.model.Gains;
+import org.shortfall.model.Kind;
+import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
+import org.shortfall.model.Scenarios;
+import org.shortfall.model.Version;
+
+/** A book's terms, vectors and latest marks. */
+final class Instruments implements Market {
+    static final int END = -1;
+
+    final BookDoubts doubts = new BookDoubts(this);
+    private final ClassGroups groups = new ClassGroups();
+    private final Int2ObjectHashMap<IntHashSet> namingClass = new Int2ObjectHashMap<>();
+    private final BitSet defined = new BitSet();
+    private final BitSet overridden = new BitSet();
+    private final Set<Integer> currencies = new HashSet<>();
+    private @Nullable Terms[] terms = new Terms[0];
+    /** Version 1's. */
+    private Gains[] scenarios = new Gains[0];
+
+    private @Nullable RiskVector[] vectors = new RiskVector[0];
+    private long[] marks = new long[0];
+
+    /** Apart from the terms, which a search of an account's positions would wait for one by one. */
+    private int[] underlyings = new int[0];
+    /** The options on each underlying, as a linked list. */
+    private int[] firstOptions = new int[0];
+
+    private int[] nextOptions = new int[0];
+    private Version version = Version.V1;
+    private int today = NO_DATE;
+    private int loanHorizon = Maintenance.loanHorizon(NO_DATE);
+
+    /** Every id in use is below this. */
+    int capacity() {
+        return terms.length;
+    }
+
+    boolean isDefined(int instrument) {
+        return instrument >= 0 && defined.get(instrument);
+    }
+
+    /** Whether the instrument's underlying and currency are defined too. */
+    boolean isResolved(int instrument) {
+        Terms known = terms(instrument);
+        return (known.underlying() == Terms.NO_UNDERLYING || isDefined(known.underlying()))
+                && (known.currency() == Terms.USD || isDefined(known.currency()));
+    }
+
+    Terms terms(int instrument) {
+        Terms known = instrument >= 0 && instrument < terms.length ? terms[instrument] : null;
+        if (known == null) {
+            throw new IllegalArgumentException("instrument " + instrument + " is not defined");
+        }
+        return known;
+    }
+
+    long mark(int instrument) {
+        return marks[instrument];
+    }
+
+    void usedAsCurrency(int instrument) {
+        currencies.add(instrument);
+    }
+
+    /** Those that any account has used. It is not a copy. */
+    Set<Integer> currencies() {
+        return currencies;
+    }
+
+    /** {@link Terms#NO_UNDERLYING} unless it is an option. */
+    int underlying(int instrument) {
+        return underlyings[instrument];
+    }
+
+    @Override
+    public List<Reason> doubts(int instrument) {
+        return doubts.ofInstrument(instrument);
+    }
+
+    IntToLongFunction copyOfCurrencyMarks() {
+        Map<Integer, Long> copy = new HashMap<>();
+        currencies.stream().filter(this::isDefined).forEach(currency -> copy.put(currency, marks[currency]));
+        return currency -> Objects.requireNonNull(copy.get(currency));
+    }
+
+    boolean isOverridden(int instrument) {
+        return overridden.get(instrument);
+    }
+
+    @Override
+    public Version version() {
+        return version;
+    }
+
+    void setVersion(Version active) {
+        version = active;
+    }
+
+    @Override
+    public int today() {
+        return today;
+    }
+
+    void setToday(int day) {
+        today = day;
+        loanHorizon = Maintenance.loanHorizon(day);
+    }
+
+    boolean hasFloor(int instrument) {
+        return terms(instrument).kind().isOption()
+                && Rules.hasFloor(version, terms(underlying(instrument)).kind(), isOverridden(instrument));
+    }
+
+    /** Whether the instrument, or its underlying, rises as its class falls. */
+    boolean isInverse(int instrument) {
+        return has(RuleChange.CLASSES_AND_GROUPS)
+                && ClassCharge.ownPoint(
+                                terms(terms(instrument).head(instrument)).rates(), 0)
+                        != 0;
+    }
+
+    Gains scenarios(int instrument) {
+        return scenarios[instrument];
+    }
+
+    /** Between a change of terms and the vector that follows it, an option may have none that suits its underlying. */
+    @Override
+    public RiskVector vector(int option) {
+        RiskVector vector = vectors[option];
+        int points = terms(underlyings[option]).kind() == Kind.FUTURE ? FuturesScan.SCENARIOS : Scenarios.POINTS;
+        return vector != null && vector.gains().size() == points ? vector : Market.super.vector(option);
+    }
+
+    /** An option's, under the version in force. Being told how many there should be spares it a wait for the terms. */
+    Gains gains(int option, int points) {
+        RiskVector vector = vectors[option];
+        if (!has(RuleChange.MODEL_VECTORS)) {
+            return scenarios[option];
+        }
+        return vector != null && vector.gains().size() == points
+                ? vector.gains()
+                : vector(option).gains();
+    }
+
+    /** Prices these options, unless that is done, and reads ahead what they gain. */
+    long touchGains(int[] options, int count) {
+        long read = 0;
+        for (int i = 0; i < count; i++) {
+            read += vectors[options[i]] instanceof RiskVector.Modelled ? 1 : 0;
+        }
+        for (int i = 0; i < count; i++) {
+            read += vectors[options[i]] instanceof RiskVector.Modelled modelled ? modelled.touch() : 0;
+        }
+        for (int i = 0; i < count; i++) {
+            RiskVector vector = vectors[options[i]];
+            read += vector == null ? 0 : vector.gains().size();
+        }
+        return read;
+    }
+
+    void setVector(int option, RiskVector vector) {
+        vectors[option] = vector;
+    }
+
+    boolean has(RuleChange change) {
+        return version.has(change);
+    }
+
+    @Override
+    public @Nullable Membership groupOf(int riskClass) {
+        return groups.of(riskClass);
+    }
+
+    /** The instruments other than options that may be in a class, and the options that name it. */
+    IntArrayList namedIn(int riskClass) {
+        IntArrayList named = new IntArrayList();
+        namingClass.getOrDefault(riskClass, new IntHashSet(0)).forEachInt(named::addInt);
+        if (isDefined(riskClass)) {
+            named.addInt(riskClass);
+        }
+        return named;
+    }
+
+    /** See {@link Maintenance#loanHorizon}. */
+    int loanHorizon() {
+        return has(RuleChange.STRATEGIES) ? loanHorizon : Maintenance.loanHorizon(NO_DATE);
+    }
+
+    /** The first option on an underlying, or {@link #END}. */
+    int firstOptionOn(int underlying) {
+        return firstOptions[underlying];
+    }
+
+    int nextOption(int option) {
+        return nextOptions[option];
+    }
+
+    /** Reads both ends of the terms, to bring them into the cache. */
+    long touch(int instrument) {
+        Terms known = terms(instrument);
+        return known.strike() + known.feed() + known.multiplier().hundredMillionths();
+    }
+
+    IntArrayList optionsOn(int underlying) {
+        IntArrayList options = new IntArrayList();
+        for (int option = firstOptions[underlying]; option != END; option = nextOptions[option]) {
+            options.addInt(option);
+        }
+        return options;
+    }
+
+    @Override
+    public MarkedTerms listing(int instrument) {
+        return new MarkedTerms(terms(instrument), mark(instrument), scenarios(instrument), isOverridden(instrument));
+    }
+
+    void define(int instrument, Terms newTerms) {
+        makeRoomFor(Math.max(instrument, newTerms.underlying()));
+        Terms old = terms[instrument];
+        terms[instrument] = newTerms;
+        defined.set(instrument);
+        groups.define(instrument, old, newTerms);
+        IntHashSet oldClass = old == null ? null : namingClass.get(old.risk().riskClass());
+        if (old != null && oldClass != null && oldClass.remove(instrument) && oldClass.isEmpty()) {
+            namingClass.remove(old.risk().riskClass());
+        }
+        if (newTerms.risk().riskClass() != RiskProfile.NO_CLASS) {
+            namingClass
+                    .computeIfAbsent(newTerms.risk().riskClass(), (int _) -> new IntHashSet())
+                    .add(instrument);
+        }
+        underlyings[instrument] = newTerms.kind().isOption() ? newTerms.underlying() : Terms.NO_UNDERLYING;
+        if (old != null && old.underlying() == newTerms.underlying()) {
+            return;
+        }
+        if (old != null && old.kind().isOption()) {
+            unlink(instrument, old.underlying());
+        }
+        if (newTerms.kind().isOption()) {
+            nextOptions[instrument] = firstOptions[newTerms.underlying()];
+            firstOptions[newTerms.underlying()] = instrument;
+        }
+    }
+
+    void setScenarios(int instrument, List<Long> gains) {
+        scenarios[instrument] = Gains.copyOf(gains);
+    }
+
+    void setOverridden(int instrument, boolean isOverridden) {
+        overridden.set(instrument, isOverridden);
+    }
+
+    void setMark(int instrument, long mark) {
+        marks[instrument] = mark;
+    }
+
+    private void unlink(int option, int underlying) {
+        int before = firstOptions[underlying];
+        if (before == option) {
+            firstOptions[underlying] = nextOptions[option];
+            return;
+        }
+        while (nextOptions[before] != option) {
+            before = nextOptions[before];
+        }
+        nextOptions[before] = nextOptions[option];
+    }
+
+    private void makeRoomFor(int instrument) {
+        int old = terms.length;
+        if (instrument < old) {
+            return;
+        }
+        int capacity = instrument + instrument / 4 + 16;
+        terms = Arrays.copyOf(terms, capacity);
+        scenarios = Arrays.copyOf(scenarios, capacity);
+        vectors = Arrays.copyOf(vectors, capacity);
+        marks = Arrays.copyOf(marks, capacity);
+        underlyings = Arrays.copyOf(underlyings, capacity);
+        firstOptions = Arrays.copyOf(firstOptions, capacity);
+        nextOptions = Arrays.copyOf(nextOptions, capacity);
+        Arrays.fill(scenarios, old, capacity, Gains.NONE);
+        Arrays.fill(firstOptions, old, capacity, END);
+    }
+}

@@ -1,0 +1,111 @@
+package org.shortfall.margin.engine;
+
+import java.util.BitSet;
+import java.util.function.IntConsumer;
+import org.shortfall.margin.accounts.AccountStore;
+import org.shortfall.margin.accounts.Pass;
+import org.shortfall.margin.accounts.Passes;
+import org.shortfall.margin.rules.Valuation;
+
+/** Starts each kind of {@link Pass} over a book's accounts. {@link Book} says what they find. */
+final class Surveys {
+    /** What reaching an account costs, and what building its exposure costs for each lot, in {@link Pass}'s units. */
+    private static final int ACCOUNT_WORK = 100;
+
+    private static final int BUILD_WORK = 100;
+
+    private final AccountStore accounts;
+    private final Instruments instruments;
+    private final Engine engine;
+    private final Passes passes;
+
+    Surveys(AccountStore accounts, Instruments instruments, Engine engine, Passes passes) {
+        this.accounts = accounts;
+        this.instruments = instruments;
+        this.engine = engine;
+        this.passes = passes;
+    }
+
+    Pass sweep(Book.Listener crossed) {
+        passes.beforeMarksChange();
+        BitSet doubtful = engine.mayHaveCrossed();
+        BookDoubts doubts = instruments.doubts;
+        doubts.takeChanged(doubtful);
+        doubtful.and(accounts.defined());
+        crossed.staleMarksInUse(doubts.someStaleInUse(engine, instruments.currencies()));
+        return passes.begin(doubtful, doubtful, true, account -> {
+            int work = work(account);
+            if (engine.mayHaveLeftItsSide(account) || doubts.isNews(account, engine.followed(account))) {
+                Valuation valuation = engine.value(account, accounts.get(account));
+                boolean isFlagNew =
+                        doubts.noteSwept(account, !valuation.margin().reasons().isEmpty());
+                crossed.staleMarksInUse(valuation.staleReasons());
+                if (valuation.margin().inShortfall() != engine.wasInShortfall(account)) {
+                    engine.changeSides(account);
+                    crossed.valued(account, valuation);
+                } else if (isFlagNew) {
+                    crossed.flagged(account, valuation);
+                }
+            }
+            return work;
+        });
+    }
+
+    Pass valueShortfalls(Book.Listener listener, boolean withStale) {
+        return valueFromCopy(mayBeShortOrFlagged(withStale), (account, valuation) -> {
+            if (valuation.margin().inShortfall()) {
+                listener.valued(account, valuation);
+            } else if (!valuation.margin().reasons().isEmpty()
+                    || (withStale && !valuation.staleReasons().isEmpty())) {
+                listener.flagged(account, valuation);
+            }
+        });
+    }
+
+    Pass findHolders(long feeds, HolderListener listener) {
+        return valueFromCopy(
+                feeds == 0
+                        ? mayBeShortOrFlagged(true)
+                        : (BitSet) accounts.defined().clone(),
+                (account, valuation) -> {
+                    listener.usesFeeds(account, valuation.feedMask() & feeds);
+                    if (!valuation.margin().reasons().isEmpty()
+                            || !valuation.staleReasons().isEmpty()) {
+                        instruments
+                                .doubts
+                                .doubtedMarks(engine.followed(account))
+                                .forEach(instrument -> listener.usesMark(account, instrument));
+                    }
+                });
+    }
+
+    private BitSet mayBeShortOrFlagged(boolean withStale) {
+        BitSet found = engine.mayBeInShortfall();
+        instruments.doubts.addConcerned(withStale, found);
+        found.and(accounts.defined());
+        return found;
+    }
+
+    Pass visitAll(BitSet chosen, IntConsumer visitor) {
+        return passes.begin(chosen, new BitSet(), false, account -> {
+            visitor.accept(account);
+            return ACCOUNT_WORK + 3 * accounts.get(account).lots.pairCount();
+        });
+    }
+
+    private int work(int account) {
+        return ACCOUNT_WORK
+                + (engine.follows(account)
+                        ? 0
+                        : BUILD_WORK * accounts.get(account).lots.pairCount());
+    }
+
+    Pass valueFromCopy(BitSet chosen, Book.Listener listener) {
+        Engine.Copy copy = engine.copy();
+        return passes.begin(chosen, copy.leftOut(chosen), true, account -> {
+            int work = work(account);
+            listener.valued(account, copy.value(account, accounts.get(account)));
+            return work;
+        });
+    }
+}

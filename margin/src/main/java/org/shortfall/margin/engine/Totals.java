@@ -1,0 +1,287 @@
+package org.shortfall.margin.engine;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.BitSet;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.margin.accounts.Balance;
+import org.shortfall.margin.accounts.Invariants;
+import org.shortfall.margin.rules.Mixed;
+import org.shortfall.model.Decimals;
+
+/**
+ * The exact equity and requirement of each sleeve, which is one account's holdings in one currency. A total is a long,
+ * plus whatever has been spilled from it into a number of any size. Both count hundred-millionths, and
+ * a total that fractions have gone into is rounded down to those, with the rest among its {@link Parts}.
+ *
+ * <p>No long wraps. It is at most 2^62 after a checked addition, which adds under 2^60, and all unchecked additions
+ * between two rounds of spilling are {@linkplain #reserve reserved} from another 2^60.
+ */
+final class Totals {
+    static final int SLEEVE_BITS = 28;
+    static final int NO_CELL = -1;
+    static final double SMALL = 0x1p60;
+
+    private static final long MOST_KEPT = 1L << 62;
+    private static final long PER_CENT = Decimals.ONE / 100;
+    private static final int UNUSED = -1;
+
+    private final Int2ObjectHashMap<BigInteger> spilled = new Int2ObjectHashMap<>();
+    private final BitSet wideSleeves = new BitSet();
+    private final IntArrayList unused = new IntArrayList();
+    private long[] cells = new long[0];
+    private long @Nullable [] parts;
+    /** For each sleeve, the cell of the part of its requirement that is exempt from a house multiplier, or zero. */
+    private int[] exemptCells = new int[0];
+
+    private int[] accounts = new int[0];
+    /** A bit for each sleeve whose account the last sweep found in shortfall. */
+    private long[] inShortfall = new long[0];
+
+    /** Cells, each with an amount after it. */
+    private final long[] later = new long[512];
+
+    private int laterEnd;
+    private int sleeves;
+    private double reserved;
+
+    static int equityCell(int sleeve) {
+        return 2 * sleeve;
+    }
+
+    static int requirementCell(int sleeve) {
+        return 2 * sleeve + 1;
+    }
+
+    static int sleeveOf(int cell) {
+        return cell / 2;
+    }
+
+    /** Gives a sleeve a third total, its {@link #exemptCell}, or takes that away. It lies in a second sleeve. */
+    void setHasExempt(int sleeve, boolean hasExempt) {
+        if (exemptCells[sleeve] != 0) {
+            close(sleeveOf(exemptCells[sleeve]));
+        }
+        int exempt = hasExempt ? requirementCell(open(accounts[sleeve])) : 0;
+        exemptCells[sleeve] = exempt;
+    }
+
+    /** {@link #NO_CELL} unless the account has a house multiplier. */
+    int exemptCell(int sleeve) {
+        return exemptCells[sleeve] == 0 ? NO_CELL : exemptCells[sleeve];
+    }
+
+    int open(int account) {
+        if (unused.isEmpty() && sleeves == accounts.length) {
+            // So many balances take over 30 GB in one partition, and inputs are refused before the heap is full.
+            Invariants.check(sleeves < 1 << SLEEVE_BITS, "a partition has under 2^28 balances");
+            accounts = Arrays.copyOf(accounts, Math.max(Long.SIZE, 2 * sleeves));
+            exemptCells = Arrays.copyOf(exemptCells, accounts.length);
+            inShortfall = Arrays.copyOf(inShortfall, accounts.length / Long.SIZE);
+            cells = Arrays.copyOf(cells, 2 * accounts.length);
+        }
+        int sleeve = unused.isEmpty() ? sleeves++ : unused.popInt();
+        accounts[sleeve] = account;
+        return sleeve;
+    }
+
+    void close(int sleeve) {
+        flush();
+        setHasExempt(sleeve, false);
+        put(equityCell(sleeve), BigInteger.ZERO);
+        put(requirementCell(sleeve), BigInteger.ZERO);
+        parts = Parts.set(parts, equityCell(sleeve), 0);
+        parts = Parts.set(parts, requirementCell(sleeve), 0);
+        setInShortfall(sleeve, false);
+        accounts[sleeve] = UNUSED;
+        unused.pushInt(sleeve);
+    }
+
+    /** Only for reading totals. */
+    Totals copy() {
+        Totals copy = new Totals();
+        copyTo(copy);
+        return copy;
+    }
+
+    void copyTo(Totals copy) {
+        if (copy.cells.length < 2 * sleeves) {
+            copy.cells = new long[cells.length];
+        }
+        System.arraycopy(cells, 0, copy.cells, 0, 2 * sleeves);
+        if (parts != null) {
+            if (copy.parts == null || copy.parts.length != parts.length) {
+                copy.parts = new long[parts.length];
+            }
+            System.arraycopy(parts, 0, copy.parts, 0, parts.length);
+        }
+        copy.spilled.clear();
+        copy.spilled.putAll(spilled);
+        copy.wideSleeves.clear();
+        copy.wideSleeves.or(wideSleeves);
+    }
+
+    int account(int sleeve) {
+        return accounts[sleeve];
+    }
+
+    /** Whether the sleeve's longs are the whole of its totals. */
+    boolean isNarrow(int sleeve) {
+        return !wideSleeves.get(sleeve);
+    }
+
+    /** To read a narrow sleeve, or to add what has been reserved. */
+    long[] cells() {
+        return cells;
+    }
+
+    /** Whether up to {@code most} may now be added to, or taken from, every cell without checks. */
+    boolean reserve(double most) {
+        if (most >= SMALL) {
+            return false;
+        }
+        reserved += most;
+        if (reserved >= SMALL) {
+            for (int cell = 0; cell < 2 * sleeves; cell++) {
+                spillIfLarge(cell);
+            }
+            reserved = most;
+        }
+        return true;
+    }
+
+    /** For an amount whose size is under {@link #SMALL}. */
+    void add(int cell, long amount) {
+        cells[cell] += amount;
+        spillIfLarge(cell);
+    }
+
+    /**
+     * Adds an amount of any size, but not until {@link #flush}. A cell is seldom in the cache, and only a loop that does nothing else waits for many
+     * at once.
+     */
+    void addLater(int cell, long amount) {
+        later[laterEnd] = cell;
+        later[laterEnd + 1] = amount;
+        laterEnd += 2;
+        if (laterEnd == later.length) {
+            flush();
+        }
+    }
+
+    boolean hasLater() {
+        return laterEnd != 0;
+    }
+
+    void flush() {
+        for (int at = 0; at < laterEnd; at += 2) {
+            add((int) later[at], 1, later[at + 1]);
+        }
+        laterEnd = 0;
+    }
+
+    void add(int cell, long count, long each) {
+        if (Math.abs((double) count * each) < SMALL) {
+            add(cell, count * each);
+        } else {
+            add(cell, BigInteger.valueOf(count).multiply(BigInteger.valueOf(each)));
+        }
+    }
+
+    void add(int cell, Mixed count, long each) {
+        add(cell, count.whole(), each);
+        addParts(cell, count.part(), each);
+    }
+
+    /** Adds for less than one unit. */
+    void addParts(int cell, long count, long each) {
+        if (count != 0 && each != 0) {
+            Mixed sum = Mixed.ofParts(count, each).plus(new Mixed(0, Parts.get(parts, cell)));
+            parts = Parts.set(parts, cell, sum.part());
+            add(cell, 1, sum.whole());
+        }
+    }
+
+    void add(int cell, BigInteger amount) {
+        put(cell, exact(cell).add(amount));
+    }
+
+    /** {@code amount} is in the currency. */
+    void add(int cell, BigDecimal amount) {
+        add(cell, Balance.wholeOf(amount));
+        addParts(cell, Balance.partOf(amount), 1);
+    }
+
+    /** A narrow sleeve's total, rounded up to hundred-millionths. */
+    long ceiling(int cell) {
+        return cells[cell] + Long.signum(Parts.get(parts, cell));
+    }
+
+    /** In the currency. */
+    BigDecimal amount(int cell) {
+        return Balance.amountOf(exact(cell), Parts.get(parts, cell));
+    }
+
+    private BigInteger exact(int cell) {
+        BigInteger narrow = BigInteger.valueOf(cells[cell]);
+        return isNarrow(cell / 2) ? narrow : narrow.add(spilled.getOrDefault(cell, BigInteger.ZERO));
+    }
+
+    void setInShortfall(int sleeve, boolean isInShortfall) {
+        long others = inShortfall[sleeve / Long.SIZE] & ~(1L << sleeve);
+        inShortfall[sleeve / Long.SIZE] = others | (isInShortfall ? 1L << sleeve : 0);
+    }
+
+    /**
+     * Adds the accounts that have a wide sleeve, or one that is near zero or on the other side of it.
+     *
+     * @param sinceLastSweep if false, every account counts as having been above zero
+     */
+    void addDoubtfulAccounts(boolean sinceLastSweep, BitSet doubtful) {
+        for (int first = 0; first < sleeves; first += Long.SIZE) {
+            long found = doubtfulSleeves(first, sinceLastSweep ? inShortfall[first / Long.SIZE] : 0);
+            for (; found != 0; found &= found - 1) {
+                int sleeve = first + Long.numberOfTrailingZeros(found);
+                if (sleeve < sleeves && accounts[sleeve] != UNUSED) {
+                    doubtful.set(accounts[sleeve]);
+                }
+            }
+        }
+        wideSleeves.stream().forEach(sleeve -> doubtful.set(accounts[sleeve]));
+    }
+
+    /** Judges 64 sleeves with no branch, as every epoch looks at them all. */
+    private long doubtfulSleeves(int first, long wereInShortfall) {
+        long[] all = cells;
+        long below = 0;
+        long belowOrNear = 0;
+        for (int sleeve = first + Long.SIZE - 1; sleeve >= first; sleeve--) {
+            // Quartered, so that it cannot wrap. Rounding to cents takes less than two from an excess.
+            long requirement = all[requirementCell(sleeve)];
+            long quarterExcess = (all[equityCell(sleeve)] >> 2) - ((requirement & ~(requirement >> 63)) >> 2);
+            below = (below << 1) | (quarterExcess >>> 63);
+            belowOrNear = (belowOrNear << 1) | ((quarterExcess - PER_CENT) >>> 63);
+        }
+        return (wereInShortfall & ~below) | (~wereInShortfall & belowOrNear);
+    }
+
+    private void spillIfLarge(int cell) {
+        if (Math.abs(cells[cell]) > MOST_KEPT) {
+            put(cell, exact(cell));
+        }
+    }
+
+    private void put(int cell, BigInteger total) {
+        if (total.bitLength() < Long.SIZE - 1) {
+            cells[cell] = total.longValue();
+            spilled.remove(cell);
+        } else {
+            cells[cell] = 0;
+            spilled.put(cell, total);
+        }
+        wideSleeves.set(cell / 2, spilled.containsKey(cell) || spilled.containsKey(cell ^ 1));
+    }
+}

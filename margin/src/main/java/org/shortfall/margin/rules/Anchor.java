@@ -1,0 +1,229 @@
+package org.shortfall.margin.rules;
+
+import static org.shortfall.model.Decimals.ONE;
+
+import java.util.Locale;
+import org.shortfall.margin.pricing.OptionCurve;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Gains;
+import org.shortfall.model.Kind;
+import org.shortfall.model.Limits;
+import org.shortfall.model.Multiplier;
+import org.shortfall.model.Scenarios;
+
+/**
+ * All that the model prices one option from: terms, marks and the date. It also says how far the marks may move before
+ * the option must be priced again, which takes no pricing. journal/repricing.md has the measurements behind those bands.
+ *
+ * @param mark the option's own
+ * @param today see {@link Market#today}
+ */
+public record Anchor(Terms option, Terms underlying, long underlyingMark, long mark, int today) {
+    /** The underlying may move by this share of its smaller stress move, or of a stated deviation if that is less. */
+    private static final double UNDERLYING_BAND = 0.01;
+
+    /** The option's mark may move by this share of itself, or of the stress move if that is less. */
+    private static final double MARK_BAND = 0.03;
+
+    /** Nor may it move by more than this share of its time value, which is all that tells the variance. */
+    private static final double TIME_VALUE_BAND = 0.2;
+
+    /** A bounce is at most this share of the smaller stress move. */
+    private static final double BOUNCE = 0.04;
+
+    private static final long MOST_BOUNCE = ONE / 50;
+
+    private static final double DAYS_IN_YEAR = 365;
+
+    /** The date has no hours, so this much of an option's last day is taken to be left throughout it. */
+    private static final double LAST_DAY = 0.5;
+
+    /** At the market's present marks. */
+    public static Anchor of(Market market, int option) {
+        MarkedTerms listing = market.listing(option);
+        MarkedTerms underlying = market.listing(listing.terms().underlying());
+        return new Anchor(listing.terms(), underlying.terms(), underlying.mark(), listing.mark(), market.today());
+    }
+
+    /** Whether an option's values can change from one day to the next at the same marks. */
+    public static boolean dependsOnDate(Terms option, Terms underlying) {
+        RiskProfile rates = underlying.risk();
+        return option.expiryDay() != Terms.NO_EXPIRY
+                && (option.risk().volatility() != 0 || rates.interestRate() != 0 || rates.dividendYield() != 0);
+    }
+
+    /**
+     * The most that a unit of an option could pay: a put its strike, and a call what it delivers. A future near zero can
+     * fall below it, so the most extreme fall of its scan is allowed for. Any other underlying at zero may only be unpriced.
+     */
+    public static long ceiling(Terms option, Terms underlying, long underlyingMark) {
+        Anchor at = new Anchor(option, underlying, underlyingMark, 0, Market.NO_DATE);
+        long price = Rules.delivered(option, underlyingMark);
+        long lowest =
+                at.isOnFuture() ? Math.min(0, price - rounded(FuturesScan.EXTREME_RANGES * at.stressMoveEach())) : 0;
+        long most = (option.kind() == Kind.CALL ? price : option.strike()) - lowest;
+        return most > 0 ? Math.min(most, Limits.MAX_PRICE) : Limits.MAX_PRICE;
+    }
+
+    /** Whether the price is under half of what the option is in the money by, after allowing for a lag of the mark. */
+    public boolean isFarUnderIntrinsic(long price) {
+        return 2 * price < Rules.leastOptionValue(option, underlyingMark);
+    }
+
+    /** How far the underlying's mark may move either way. */
+    public long underlyingBand() {
+        boolean isNarrower = usesStatedVolatility() && years() > 0;
+        return (long) (UNDERLYING_BAND
+                * (isNarrower ? Math.min(stressMove(), statedDeviation() * underlyingMark) : stressMove()));
+    }
+
+    /** How far the option's mark may move either way. */
+    public long markBand() {
+        if (usesStatedVolatility()) {
+            return 2 * Limits.MAX_PRICE;
+        }
+        double premium = Math.min(
+                timeValue(),
+                mark - Math.max(0.0, (double) Rules.inTheMoney(option, Rules.delivered(option, underlyingMark))));
+        return (long) Math.max(
+                0, Math.min(MARK_BAND * Math.min((double) mark, stressMoveEach()), TIME_VALUE_BAND * premium));
+    }
+
+    /** How far either mark may bounce between bid and ask. It is two cents, unless those are a real move. */
+    public long bounce() {
+        return (long) Math.min((double) MOST_BOUNCE, BOUNCE * stressMove());
+    }
+
+    /**
+     * Whether intrinsic value stands in for want of a model. A mark of zero tells nothing about the variance, whereas one at
+     * its intrinsic value tells that there is next to none.
+     */
+    public boolean lacksModelPrice() {
+        return !usesStatedVolatility() && (mark <= 0 || (underlyingMark <= 0 && timeValue() == 0));
+    }
+
+    private OptionCurve curve() {
+        boolean reachesZero = isOnFuture() && price() <= FuturesScan.EXTREME_RANGES * stressMoveEach();
+        return usesStatedVolatility()
+                ? OptionCurve.stated(payoff(), price(), statedDeviation(), reachesZero)
+                : OptionCurve.implied(payoff(), price(), (double) mark, reachesZero);
+    }
+
+    /** All that someone needs to price the option by hand, beyond its terms. */
+    String describe() {
+        OptionCurve curve = curve();
+        String at = " with the underlying at " + Decimals.format(underlyingMark);
+        String source = usesStatedVolatility() ? ", as stated" : ", implied by its mark of " + Decimals.format(mark);
+        return switch (curve.model()) {
+            case INTRINSIC -> "intrinsic value" + at;
+            case NORMAL ->
+                String.format(
+                        Locale.ROOT,
+                        "the normal model%s and a deviation of %.4f%s",
+                        at,
+                        curve.deviation() / ONE,
+                        source);
+            case BLACK ->
+                (isOnFuture() ? "Black's model" : "Black-Scholes")
+                        + at
+                        + (years() > 0
+                                ? String.format(
+                                        Locale.ROOT,
+                                        ", %.4f years left and volatility %.4f",
+                                        years(),
+                                        curve.deviation() / Math.sqrt(years()))
+                                : String.format(Locale.ROOT, " and a deviation of %.4f", curve.deviation()))
+                        + source;
+        };
+    }
+
+    /** What a unit gains if its underlying's mark becomes this one. */
+    long gainAt(long movedMark) {
+        OptionCurve curve = curve();
+        return rounded(curve.valueAt((double) Rules.delivered(option, movedMark), 1) - curve.valueAt(price(), 1));
+    }
+
+    /** What a unit gains in each scenario of a futures scan, weighted, or else at each of the ten points. */
+    Gains gains() {
+        OptionCurve curve = curve();
+        long price = Rules.delivered(option, underlyingMark);
+        double value = curve.valueAt((double) price, 1);
+        long[] gains = new long[isOnFuture() ? FuturesScan.SCENARIOS : Scenarios.POINTS];
+        for (int at = 0; at < gains.length; at++) {
+            if (isOnFuture()) {
+                double moved = price + FuturesScan.ranges(at) * stressMoveEach();
+                gains[at] = rounded(
+                        FuturesScan.weight(at) * (curve.valueAt(moved, FuturesScan.volatilityFactor(at)) - value));
+            } else {
+                double moved = (double) (price + Rules.stockGain(underlying.rates(), price, at));
+                gains[at] = rounded(curve.valueAt(moved, 1) - value);
+            }
+        }
+        return Gains.owning(gains);
+    }
+
+    private static long rounded(double gain) {
+        return Math.clamp((long) Math.rint(gain), -Limits.MAX_PRICE, Limits.MAX_PRICE);
+    }
+
+    private boolean isOnFuture() {
+        return underlying.kind() == Kind.FUTURE;
+    }
+
+    /** Of what a unit of the option delivers. */
+    private double price() {
+        return (double) Rules.delivered(option, underlyingMark);
+    }
+
+    private double timeValue() {
+        return payoff().timeValue(price(), (double) mark);
+    }
+
+    /** In the underlying's mark: a future's range, or else the smaller of the two moves that is not zero. */
+    private double stressMove() {
+        if (isOnFuture()) {
+            return (double) underlying.contractMargin()
+                    * ONE
+                    / underlying.multiplier().hundredMillionths();
+        }
+        long down = underlying.rates().moveDown();
+        long up = underlying.rates().moveUp();
+        return (double) Math.abs(underlyingMark) * (down == 0 || up == 0 ? down + up : Math.min(down, up)) / ONE;
+    }
+
+    /** The same in what a unit of the option delivers. */
+    private double stressMoveEach() {
+        Multiplier deliverable = option.deliverable();
+        return deliverable == null
+                ? stressMove()
+                : stressMove()
+                        * deliverable.hundredMillionths()
+                        / option.multiplier().hundredMillionths();
+    }
+
+    private OptionCurve.Payoff payoff() {
+        double interestRate = (double) underlying.risk().interestRate() / ONE;
+        double yield = isOnFuture() ? interestRate : (double) underlying.risk().dividendYield() / ONE;
+        return OptionCurve.Payoff.of(
+                option.kind() == Kind.CALL, (double) option.strike(), interestRate, yield, years());
+    }
+
+    /** A volatility is for a year and is a share of the price, so it needs the time left and a price above zero. */
+    private boolean usesStatedVolatility() {
+        return option.risk().volatility() != 0 && isDated() && underlyingMark > 0 && option.strike() > 0;
+    }
+
+    private double statedDeviation() {
+        return Math.sqrt(years()) * option.risk().volatility() / ONE;
+    }
+
+    private boolean isDated() {
+        return option.expiryDay() != Terms.NO_EXPIRY && today != Market.NO_DATE;
+    }
+
+    /** Zero if it is not known, so that rates then count for nothing. */
+    private double years() {
+        long days = (long) option.expiryDay() - today;
+        return !isDated() || days < 0 ? 0 : Math.max((double) days, LAST_DAY) / DAYS_IN_YEAR;
+    }
+}

@@ -1,0 +1,67 @@
+package org.shortfall.margin.rules;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Reason;
+import org.shortfall.model.Version;
+
+/** Every instrument's terms and mark, by id. A price shock is a market that wraps another. */
+@FunctionalInterface
+public interface Market {
+    /** The date of a journal that has no time yet. It is before every expiry. */
+    int NO_DATE = Integer.MIN_VALUE;
+
+    MarkedTerms listing(int instrument);
+
+    /** The journal's date, as {@link java.time.LocalDate#toEpochDay} counts, or {@link #NO_DATE}. */
+    default int today() {
+        return NO_DATE;
+    }
+
+    /** The class that the instrument names, or else its underlying's, or else its own id. */
+    default int classOf(int instrument) {
+        Terms terms = listing(instrument).terms();
+        if (terms.risk().riskClass() != RiskProfile.NO_CLASS) {
+            return terms.risk().riskClass();
+        }
+        return terms.kind().isOption() ? classOfUnderlying(terms.underlying()) : instrument;
+    }
+
+    private int classOfUnderlying(int underlying) {
+        int named = listing(underlying).terms().risk().riskClass();
+        return named == RiskProfile.NO_CLASS ? underlying : named;
+    }
+
+    /** Null for a class that is in no group. A market that has groups keeps them in {@link ClassGroups}. */
+    default @Nullable Membership groupOf(int riskClass) {
+        return null;
+    }
+
+    /** What the option gains under stress, from version 2. A market that keeps no vectors prices it at its present marks. */
+    default RiskVector vector(int option) {
+        return new RiskVector.Modelled(Anchor.of(this, option));
+    }
+
+    /** Whose rules apply. */
+    default Version version() {
+        return Version.CURRENT;
+    }
+
+    /** What a unit is valued at: its mark, unless that is an option's and lags far behind its underlying's. */
+    default long valuedAt(int instrument) {
+        MarkedTerms listing = listing(instrument);
+        Terms terms = listing.terms();
+        if (!terms.kind().isOption()) {
+            return listing.mark();
+        }
+        MarkedTerms underlying = listing(terms.underlying());
+        return Rules.hasFloor(version(), underlying.terms().kind(), listing.overridden())
+                ? Math.max(listing.mark(), Rules.leastOptionValue(terms, underlying.mark()))
+                : listing.mark();
+    }
+
+    /** The open doubts on the instrument's mark, of both flags. */
+    default List<Reason> doubts(int instrument) {
+        return List.of();
+    }
+}

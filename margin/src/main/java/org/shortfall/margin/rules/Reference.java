@@ -1,0 +1,185 @@
+package org.shortfall.margin.rules;
+
+import static java.math.BigDecimal.ZERO;
+
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Margin;
+import org.shortfall.model.Reason;
+
+/**
+ * The plain calculation: one account from scratch, in numbers of any size. {@code Book} must equal it exactly. Each net
+ * position is charged either by its worst loss, in {@link Stresses}, or by the rules, in {@link Strategies}.
+ */
+public final class Reference {
+    private final Holdings holdings;
+    private final Market market;
+    private final List<Breakdown.Position> positions = new ArrayList<>();
+    private final Stresses stresses;
+    private final Strategies strategies;
+    private final SortedMap<Integer, CurrencyTotals> currencies = new TreeMap<>();
+    private final SortedMap<Integer, List<Reason>> doubted = new TreeMap<>();
+    private final Set<Integer> shortsUnderStress = new HashSet<>();
+    private long feedMask;
+    private boolean overridden;
+
+    private static final class CurrencyTotals {
+        BigDecimal cash = ZERO;
+        BigDecimal positions = ZERO;
+        BigDecimal requirement = ZERO;
+        BigDecimal exempt = ZERO;
+    }
+
+    private Reference(Holdings holdings, Market market) {
+        this.holdings = holdings;
+        this.market = market;
+        stresses = new Stresses(holdings.method(), market);
+        strategies = new Strategies(market);
+    }
+
+    public static Valuation value(Holdings holdings, Market market) {
+        return explain(holdings, market).valuation();
+    }
+
+    public static Breakdown explain(Holdings holdings, Market market) {
+        return new Reference(holdings, market).calculate();
+    }
+
+    private Breakdown calculate() {
+        holdings.cash().forEach((currency, amount) -> {
+            if (amount.signum() != 0) {
+                totalsIn(currency).cash = amount;
+            }
+        });
+        lotsByInstrument().forEach(this::addPosition);
+
+        List<StrategyCharge> byRules = strategies.charges();
+        List<ClassCharge> classes = stresses.classes();
+        List<GroupCharge> groups = stresses.groups();
+        List<FuturesScan> scans = stresses.scans();
+        byRules.forEach(each -> charge(each.currency(), each.charge(), each.exempt()));
+        classes.forEach(each -> chargeStress(each.currency(), each.charge(), each.legs()));
+        groups.forEach(each -> chargeStress(each.currency(), each.charge(), each.legs()));
+        scans.forEach(each -> chargeStress(each.currency(), each.charge(), each.legs()));
+
+        List<Breakdown.Currency> converted = new ArrayList<>();
+        currencies.forEach((currency, totals) -> converted.add(convert(currency, totals)));
+
+        Margin margin = Rules.margin(converted, holdings.houseMultiplier(), holdings.incomplete(), overridden);
+        Valuation valuation = new Valuation(margin, feedMask)
+                .withReasons(reasons(holdings.doubts(), Reason.Flag.INCOMPLETE), reasons(List.of(), Reason.Flag.STALE));
+        return new Breakdown(valuation, positions, byRules, classes, groups, scans, converted);
+    }
+
+    private Map<Integer, List<Lot>> lotsByInstrument() {
+        Map<Integer, List<Lot>> byInstrument = new TreeMap<>();
+        for (Lot lot : holdings.lots()) {
+            byInstrument
+                    .computeIfAbsent(lot.instrument(), _ -> new ArrayList<>(1))
+                    .add(lot);
+        }
+        return byInstrument;
+    }
+
+    private void addPosition(int instrument, List<Lot> lots) {
+        BigDecimal quantity = ZERO;
+        for (Lot lot : lots) {
+            quantity = quantity.add(lot.quantity());
+        }
+        if (quantity.signum() == 0) {
+            return;
+        }
+        MarkedTerms listing = use(instrument).withMark(market.valuedAt(instrument));
+        Terms terms = listing.terms();
+        BigDecimal units = Rules.units(terms, quantity);
+        BigDecimal value = Rules.times(units, listing.mark());
+        BigDecimal concentration = concentration(listing, units);
+        if (terms.kind().isOption()) {
+            Terms underlying = use(terms.underlying()).terms();
+            if (quantity.signum() < 0 && Stresses.usesVector(holdings.method(), underlying)) {
+                shortsUnderStress.add(instrument);
+            }
+        }
+        if (!stresses.take(instrument, listing, quantity)) {
+            strategies.take(instrument, listing, quantity);
+        }
+
+        CurrencyTotals totals = totalsIn(terms.currency());
+        totals.positions = totals.positions.add(value);
+        charge(terms.currency(), concentration, ZERO);
+        positions.add(new Breakdown.Position(
+                instrument, terms.currency(), quantity, lots, listing.mark(), value, concentration));
+    }
+
+    private void chargeStress(int currency, BigDecimal amount, List<StressedLeg> legs) {
+        charge(currency, amount, StressedLeg.arePaidFor(legs) ? amount : ZERO);
+    }
+
+    private void charge(int currency, BigDecimal amount, BigDecimal exempt) {
+        CurrencyTotals totals = totalsIn(currency);
+        totals.requirement = totals.requirement.add(amount);
+        totals.exempt = totals.exempt.add(exempt);
+    }
+
+    private static BigDecimal concentration(MarkedTerms listing, BigDecimal units) {
+        BigDecimal beyond =
+                units.abs().subtract(BigDecimal.valueOf(listing.terms().liquidQuantity()));
+        return beyond.signum() > 0
+                ? Rules.times(beyond, Rules.concentrationCharge(listing.terms(), listing.mark()))
+                : ZERO;
+    }
+
+    private Breakdown.Currency convert(int currency, CurrencyTotals totals) {
+        BigDecimal equity = totals.cash.add(totals.positions);
+        if (currency == Terms.USD) {
+            return new Breakdown.Currency(
+                    currency, totals.cash, equity, totals.requirement, totals.exempt, Decimals.ONE, 0);
+        }
+        MarkedTerms fx = use(currency);
+        return new Breakdown.Currency(
+                currency,
+                totals.cash,
+                equity,
+                totals.requirement,
+                totals.exempt,
+                fx.mark(),
+                fx.terms().rates().longRate());
+    }
+
+    private CurrencyTotals totalsIn(int currency) {
+        return currencies.computeIfAbsent(currency, _ -> new CurrencyTotals());
+    }
+
+    /** Looks an instrument up, and notes that the value depends on it. */
+    private MarkedTerms use(int instrument) {
+        MarkedTerms listing = market.listing(instrument);
+        feedMask |= 1L << listing.terms().feed();
+        overridden |= listing.overridden();
+        List<Reason> doubts = market.doubts(instrument);
+        if (!doubts.isEmpty()) {
+            doubted.put(instrument, doubts);
+        }
+        return listing;
+    }
+
+    /** After the account's own, those of the marks used, by instrument, with late ticks and unpriced shorts last. */
+    private List<Reason> reasons(List<Reason> own, Reason.Flag flag) {
+        Stream<Reason> ofMarks = doubted.entrySet().stream()
+                .flatMap(doubts -> doubts.getValue().stream()
+                        .filter(reason -> reason.cause() != Reason.Cause.NO_MODEL_PRICE
+                                || shortsUnderStress.contains(doubts.getKey()))
+                        .sorted())
+                .sorted(Comparator.comparing(reason ->
+                        reason.cause() == Reason.Cause.LATE_TICK || reason.cause() == Reason.Cause.NO_MODEL_PRICE));
+        return Reason.join(own, ofMarks.filter(reason -> reason.flag() == flag).toList());
+    }
+}

@@ -1,0 +1,70 @@
+package org.shortfall.margin.rules;
+
+import static java.util.Objects.requireNonNullElse;
+
+import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.Kind;
+import org.shortfall.model.Multiplier;
+import org.shortfall.model.RiskTerms;
+import org.shortfall.model.SettlementTime;
+
+/**
+ * The terms that few instruments have, with their defaults filled in. See {@link RiskTerms}.
+ *
+ * @param riskClass the id of the class's name among the instruments' names, whether or not an instrument has that name;
+ *     or {@link #NO_CLASS}. See {@link Market#classOf}
+ * @param volatility zero for the one that the option's mark implies
+ * @param leastLongCharge the least that a long unit of a bond is charged
+ */
+public record RiskProfile(
+        int riskClass,
+        @Nullable String group,
+        long offset,
+        long spreadMargin,
+        long volatility,
+        long interestRate,
+        long dividendYield,
+        long leastLongCharge,
+        long leastShortCharge,
+        boolean settlesInTheMorning) {
+    public static final int NO_CLASS = -1;
+    public static final RiskProfile NONE = new RiskProfile(NO_CLASS, null, 0, 0, 0, 0, 0, 0, 0, false);
+
+    /** A bond with this multiplier is held by face value, and a unit is 100 of face. */
+    private static final Multiplier BY_FACE = Multiplier.parse("0.01");
+
+    private static final long SEVEN_PERCENT_OF_FACE = 7 * Decimals.ONE;
+
+    static RiskProfile of(Instrument instrument, int riskClass) {
+        RiskTerms stated = instrument.risk();
+        boolean isByFace =
+                instrument.kind() == Kind.BOND && instrument.exactMultiplier().equals(BY_FACE);
+        return new RiskProfile(
+                riskClass,
+                stated.group(),
+                requireNonNullElse(stated.offset(), 0L),
+                requireNonNullElse(stated.spreadMargin(), 0L),
+                requireNonNullElse(stated.volatility(), 0L),
+                requireNonNullElse(stated.interestRate(), 0L),
+                requireNonNullElse(stated.dividendYield(), 0L),
+                isByFace && !instrument.rates().statesLongRate() ? SEVEN_PERCENT_OF_FACE : 0,
+                isByFace && !instrument.rates().statesShortRate() ? SEVEN_PERCENT_OF_FACE : 0,
+                stated.settles() == SettlementTime.AM);
+    }
+
+    public RiskProfile inGroup(@Nullable String name, long share) {
+        return new RiskProfile(
+                riskClass,
+                name,
+                share,
+                spreadMargin,
+                volatility,
+                interestRate,
+                dividendYield,
+                leastLongCharge,
+                leastShortCharge,
+                settlesInTheMorning);
+    }
+}

@@ -1,0 +1,206 @@
+package org.shortfall.margin.rules;
+
+import static org.shortfall.model.Decimals.ONE;
+
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.Collection;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Kind;
+import org.shortfall.model.Limits;
+import org.shortfall.model.Margin;
+import org.shortfall.model.Multiplier;
+import org.shortfall.model.Rates;
+import org.shortfall.model.RuleChange;
+import org.shortfall.model.Scenarios;
+import org.shortfall.model.Version;
+
+/**
+ * The formulas of docs/margin-rules.md, shared by {@link Reference} and {@code Book}. Prices, rates and charges are
+ * {@link Decimals}. Within the limits no per-unit figure passes 10^17, so none of them wraps.
+ */
+public final class Rules {
+    /** The most that a unit of an option adds to its class's minimum. */
+    public static final long CLASS_MINIMUM = 37_500_000;
+
+    private static final long LOW_PRICE = 5 * ONE;
+    private static final long LOW_PRICE_FLOOR = 250_000_000;
+
+    /** By this share of what it delivers, an option's mark may be under its intrinsic value and still be believed. */
+    private static final long LAG_ALLOWED = ONE / 50;
+
+    private static final long TENTH = ONE / 10;
+
+    private static final int STEPS = Scenarios.POINTS / 2;
+    private static final int CENT_PLACES = 2;
+
+    private Rules() {}
+
+    public static BigDecimal units(Terms terms, BigDecimal quantity) {
+        return quantity.multiply(terms.multiplier().toBigDecimal());
+    }
+
+    public static BigDecimal times(BigDecimal amount, long decimal) {
+        return amount.multiply(Decimals.toBigDecimal(decimal));
+    }
+
+    /** A future is charged by the contract, and everything else by the unit. */
+    public static boolean isChargedByContract(Terms terms) {
+        return terms.kind() == Kind.FUTURE;
+    }
+
+    /**
+     * What an option delivers for each unit of its multiplier is worth this, rounded half to even. Unless a split has
+     * adjusted the option, that is its underlying's mark.
+     */
+    public static long delivered(Terms option, long underlyingMark) {
+        return scaledToDeliverable(option, underlyingMark, RoundingMode.HALF_EVEN, Limits.MAX_PRICE);
+    }
+
+    /** A charge for a unit of stock, restated for what a unit of an option delivers, and rounded down. */
+    public static long forDeliverable(Terms option, long charge) {
+        return scaledToDeliverable(option, charge, RoundingMode.FLOOR, 10 * Limits.MAX_PRICE);
+    }
+
+    private static long scaledToDeliverable(Terms option, long amount, RoundingMode rounding, long limit) {
+        Multiplier deliverable = option.deliverable();
+        if (deliverable == null) {
+            return amount;
+        }
+        BigDecimal most = BigDecimal.valueOf(limit);
+        return BigDecimal.valueOf(amount)
+                .multiply(BigDecimal.valueOf(deliverable.hundredMillionths()))
+                .divide(BigDecimal.valueOf(option.multiplier().hundredMillionths()), 0, rounding)
+                .min(most)
+                .max(most.negate())
+                .longValueExact();
+    }
+
+    /** How far a unit of an option is in the money; negative if it is out of it. */
+    public static long inTheMoney(Terms option, long delivered) {
+        return option.kind() == Kind.CALL ? delivered - option.strike() : option.strike() - delivered;
+    }
+
+    /**
+     * Whether an option on this kind of underlying has a floor. One on an index can't be exercised early, so it may
+     * really be worth less than its intrinsic value. An operator's price stands, as the way to value any other such option.
+     */
+    public static boolean hasFloor(Version version, Kind underlying, boolean overridden) {
+        return !overridden
+                && version.has(RuleChange.OPTION_FLOOR)
+                && !(underlying == Kind.INDEX && version.has(RuleChange.NO_FLOOR_ON_AN_INDEX));
+    }
+
+    /** What a unit of an option that {@link #hasFloor} is valued at, if its mark is less. */
+    public static long leastOptionValue(Terms option, long underlyingMark) {
+        long delivered = delivered(option, underlyingMark);
+        return Math.min(inTheMoney(option, delivered) - share(LAG_ALLOWED, delivered), Limits.MAX_PRICE);
+    }
+
+    public static long longCharge(Terms terms, long mark) {
+        return switch (terms.kind()) {
+            case STOCK, FX, INDEX -> share(terms.rates().longRate(), mark);
+            case BOND ->
+                Math.max(share(terms.rates().longRate(), mark), terms.risk().leastLongCharge());
+            case FUTURE -> terms.contractMargin();
+            case CALL, PUT -> longOptionCharge(mark);
+        };
+    }
+
+    public static long longOptionCharge(long mark) {
+        return Math.max(0, mark);
+    }
+
+    /** For anything but an option: see {@link #shortOptionCharge}. */
+    public static long shortCharge(Terms terms, long mark) {
+        long byRate = share(terms.rates().shortRate(), mark);
+        return switch (terms.kind()) {
+            case STOCK -> Math.max(byRate, mark >= LOW_PRICE ? LOW_PRICE : Math.max(LOW_PRICE_FLOOR, mark));
+            case BOND -> Math.max(byRate, terms.risk().leastShortCharge());
+            case FX, INDEX -> byRate;
+            case FUTURE -> terms.contractMargin();
+            case CALL, PUT -> throw new IllegalArgumentException("a short option's charge needs its underlying");
+        };
+    }
+
+    public static long shortOptionCharge(Terms option, Rates underlyingRates, long underlyingMark) {
+        return new Underlying(delivered(option, underlyingMark), underlyingRates)
+                .shortOptionCharge(option.kind() == Kind.CALL ? 1 : 0, option.strike());
+    }
+
+    /** The parts of a short option's charge that are the same for every option on an underlying. */
+    public record Underlying(long mark, long byRate, long callFloor, long floorRate) {
+        public Underlying(long mark, Rates rates) {
+            this(mark, share(rates.optionRate(), mark), leastOnShort(rates, mark), rates.leveraged(TENTH));
+        }
+
+        /** {@code isCall} is 1 or 0: calls and puts come in no order, so a branch would be guessed wrong. */
+        public long shortOptionCharge(long isCall, long strike) {
+            long outOfTheMoney = atLeastZero((2 * isCall - 1) * (strike - mark));
+            long least = isCall * callFloor + (1 - isCall) * floor(floorRate, strike);
+            return least + atLeastZero(byRate - outOfTheMoney - least);
+        }
+    }
+
+    /** The least that a unit of a short option is charged. The price is a put's strike, or the mark of a call's underlying. */
+    public static long leastOnShort(Rates underlyingRates, long price) {
+        return floor(underlyingRates.leveraged(TENTH), price);
+    }
+
+    private static long floor(long rate, long price) {
+        return rate == TENTH ? tenth(price) : share(rate, price);
+    }
+
+    /** A tenth of a price, rounded up. */
+    static long tenth(long price) {
+        return (atLeastZero(price) + 9) / 10;
+    }
+
+    private static long atLeastZero(long value) {
+        return value & ~(value >> 63);
+    }
+
+    /** The add-on for each unit beyond the liquid quantity. */
+    public static long concentrationCharge(Terms terms, long mark) {
+        return terms.kind() == Kind.STOCK ? share(terms.rates().addonRate(), mark) : 0;
+    }
+
+    /** What a unit of stock gains at a point, from 0 (down5) to 9 (up5), rounded half to even. */
+    public static long stockGain(Rates rates, long mark, int point) {
+        long fifths = point < STEPS ? (point - STEPS) * rates.moveDown() : (point - STEPS + 1) * rates.moveUp();
+        long divisor = STEPS * ONE;
+        long fraction = Math.floorMod(mark, divisor) * fifths;
+        long floor = Math.floorDiv(mark, divisor) * fifths + Math.floorDiv(fraction, divisor);
+        return Math.floorMod(fraction, divisor) + (floor & 1) > divisor / 2 ? floor + 1 : floor;
+    }
+
+    /** What a unit of an option adds to its class's minimum. */
+    public static long classMinimum(boolean isShort, long mark) {
+        return isShort ? CLASS_MINIMUM : Math.clamp(mark, 0, CLASS_MINIMUM);
+    }
+
+    /** Converts each currency's exact totals, then rounds equity down and the requirement up, to no less than zero. */
+    public static Margin margin(
+            Collection<Breakdown.Currency> currencies, long houseMultiplier, boolean incomplete, boolean overridden) {
+        BigDecimal equity = BigDecimal.ZERO;
+        BigDecimal requirement = BigDecimal.ZERO;
+        for (Breakdown.Currency currency : currencies) {
+            equity = equity.add(currency.equityUsd());
+            requirement = requirement.add(currency.requirementUsd());
+            if (houseMultiplier != ONE) {
+                requirement = requirement.add(currency.houseChargeUsd(houseMultiplier));
+            }
+        }
+        return new Margin(
+                equity.setScale(CENT_PLACES, RoundingMode.FLOOR),
+                requirement.max(BigDecimal.ZERO).setScale(CENT_PLACES, RoundingMode.CEILING),
+                incomplete,
+                overridden);
+    }
+
+    /** Rate x price, rounded up. A price below zero counts as zero, so that no charge is a credit. */
+    static long share(long rate, long price) {
+        long positive = Math.max(0, price);
+        return positive / ONE * rate + (positive % ONE * rate + ONE - 1) / ONE;
+    }
+}

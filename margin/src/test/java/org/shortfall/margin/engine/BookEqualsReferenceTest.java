@@ -1,0 +1,111 @@
+package org.shortfall.margin.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Set;
+import java.util.TreeSet;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.api.Test;
+
+/** Values, feed masks, flags, stored bytes and each sweep's crossings all equal those found by brute force. */
+class BookEqualsReferenceTest {
+    @Property(tries = 300, seed = "1", shrinking = ShrinkingMode.OFF)
+    void smallAccounts(@ForAll long seed) {
+        new RandomDay(seed, 6, 12, 8, 0).run(600);
+    }
+
+    @Property(tries = 300, seed = "2", shrinking = ShrinkingMode.OFF)
+    void accountsOfFewInstrumentsWhoseBoundsAreTight(@ForAll long seed) {
+        new RandomDay(seed, 10, 3, 2, 0).run(600);
+    }
+
+    @Property(tries = 30, seed = "3", shrinking = ShrinkingMode.OFF)
+    void largeAccountsThatFollowTheChangedMarks(@ForAll long seed) {
+        new RandomDay(seed, 3, 200, 500, 0).run(600);
+    }
+
+    @Property(tries = 200, seed = "4", shrinking = ShrinkingMode.OFF)
+    void aFewValuesAtTheLimits(@ForAll long seed) {
+        new RandomDay(seed, 4, 40, 60, 0.03).run(300);
+    }
+
+    @Property(tries = 200, seed = "5", shrinking = ShrinkingMode.OFF)
+    void manyValuesAtTheLimits(@ForAll long seed) {
+        new RandomDay(seed, 6, 6, 4, 0.4).run(300);
+    }
+
+    @Property(tries = 300, seed = "6", shrinking = ShrinkingMode.OFF)
+    void someFractions(@ForAll long seed) {
+        new RandomDay(seed, 6, 8, 8, 0, 0.15).run(600);
+    }
+
+    @Property(tries = 200, seed = "7", shrinking = ShrinkingMode.OFF)
+    void fractionsAmongValuesAtTheLimits(@ForAll long seed) {
+        new RandomDay(seed, 6, 6, 4, 0.15, 0.5).run(300);
+    }
+
+    @Property(tries = 100, seed = "8", shrinking = ShrinkingMode.OFF)
+    void doubtsFlagExactlyThoseWhoUseTheirMarks(@ForAll long seed) {
+        new RandomDay(seed, 8, 30, 5, 0).withDoubts().run(600);
+        new RandomDay(seed, 4, 30, 40, 0.05, 0.1).withDoubts().run(300);
+    }
+
+    @Property(tries = 100, seed = "9", shrinking = ShrinkingMode.OFF)
+    void chainsWithFractionsAndAdjustedOptions(@ForAll long seed) {
+        RandomDay.ofChains(seed, 8, 24, 8, 0.08).run(500);
+    }
+
+    @Property(tries = 25, seed = "10", shrinking = ShrinkingMode.OFF)
+    void largeNets(@ForAll long seed) {
+        RandomDay.ofChains(seed, 3, 70, 150, seed % 4 == 0 ? 0.004 : 0).run(500);
+    }
+
+    @Property(tries = 60, seed = "11", shrinking = ShrinkingMode.OFF)
+    void groupsOffsetsAndHouseMultipliersThatKeepChanging(@ForAll long seed) {
+        new RandomDay(seed, 6, 8, 8, 0.05, 0.1).withNewGroupsAndMultipliers().run(300);
+        RandomDay.ofChains(seed, 4, 40, seed % 4 == 0 ? 90 : 6, 0)
+                .withNewGroupsAndMultipliers()
+                .run(300);
+    }
+
+    @Test
+    void chainsReachEveryStrategyAndSetAsideEverySortOfNet() {
+        Set<String> reached = new TreeSet<>();
+        for (int seed = 0; seed < 160; seed++) {
+            RandomDay day = RandomDay.ofChains(seed, 12, 10 + seed % 26, seed % 9, seed % 8 == 0 ? 0.1 : 0);
+            day.run(seed % 2 == 0 ? 500 : 20);
+            reached.addAll(day.reached());
+        }
+        assertThat(reached)
+                .contains(
+                        "GROUP set aside",
+                        "CLASS set aside",
+                        "PAIRED set aside",
+                        "SCAN set aside",
+                        "iron condor",
+                        "iron butterfly",
+                        "box spread",
+                        "call butterfly",
+                        "put condor",
+                        "call calendar spread",
+                        "put vertical spread",
+                        "collar",
+                        "conversion",
+                        "covered call",
+                        "covered put",
+                        "futures spread",
+                        "offset between classes",
+                        "protective call",
+                        "protective put",
+                        "reverse conversion",
+                        "short straddle",
+                        "short strangle");
+    }
+
+    @Test
+    void theseDaysHaveCrossingsToFind() {
+        assertThat(new RandomDay(1, 6, 12, 8, 0).run(2_000)).isGreaterThan(50);
+    }
+}
