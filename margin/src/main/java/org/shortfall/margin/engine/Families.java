@@ -20,7 +20,8 @@ final class Families {
     final Totals totals;
     final FamilyKeys keys;
     final StressedLists stressed;
-    final PairedCharges pairedCharges;
+    final ChargeWriter writer;
+    final ChargePricer pricer;
     final SetAside setAside = new SetAside(this);
 
     /** Written so that the compiler keeps the reads that fetch memory ahead. */
@@ -55,7 +56,8 @@ final class Families {
         totals = index.totals();
         keys = new FamilyKeys(instruments);
         stressed = new StressedLists(index);
-        pairedCharges = new PairedCharges(index);
+        writer = new ChargeWriter(instruments);
+        pricer = new ChargePricer(index);
     }
 
     void makeRoomFor(int instrumentCount) {

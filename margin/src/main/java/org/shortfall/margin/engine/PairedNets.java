@@ -158,7 +158,7 @@ final class PairedNets implements Nets {
         }
     }
 
-    /** Has the nets whose charges no longer hold paired again. */
+    /** Withdraws the nets whose resting charges no longer hold, so that they are paired again. */
     private void wake(long ticked) {
         long left = 0;
         for (long bits = ticked; bits != 0; bits &= bits - 1) {
@@ -206,10 +206,10 @@ final class PairedNets implements Nets {
         if (!old.isInUse(indexOf(oldNet)) || (owner & CHANGED) == 0) {
             return;
         }
-        PairedCharges charges = families.pairedCharges;
+        ChargeWriter charges = families.writer;
         int fixed = LEGS + legCount(oldNet);
         boolean hasExempt = families.totals.exemptCell(sleeveIn(owner)) != Totals.NO_CELL;
-        PairedCharges.Quote underlying = charges.quote(firstUnderlying + placeIn(owner));
+        ChargePricer.Quote underlying = families.pricer.quote(firstUnderlying + placeIn(owner));
         boolean fits = charges.write(old.data, indexOf(oldNet) + LEGS, indexOf(oldNet) + fixed, hasExempt, underlying);
         int size = fixed + charges.length();
         int room = old.size(indexOf(oldNet));
@@ -252,7 +252,7 @@ final class PairedNets implements Nets {
      */
     int followMarks(long ticked, long moved, int[] due) {
         wake(ticked);
-        var quotes = families.pairedCharges.quotes(firstUnderlying, moved);
+        var quotes = families.pricer.quotes(firstUnderlying, moved);
         int work = 0;
         for (int form = PairedCharges.RESTING_FORM + 1; form < FORMS; form++) {
             long[] data = byForm[form].data;
@@ -294,8 +294,8 @@ final class PairedNets implements Nets {
     }
 
     /** Returns false if it does not fit. */
-    private boolean reprice(long[] data, int at, PairedCharges.Quote underlying) {
-        PairedCharges charges = families.pairedCharges;
+    private boolean reprice(long[] data, int at, ChargePricer.Quote underlying) {
+        ChargePricer charges = families.pricer;
         long owner = data[at + OWNER];
         int from = at + LEGS + Blocks.tagIn(data[at]);
         if (!charges.addUp(data, from, from + (int) (owner >>> LENGTH_SHIFT), underlying)) {
