@@ -28,6 +28,9 @@ final class Balancer {
     private final int[][] samples;
     private final int[] tradesInRound;
     private final double[] loads;
+    /** By worker: the lots that have left it, less those that have come. */
+    private final long[] lotsGiven;
+
     private boolean isChoosing;
 
     Balancer(Executor applyThread, Workers workers, int round) {
@@ -35,6 +38,8 @@ final class Balancer {
         this.workers = workers;
         this.round = round;
         loads = new double[workers.all().size()];
+        Arrays.fill(loads, 1.0 / loads.length);
+        lotsGiven = new long[loads.length];
         tradesInRound = new int[loads.length];
         samples = new int[loads.length][SAMPLE];
     }
@@ -63,14 +68,23 @@ final class Balancer {
         Arrays.fill(tradesInRound, 0);
     }
 
-    /** The choice is a step, so that it comes after every earlier move. */
+    /**
+     * The choice is a step, so that it comes after every earlier move. Lots add to the epochs of the worker that takes them,
+     * so none gives away a larger share of its lots than its excess of trades.
+     */
     private void moveSome(int from, int to, int mostTrades) {
         isChoosing = true;
         int[] sample = Arrays.copyOf(samples[from], Math.min(SAMPLE, tradesInRound[from]));
+        double excess = loads[from] * loads.length - 1;
+        long given = lotsGiven[from];
         workers.all().get(from).submit(workers.reached(), workers.reached(), false, book -> {
-            int[] chosen = choose(book, sample, mostTrades);
+            boolean mayGive = given <= excess * (given + book.roughLotCount());
+            int[] chosen = mayGive ? choose(book, sample, mostTrades) : new int[0];
+            long lots = Arrays.stream(chosen).mapToLong(book::roughLotCount).sum();
             applyThread.execute(() -> {
                 isChoosing = false;
+                lotsGiven[from] += lots;
+                lotsGiven[to] -= lots;
                 workers.move(chosen, from, to);
             });
         });

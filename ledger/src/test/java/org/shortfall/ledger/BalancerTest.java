@@ -13,6 +13,7 @@ import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.shortfall.ledger.state.Names;
+import org.shortfall.margin.Terms;
 import org.shortfall.model.Method;
 import org.shortfall.model.Tag;
 
@@ -49,6 +50,26 @@ class BalancerTest {
                         .count())
                 .as("its worker's trades, which were half of all")
                 .isBetween(ROUND * 30L / 100, ROUND * 39L / 100);
+    }
+
+    @Test
+    void aWorkerGivesAwayNoMoreOfItsLotsThanItsExcessOfTrades() {
+        Terms stock = Terms.of(Inputs.stock("X", 1), Terms.NO_UNDERLYING, Terms.USD, 0);
+        workers.all()
+                .forEach(worker -> worker.submit(START, START, false, book -> {
+                    book.defineInstrument(0, stock, 1);
+                    IntStream.range(0, ACCOUNTS)
+                            .filter(book::hasAccount)
+                            .forEach(account -> book.fill(account, 0, 0, 1, 1));
+                }));
+
+        trade(100, () -> random.nextInt(4) == 0 ? 0 : random.nextInt(ACCOUNTS));
+
+        // With 2 in 7 of its accounts gone, it has 9 trades for every 7 of the mean.
+        assertThat(IntStream.range(0, ACCOUNTS)
+                        .filter(account -> workers.indexOf(account) == 0)
+                        .count())
+                .isBetween(650L, 750L);
     }
 
     @Test

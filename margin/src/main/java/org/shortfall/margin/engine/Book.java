@@ -224,6 +224,11 @@ public final class Book {
         }
     }
 
+    /** About how many lots all accounts have. It visits each account. */
+    public long roughLotCount() {
+        return accounts.defined().stream().mapToLong(this::roughLotCount).sum();
+    }
+
     /** About how many lots a defined account has. */
     public int roughLotCount(int account) {
         return accounts.get(account).lots.pairCount();
