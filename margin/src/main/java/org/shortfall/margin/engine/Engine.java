@@ -56,6 +56,11 @@ final class Engine {
         return account < exposures.length && exposures[account] != null;
     }
 
+    /** A copy of the set of those that have yet to be valued. */
+    BitSet unfollowed() {
+        return (BitSet) unfollowed.clone();
+    }
+
     /** The account is new, or must be built afresh. */
     void forget(int account) {
         if (account >= exposures.length) {
@@ -244,7 +249,7 @@ final class Engine {
     final class Copy {
         private final Totals totalsThen = totals.copy();
         private final IntToLongFunction ratesThen = instruments.copyOfCurrencyMarks();
-        private final BitSet leftOut = (BitSet) unfollowed.clone();
+        private final BitSet leftOut = unfollowed();
 
         private Copy() {}
 

@@ -33,9 +33,13 @@ final class Surveys {
         doubts.takeChanged(doubtful);
         doubtful.and(accounts.defined());
         crossed.staleMarksInUse(doubts.someStaleInUse(engine, instruments.currencies()));
+        // Their stale marks are not among those, even if a read has valued them by the time that the sweep comes.
+        BitSet unfollowed = engine.unfollowed();
         return passes.begin(doubtful, doubtful, true, account -> {
             int work = work(account);
-            if (engine.mayHaveLeftItsSide(account) || doubts.isNews(account, engine.followed(account))) {
+            if (unfollowed.get(account)
+                    || engine.mayHaveLeftItsSide(account)
+                    || doubts.isNews(account, engine.followed(account))) {
                 Valuation valuation = engine.value(account, accounts.get(account));
                 boolean isFlagNew =
                         doubts.noteSwept(account, !valuation.margin().reasons().isEmpty());

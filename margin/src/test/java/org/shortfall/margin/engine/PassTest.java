@@ -60,6 +60,27 @@ class PassTest {
     }
 
     @Test
+    void aSweepFindsAStaleMarkOfAccountsThatAreFirstReadAfterItBegan() {
+        Reason stale = Reason.of(Reason.Cause.NEVER_PRICED).withInstrument("X");
+        book.raiseDoubts(List.of(new InstrumentReason(0, stale)));
+        List<Reason> inUse = new ArrayList<>();
+        Pass sweep = book.sweep(new Book.Listener() {
+            @Override
+            public void valued(int account, Valuation valuation) {}
+
+            @Override
+            public void staleMarksInUse(List<Reason> reasons) {
+                inUse.addAll(reasons);
+            }
+        });
+        for (int account = 0; account < 3; account++) {
+            assertThat(book.value(account).staleReasons()).containsExactly(stale);
+        }
+        sweep.finish();
+        assertThat(inUse).contains(stale);
+    }
+
+    @Test
     void aHouseMultiplierChangesInPlaceAndAfterAnExportHasSeenTheOldOne() {
         book.sweep((_, _) -> {}).finish();
         List<String> exported = new ArrayList<>();
