@@ -101,9 +101,12 @@ final class ChainInputs extends RandomInputs {
                 + random.nextLong(random.nextBoolean() ? ONE / 2 : 5 * ONE);
     }
 
-    /** Mostly within a band, and now and then by a tenth. An option's moves are larger. */
+    /** Mostly within a band, now and then by a tenth, and seldom to anywhere from a crash to a boom. An option's moves are larger. */
     @Override
     long nextMark(MarkedTerms listing) {
+        if (!listing.terms().kind().isOption() && random.nextInt(40) == 0) {
+            return random.nextLong(40 * ONE, 160 * ONE);
+        }
         long step = 1
                 + (listing.mark()
                         >> (listing.terms().kind().isOption() ? random.nextInt(1, 5) : random.nextInt(3, 14)));

@@ -102,16 +102,20 @@ final class RandomDay {
         }
     }
 
-    /** The first quarter is under version 1. Returns the number of crossings that the sweeps reported. */
+    /**
+     * The first quarter is under version 1. One day in three then stays under version 2 until its last quarter, and the others go
+     * straight to the current one. Returns the number of crossings that the sweeps reported.
+     */
     int run(int steps) {
         for (int step = 0; step < steps; step++) {
             if (step == steps / 4) {
-                book.activate(Version.V2);
-                plain.version = Version.V2;
+                activate(random.nextInt(3) == 0 ? Version.V2 : Version.CURRENT);
                 refresh(IntStream.range(0, instruments));
                 IntStream.range(0, accounts).forEach(this::house);
                 date();
                 IntStream.range(0, accounts / 2).forEach(this::noteWhatWasReached);
+            } else if (step == 3 * steps / 4 && plain.version != Version.CURRENT) {
+                activate(Version.CURRENT);
             }
             step(random.nextInt(accounts));
             if (hasDoubts && random.nextInt(4) == 0) {
@@ -125,6 +129,7 @@ final class RandomDay {
             if (step % 50 == 49) {
                 restartList(step % 100 == 99);
                 restore(random.nextInt(accounts));
+                move(random.nextInt(accounts));
                 noteWhatWasReached(random.nextInt(accounts));
             }
         }
@@ -132,6 +137,11 @@ final class RandomDay {
         IntStream.range(0, accounts).forEach(this::checkValue);
         IntStream.range(0, accounts).forEach(this::checkBytes);
         return crossingsSeen;
+    }
+
+    private void activate(Version version) {
+        book.activate(version);
+        plain.version = version;
     }
 
     /** The strategies that accounts were charged for, and the sorts of net that were set aside. */
@@ -258,7 +268,7 @@ final class RandomDay {
         long mark = inputs.openingMark(terms);
         book.defineInstrument(instrument, terms, mark);
         plain.defineInstrument(instrument, terms, mark);
-        if (plain.version == Version.V2) {
+        if (plain.version != Version.V1) {
             refresh(IntStream.range(0, instruments)
                     .filter(other ->
                             other == instrument || plain.listing(other).terms().underlying() == instrument));
@@ -291,7 +301,7 @@ final class RandomDay {
     }
 
     private void house(int account) {
-        if (plain.version == Version.V2) {
+        if (plain.version != Version.V1) {
             plain.account(account).houseMultiplier = inputs.houseMultiplier();
             book.setHouseMultiplier(account, plain.account(account).houseMultiplier);
         }
@@ -493,6 +503,11 @@ final class RandomDay {
         book.read(account, ByteBuffer.wrap(bytes));
         sides.remove(account);
         checkValue(account);
+    }
+
+    /** As between workers, the account keeps its side of zero and its flags, so the next sweep finds no more than it would have. */
+    private void move(int account) {
+        book.moveIn(book.moveOut(account));
     }
 
     private void checkBytes(int account) {

@@ -33,6 +33,7 @@ class RandomInputs {
             Kind.PUT,
             Kind.FUTURE,
             Kind.BOND,
+            Kind.INDEX,
             Kind.FX);
 
     static final int FIRST_DAY = 20_000;
@@ -114,7 +115,7 @@ class RandomInputs {
                 0,
                 random.nextInt(2) * 7L * ONE,
                 random.nextInt(2) * 7L * ONE,
-                false);
+                random.nextInt(4) == 0);
     }
 
     long houseMultiplier() {

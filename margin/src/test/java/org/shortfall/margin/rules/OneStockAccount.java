@@ -22,8 +22,8 @@ import org.shortfall.model.Version;
  * -2 C105/30 @1.5}: shares, and calls at 105 with 30 days to run, marked at 1.50. An option may leave out its days, or follow them with {@code am}, and
  * may add a multiplier ({@code x10}) and a deliverable ({@code >150}).
  */
-final class OneStockAccount implements Market {
-    static final LocalDate TODAY = LocalDate.of(2027, 2, 19);
+public final class OneStockAccount implements Market {
+    public static final LocalDate TODAY = LocalDate.of(2027, 2, 19);
 
     private static final Pattern OPTION =
             Pattern.compile("(\\S+) ([CP])([\\d.]+)(?:/(-?\\d+)(?:am)?)? @(\\S+)(?: x(\\S+))?(?: >(\\S+))?");
@@ -36,7 +36,7 @@ final class OneStockAccount implements Market {
     private Version version = Version.CURRENT;
     private long houseMultiplier = Decimals.ONE;
 
-    OneStockAccount(String stockMark, String legs) {
+    public OneStockAccount(String stockMark, String legs) {
         this(stockMark, Rates.DEFAULT, legs);
     }
 
@@ -85,7 +85,7 @@ final class OneStockAccount implements Market {
         return this;
     }
 
-    List<Lot> lots() {
+    public List<Lot> lots() {
         return lots;
     }
 
