@@ -13,7 +13,7 @@ import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.shortfall.ledger.state.Names;
-import org.shortfall.margin.Terms;
+import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.Method;
 import org.shortfall.model.Tag;
 
