@@ -85,7 +85,9 @@ final class Balancer {
                 isChoosing = false;
                 lotsGiven[from] += lots;
                 lotsGiven[to] -= lots;
-                workers.move(chosen, from, to);
+                if (chosen.length > 0) {
+                    workers.move(chosen, from, to);
+                }
             });
         });
     }
