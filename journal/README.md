@@ -68,6 +68,8 @@ Each file has one decision: the problem, the options that were tried, and why on
 
 - [ledger-threads.md](ledger-threads.md): How the ledger's work is shared among threads.
 - [partitions.md](partitions.md): Dividing the workers by account, or by risk family.
+- [balancing.md](balancing.md): Moving accounts between workers, and how many workers to start.
+- [cost-of-a-fill.md](cost-of-a-fill.md): What a fill costs outside the engine, and what did not make it cheaper.
 - [front.md](front.md): The apply thread at 3 million fills a second.
 - [answer-path.md](answer-path.md): The cost of an answer, by Java and by HTTP.
 - [wait-to-know.md](wait-to-know.md): Shortening the wait from a fill to its answer.

@@ -1,0 +1,57 @@
+# Sharing fills evenly among the workers
+
+## The problem
+
+Accounts went to workers by their ids, modulo the number of workers. Trades are heavily skewed, so with seed 7311 the busiest of five workers had 138,000 of
+the 408,000 fills a second, and the others 60,000 to 75,000. A burst ends with its slowest worker.
+
+All runs are single runs of 30 s at `--scale 1 --seed 7311` on 8-core virtual machines at three sites. Their hosts were shared and grew busier: the same fill
+cost a worker 2.4 to 4.4 µs from one run to another. So the counts and shares below can be trusted, and the waits rank only large differences.
+
+## Where a slow fill's time went
+
+Each batch was timed at every stage of the leader, at `006380cf`. The figures are means in ms, for the fills near each percentile.
+
+| Fills near | Waiting to be proposed | Commit | The ledger's queue | Workers | All |
+|---|---|---|---|---|---|
+| p50 | 54 | 5 | 3 | 15 | 77 |
+| p99 | 1,107 | 5 | 2 | 14 | 1,128 |
+
+A fill waits for admission, and admission goes at the pace of the busiest worker of the slowest node. That one was 90% busy, and its neighbours 63 to 69%.
+Waiting behind an epoch is the smaller part.
+
+## What was tried
+
+| Change, by itself | Fills a second of the busiest worker; of the idlest | The slowest node's busiest worker | Fill to answer at the leader, p50 / p99 |
+|---|---|---|---|
+| None: five workers, by id | 138,000; 60,000 | 90% | 120 / 4,145 |
+| **Seven workers**, by id | 84,000; 37,000 | 61% | 26 / 199 |
+| Five, balanced by time, moving accounts in the order of their ids | 113,000; 70,000 | 69% | 51 / 3,949 |
+| Seven, the same | 78,000; 43,000 | 52% | 24 / 381 |
+| Seven, by time, moving accounts that have just traded | 71,000; 51,000 | Busier hosts from here on | |
+| **Seven, by counts of trades**, the same | 67,000; 55,000 | | |
+
+The number of workers gained the most. Balancing took a further fifth off the busiest worker's fills, and its effect on the wait could not be told from noise.
+
+Time was a bad measure. On a node that is short of cores, a worker's time is mostly a matter of who preempted it, and one node moved 2.2 million lots back and forth
+in 30 s. Counts need no clock, and settle: 130,000 to 160,000 lots moved in a run of 130 s, and about as many in one of 30.
+
+Counts alone had a fault too. An account of over 8,192 lots never moves, so one of five workers could not get under 116,000 fills a second. It gave away its small accounts
+all the same, and the others' epochs took 44 to 49% of their time against its 35%. A worker now stops when the share of its lots that it has given away equals its excess
+of trades. That rule has a test, and was not timed by itself.
+
+## How an account moves
+
+Every book knows accounts by the shard's own ids. A move is a step in each of two workers, at one place in the journal's order, and the second waits for the first.
+The facts are handed over as they are, with the account's own doubts and what the last sweep found. The rest is built again, at about 1.3 µs a lot to close and 2.4 to build.
+
+A read goes straight to the worker that it believes has the account. If the account is not there, the read is made again through the apply thread.
+
+The ledger's tests move accounts after nearly every trade. Leaving out any one of the four things that a move carries failed 70 or more of them. They also found a bug: an account
+that had left a book, followed by an activation, made the next sweep throw.
+
+## Not built
+
+- More books than threads, with threads taking whichever has work. An epoch has a large cost for each book: 39 ms of CPU in one book, and 65 in seven.
+- Moving large accounts in slices. The new worker would have to follow a second copy through every kind of input meanwhile.
+- Pinning workers to cores, and running them at a lower priority, were each tried once. Neither showed a gain.
