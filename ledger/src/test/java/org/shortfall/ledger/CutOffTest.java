@@ -351,6 +351,23 @@ class CutOffTest {
         }
     }
 
+    /** The close comes first, second or last. A dividend that came after the split would be refused. */
+    @ParameterizedTest
+    @CsvSource({"012", "102", "120"})
+    void aCloseFromBeforeADividendAndALaterSplitIsLoweredInItsOwnShares(String order) {
+        open("A", CUT_OFF_NS);
+        List<Input> inputs = List.of(
+                new Tick("X", 61 * ONE, 105 * SECOND),
+                new Dividend("d", 1, "X", 2 * ONE, 110 * SECOND),
+                split(LATER_NS));
+        order.chars().forEach(digit -> desk.send(inputs.get(digit - '0')));
+        desk.send(new Tick("X-C", ONE, 200 * SECOND));
+
+        assertThat(desk.quantity("A", "X")).isEqualTo(200);
+        assertThat(desk.cash("A")).isEqualByComparingTo("1200");
+        assertThat(desk.equity("A")).isEqualByComparingTo("7500");
+    }
+
     @ParameterizedTest
     @CsvSource({"0, 200, true", "100, 101, true", "101, 200, false", "0, 100, false"})
     void aTradeWithNoTimeFlagsAnOpeningThatMayIncludeItInEitherOrder(long earliest, long given, boolean flagged) {

@@ -2,6 +2,7 @@ package org.shortfall.ledger.state;
 
 import java.math.BigDecimal;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,6 +27,7 @@ import org.shortfall.model.Kind;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Times;
 import org.shortfall.model.Validator;
@@ -213,26 +215,35 @@ public final class DividendPayer {
 
     void lowerLateMark(int id, long timeNs, Consumer<Tick> marks) {
         if (state.instruments.latestTick(id).timeNs() == timeNs) {
-            dividends.paid(id).forEach(dividend -> lowerMark(new Entry(id, dividend), marks));
+            dividends.paid(id).stream()
+                    .sorted(Comparator.comparingLong(Dividend::exTimeNs))
+                    .forEach(dividend -> lowerMark(new Entry(id, dividend), marks));
         }
     }
 
     /**
      * Otherwise equity would count the dividend twice until the market opens. A bond's price leaves out its coupon, and
-     * an opening price has no time to judge it by.
+     * an opening price has no time to judge it by. The price is lowered in the shares of the ex time, and any later split
+     * converts it.
      */
     private void lowerMark(Entry entry, Consumer<Tick> marks) {
         int id = entry.instrument();
         Quote latest = state.instruments.latestTick(id);
         SplitHistory splits = state.adjustments.of(id).splits();
-        long timeNs = Math.max(
-                latest.timeNs() + 1,
-                splits == null ? 0 : splits.conversions().getLast().effectiveNs());
+        long timeNs = latest.timeNs() + 1;
+        long mark = state.adjustments.marketMark(id);
+        if (splits != null) {
+            int era = state.versions.has(RuleChange.LATE_PRICES_GO_EX)
+                    ? splits.eraAt(entry.dividend().exTimeNs())
+                    : splits.presentEra();
+            timeNs = Math.max(
+                    timeNs, era == 0 ? 0 : splits.conversions().get(era - 1).effectiveNs());
+            mark = era == splits.presentEra() ? mark : splits.price(era);
+        }
         if (state.instruments.get(id).terms().kind() == Kind.STOCK
                 && latest.timeNs() != ListedInstrument.NEVER_TICKED
                 && timeNs <= entry.dividend().exTimeNs()) {
-            long price = Math.clamp(
-                    state.adjustments.marketMark(id) - entry.dividend().amount(), 0, Limits.MAX_PRICE);
+            long price = Math.clamp(mark - entry.dividend().amount(), 0, Limits.MAX_PRICE);
             marks.accept(new Tick(state.names.instruments().name(id), price, timeNs));
         }
     }

@@ -91,7 +91,7 @@ public final class Ticks {
     /** A price from before a dividend that has been paid still has the dividend in it. */
     Verdict take(Tick tick) {
         Verdict verdict = tick(tick);
-        int id = names.id(tick.instrument());
+        int id = names.idAt(tick.instrument(), tick.timeNs());
         if (verdict.equals(Verdict.SAVED) && state.dividends.anyPaidAfter(id, tick.timeNs())) {
             state.payer.lowerLateMark(id, tick.timeNs(), this::tick);
         }
