@@ -279,6 +279,15 @@ class NetBoundsTest {
     }
 
     @Test
+    void legsOfUnderOneContractAddUpToMoreThanALong() {
+        int stock = define(STOCK, ONE);
+        int account = account(Method.PORTFOLIO);
+        for (int leg = 0; leg < 40; leg++) {
+            hold(account, option(stock, 25, 0, -Limits.MAX_PRICE), "0.999999");
+        }
+    }
+
+    @Test
     void netsThatEachFitAddUpToMoreThanALong() {
         int account = account(Method.PORTFOLIO);
         int[] options = new int[40];
