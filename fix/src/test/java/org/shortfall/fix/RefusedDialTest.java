@@ -48,12 +48,19 @@ class RefusedDialTest {
 
     /** Answers the next Logon with a Logout, and returns that Logon. */
     private static String refuse(ServerSocket venue, FixSession session, String text) throws IOException {
+        String logon = answer(venue, session, text);
+        // The engine may drop one call before its Logon, while it is still ending the last one.
+        logon = logon.isEmpty() ? answer(venue, session, text) : logon;
+        assertThat(logon).contains("|35=A|");
+        return logon;
+    }
+
+    private static String answer(ServerSocket venue, FixSession session, String text) throws IOException {
         try (Socket call = venue.accept()) {
             call.setSoTimeout(30_000);
             int first = call.getInputStream().read();
             if (first < 0) {
-                // The engine may drop a call before its Logon, while it is still ending the last one.
-                return refuse(venue, session, text);
+                return "";
             }
             call.getOutputStream()
                     .write(RawVenue.frame(session, 1, "5", "58=" + text + "|").getBytes(ISO_8859_1));

@@ -211,6 +211,7 @@ class StatementsTest {
         assertThat(desk.send(new FillBust("s", 8, missed))).isEqualTo(SAVED);
         assertThat(desk.quantity("A", "X")).isZero();
         assertThat(desk.rig.margin("A").reasons())
+                .hasSize(3)
                 .filteredOn(reason -> reason.cause() == Reason.Cause.UNCHECKED_BUST)
                 .singleElement()
                 .satisfies(reason -> assertThat(reason.message()).contains("busts number 1", "statement"));
