@@ -179,7 +179,7 @@ class NetBoundsTest {
         int stock = define(STOCK, ONE + 7);
         int option = define(option(stock, Multiplier.parse(multiplier)), 0);
         setVector(option, -ONE / 100);
-        for (String holdings : List.of("0", "100", "100.5", "0.333333 100")) {
+        for (String holdings : List.of("0", "100", "100.5", "0.333333 0", "0.333333 100")) {
             int account = account(Method.PORTFOLIO);
             hold(account, option, contracts);
             for (String shares : holdings.split(" ", -1)) {
