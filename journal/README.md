@@ -55,6 +55,7 @@ Each file has one decision: the problem, the options that were tried, and why on
 - [revaluation.md](revaluation.md): Keeping every account's totals current.
 - [engine.md](engine.md): Pushing marks to every account, or pulling them for the small ones.
 - [families.md](families.md): Charging version 2's rules incrementally.
+- [nets.md](nets.md): Nets that a fill changes in constant time, and the hardware's limits on an epoch.
 - [stress.md](stress.md): Stressing the whole firm beside live traffic.
 
 ## Corporate actions

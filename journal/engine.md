@@ -86,5 +86,5 @@ to do than the idlest. Seven workers in place of five, one epoch in a round, rou
 Pushing is cheap for each leg (2.5 ns against 10 pulled), and its cost follows the ticks. The engine's waste is that each of five workers works out the same
 figures for every family. A shared sheet under the present engine would keep the cheap answers and remove that. It has not been tried.
 
-Large groups are a second problem. With all 15,000 stocks in 11 groups, a net of long and short stocks is worked out again whenever any stock of its group ticks.
-An epoch of 6,000 such accounts went from 0.46 ms to 7.2 or more, and fusing the loops saved only 14 to 26%. Such a net should keep a sum for each class, and follow only the classes that moved.
+Large groups were a second problem. With all 15,000 stocks in 11 groups, a net of long and short stocks was worked out again whenever any stock of its group ticked.
+An epoch of 6,000 such accounts went from 0.46 ms to 7.2 or more, and fusing the loops saved only 14 to 26%. The [new nets](nets.md) keep a sum for each class, and follow only the classes that moved.

@@ -1,5 +1,7 @@
 # Families: charging version 2 incrementally
 
+The nets described here were replaced by those of [nets.md](nets.md). `RevaluationBench` is in `807cd548`.
+
 **Decision.** An account's positions in one family (an underlying with its options, a class, a group, a class of futures) lie side by
 side as a *net*. The lists of [revaluation](revaluation.md) still charge each position alone, and a net adds the difference. Most of that
 difference is constant between events, and the rest is condensed so that a tick reprices it without pairing or adding up options.

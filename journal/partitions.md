@@ -9,7 +9,7 @@ under version 1, had that 35 to 65% cheaper. It had not measured fills, answers,
 
 ## The prototype
 
-[`PartitionBench`](prototypes/PartitionBench.java), which compiles among the harness's tests, runs both designs on real `Book`s with the benchmark's untidy book and traffic, and counts
+[`PartitionBench`](prototypes/PartitionBench.java), which was among the harness's tests at `807cd548`, runs both designs on real `Book`s with the benchmark's untidy book and traffic, and counts
 each thread's CPU time. `-DbyFamily=true` is the design that was not built. There every answer and read values the account in all five
 threads, and each epoch copies and sums five totals for every account. Families are dealt by their cost, with knowledge of the
 traffic that a node would not have. Waking a thread is free in both, which also favours families: a read needs five, not one.

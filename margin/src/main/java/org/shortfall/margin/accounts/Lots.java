@@ -19,7 +19,7 @@ import org.shortfall.model.Quantity;
  * account {@linkplain #keepFlat keeps flat ones}.
  *
  * <p>A frozen copy shares the table. While one is in use, trades are only noted, as copying a large account's table
- * would hold up its partition. Anything else must see them, and so makes that copy.
+ * would hold up its worker. Anything else must see them, and so makes that copy.
  */
 public final class Lots extends Table {
     /** Stands for a quantity that does not fit a long. */

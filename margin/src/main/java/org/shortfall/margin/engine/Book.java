@@ -34,7 +34,7 @@ import org.shortfall.model.Reason;
 import org.shortfall.model.Version;
 
 /**
- * The margin engine for one partition of the accounts, confined to one thread. Accounts, instruments and books are
+ * The margin engine for one worker's share of the accounts, confined to one thread. Accounts, instruments and books are
  * small ids that the caller assigns. An option's underlying and an instrument's currency may be defined in any order,
  * but before an account that depends on them is traded or valued.
  *

@@ -5,7 +5,6 @@ import static org.shortfall.margin.engine.PairedCharges.ADJUSTED;
 import static org.shortfall.margin.engine.PairedCharges.CALL;
 import static org.shortfall.margin.engine.PairedCharges.COMBINATION;
 import static org.shortfall.margin.engine.PairedCharges.COVER;
-import static org.shortfall.margin.engine.PairedCharges.FORMS;
 import static org.shortfall.margin.engine.PairedCharges.HAS_EXEMPT;
 import static org.shortfall.margin.engine.PairedCharges.HAS_LOAN;
 import static org.shortfall.margin.engine.PairedCharges.LAST_COVER;
@@ -13,7 +12,6 @@ import static org.shortfall.margin.engine.PairedCharges.LOAN;
 import static org.shortfall.margin.engine.PairedCharges.NAKED;
 import static org.shortfall.margin.engine.PairedCharges.PAID_FOR;
 import static org.shortfall.margin.engine.PairedCharges.RESTING;
-import static org.shortfall.margin.engine.PairedCharges.RESTING_FORM;
 import static org.shortfall.margin.engine.PairedCharges.RESTING_LENGTH;
 import static org.shortfall.margin.engine.PairedCharges.STRIKE_SHIFT;
 import static org.shortfall.margin.engine.PairedCharges.UNFIT;
@@ -49,7 +47,6 @@ final class ChargeWriter implements Pairing.Listener {
     private long[] charges = new long[16];
     private int start;
     private int length;
-    private int form;
     private boolean hasExempt;
     private long mark;
     private Rates rates = Rates.DEFAULT;
@@ -83,7 +80,6 @@ final class ChargeWriter implements Pairing.Listener {
     boolean write(long[] legs, int from, int to, boolean withExempt, ChargePricer.Quote underlying) {
         start = RESTING_LENGTH;
         length = start;
-        form = RESTING_FORM;
         if (options.length < to - from) {
             options = new long[2 * (to - from)];
             contracts = new long[options.length];
@@ -121,7 +117,6 @@ final class ChargeWriter implements Pairing.Listener {
         }
         for (int option = 0; option < count; option++) {
             if (lone[option] < 0 || (lone[option] > 0 && (contracts[option] & HAS_LOAN) != 0)) {
-                noteForm(lone[option] < 0 ? NAKED : LOAN);
                 addOption(Math.abs(lone[option]), lone[option] < 0 ? NAKED : LOAN, option);
             }
         }
@@ -148,7 +143,6 @@ final class ChargeWriter implements Pairing.Listener {
         lone[option] = units;
         pairing.add(terms, units);
         if (hasExempt && units > 0) {
-            noteForm(PAID_FOR);
             addOption(units, PAID_FOR, option);
         }
     }
@@ -157,8 +151,9 @@ final class ChargeWriter implements Pairing.Listener {
         return length - start;
     }
 
-    int form() {
-        return form;
+    /** Whether a tick can change the charges, other than by ending their rest. */
+    boolean moves() {
+        return length > RESTING_LENGTH;
     }
 
     void copyTo(long[] net, int at) {
@@ -183,7 +178,6 @@ final class ChargeWriter implements Pairing.Listener {
             restsFrom = Math.max(restsFrom, strike);
             return;
         }
-        noteForm(COMBINATION + shape.ordinal());
         addOption(units, COMBINATION + shape.ordinal(), first);
         addOption(Math.abs(shares), 0, second);
     }
@@ -219,7 +213,6 @@ final class ChargeWriter implements Pairing.Listener {
             restsFrom = hasCalls ? Math.max(restsFrom, fallen()) : restsFrom;
             length = spreadStart;
         } else {
-            noteForm(length - spreadStart == 4 ? LAST_COVER : COVER);
             charges[length - 4] += word(0, LAST_COVER - COVER, 0);
             add(spreadLoss, 0);
             length--;
@@ -229,10 +222,6 @@ final class ChargeWriter implements Pairing.Listener {
 
     private long fallen() {
         return mark - Math.abs(mark) / FALL;
-    }
-
-    private void noteForm(int code) {
-        form = hasExempt ? HAS_EXEMPT : form == RESTING_FORM ? code : FORMS - 1;
     }
 
     private int idOf(int option) {

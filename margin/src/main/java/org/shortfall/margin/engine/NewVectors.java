@@ -4,7 +4,7 @@ import java.util.BitSet;
 import org.agrona.collections.IntArrayList;
 
 /**
- * The options whose vectors a book has yet to follow. Every partition is given the same vectors at the same moment, and the
+ * The options whose vectors a book has yet to follow. Every worker is given the same vectors at the same moment, and the
  * first to ask for one prices it for all. So each takes them in an order of its own, and they share that work. No value depends
  * on the order.
  */

@@ -32,11 +32,6 @@ final class PairedCharges {
     /** Comes first if the account has a house multiplier, and has no option. */
     static final int HAS_EXEMPT = 14;
 
-    /** A net's form is the code of its one charge that moves. Nets with several have the last form. */
-    static final int FORMS = 16;
-
-    static final int RESTING_FORM = RESTING;
-
     static final int RESTING_LENGTH = 4;
 
     /** The code of a leg that only the {@link Reference} can charge. */

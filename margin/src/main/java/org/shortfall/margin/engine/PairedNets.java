@@ -1,9 +1,9 @@
 package org.shortfall.margin.engine;
 
 import static org.shortfall.margin.engine.PackedRecords.NO_SLOT;
-import static org.shortfall.margin.engine.PairedCharges.FORMS;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.IntConsumer;
 import org.shortfall.margin.accounts.Invariants;
@@ -15,8 +15,8 @@ import org.shortfall.model.Kind;
  * The nets under method {@code rules} of a run of underlyings: each account's stock and options on one of them. A change of
  * holdings, terms or date pairs a net's legs, and writes its {@link PairedCharges} after them, so that a tick only reprices those.
  *
- * <p>Most underlyings have too few nets to stream from memory, so {@link #UNDERLYINGS} of them share their arrays. There is one for
- * each form of charges, in which the processor can guess a walk's branches. A net is named by its index above its form.
+ * <p>Most underlyings have too few nets to stream from memory, so {@link #UNDERLYINGS} of them share two arrays. An epoch walks the
+ * one whose nets move, and leaves alone the one whose nets rest. A net is named by twice its index, plus one if it moves.
  */
 final class PairedNets implements Nets {
     static final int UNDERLYINGS = Long.SIZE;
@@ -43,7 +43,8 @@ final class PairedNets implements Nets {
 
     private final Families families;
     private final int firstUnderlying;
-    private final Blocks[] byForm = new Blocks[FORMS];
+    private final Blocks resting = new Blocks();
+    private final Blocks moving = new Blocks();
     // For each underlying, the marks between which all its nets' charges hold.
     private final long[] holdFrom = new long[UNDERLYINGS];
     private final long[] holdTo = new long[UNDERLYINGS];
@@ -51,21 +52,24 @@ final class PairedNets implements Nets {
     PairedNets(Families families, int firstUnderlying) {
         this.families = families;
         this.firstUnderlying = firstUnderlying;
-        Arrays.setAll(byForm, _ -> new Blocks());
         Arrays.fill(holdFrom, Long.MIN_VALUE);
         Arrays.fill(holdTo, Long.MAX_VALUE);
     }
 
     @Override
     public int open(int sleeve, int family) {
-        int net = allocate(PairedCharges.RESTING_FORM, LEGS + 2);
+        int net = allocate(resting, LEGS + 2);
         long place = FamilyKeys.numberOf(family) % UNDERLYINGS;
         blocksOf(net).data[indexOf(net) + OWNER] = place << Integer.SIZE | Totals.requirementCell(sleeve);
         return net;
     }
 
-    private int allocate(int form, int size) {
-        return Math.multiplyExact(byForm[form].allocate(size), FORMS) + form;
+    private int allocate(Blocks blocks, int size) {
+        return netAt(blocks, blocks.allocate(size));
+    }
+
+    private int netAt(Blocks blocks, int at) {
+        return Math.multiplyExact(at, 2) + (blocks.equals(moving) ? 1 : 0);
     }
 
     /** A leg is found by its instrument, which takes less time than the pairing that follows. */
@@ -75,7 +79,7 @@ final class PairedNets implements Nets {
         int count = legCount(oldNet);
         int net = oldNet;
         if (leg == NO_SLOT && LEGS + count == blocksOf(net).size(indexOf(net))) {
-            net = move(net, net % FORMS, LEGS + count + 1);
+            net = move(net, blocksOf(net), LEGS + count + 1);
             families.changed(this, net);
         }
         long[] data = blocksOf(net).data;
@@ -119,12 +123,7 @@ final class PairedNets implements Nets {
 
     @Override
     public boolean isEmpty() {
-        for (Blocks blocks : byForm) {
-            if (!blocks.isEmpty()) {
-                return false;
-            }
-        }
-        return true;
+        return resting.isEmpty() && moving.isEmpty();
     }
 
     @Override
@@ -148,11 +147,10 @@ final class PairedNets implements Nets {
     }
 
     private void forEachNet(IntConsumer visitor) {
-        for (int form = 0; form < FORMS; form++) {
-            Blocks blocks = byForm[form];
+        for (Blocks blocks : List.of(resting, moving)) {
             for (int at = 0; at < blocks.end; at += blocks.size(at)) {
                 if (blocks.isInUse(at)) {
-                    visitor.accept(FORMS * at + form);
+                    visitor.accept(netAt(blocks, at));
                 }
             }
         }
@@ -213,8 +211,9 @@ final class PairedNets implements Nets {
         boolean fits = charges.write(old.data, indexOf(oldNet) + LEGS, indexOf(oldNet) + fixed, hasExempt, underlying);
         int size = fixed + charges.length();
         int room = old.size(indexOf(oldNet));
-        boolean stays = charges.form() == oldNet % FORMS && size <= room && size > room / 2;
-        int net = stays ? oldNet : move(oldNet, charges.form(), size);
+        Blocks blocks = charges.moves() ? moving : resting;
+        boolean stays = blocks.equals(old) && size <= room && size > room / 2;
+        int net = stays ? oldNet : move(oldNet, blocks, size);
         long[] data = blocksOf(net).data;
         int at = indexOf(net);
         charges.copyTo(data, at + fixed);
@@ -228,8 +227,8 @@ final class PairedNets implements Nets {
         }
     }
 
-    private int move(int oldNet, int form, int size) {
-        int net = allocate(form, size);
+    private int move(int oldNet, Blocks to, int size) {
+        int net = allocate(to, size);
         int legs = legCount(oldNet);
         System.arraycopy(
                 blocksOf(oldNet).data,
@@ -253,32 +252,28 @@ final class PairedNets implements Nets {
     int followMarks(long ticked, long moved, int[] due) {
         wake(ticked);
         var quotes = families.pricer.quotes(firstUnderlying, moved);
-        int work = 0;
-        for (int form = PairedCharges.RESTING_FORM + 1; form < FORMS; form++) {
-            long[] data = byForm[form].data;
-            int end = byForm[form].end;
-            work += end;
-            for (int at = 0; at < end; ) {
-                int count = 0;
-                int until = Math.min(end, at + ReadAhead.STREAMED_LONGS);
-                families.touched = ReadAhead.touch(data, at, until);
-                // Nets are due in no order, so they are picked out with no branch.
-                for (; at < until; at += (int) data[at]) {
-                    long owner = data[at + OWNER];
-                    long wanted = ticked | (moved & (owner << Long.numberOfLeadingZeros(USES_VALUES)) >> 63);
-                    long isCharged = (~data[at] & ((owner & (CHANGED | SET_ASIDE)) - 1)) >>> 63;
-                    due[count] = at;
-                    count += (int) (isCharged & wanted >>> placeIn(owner));
-                }
-                touchValues(data, due, count);
-                for (int i = 0; i < count; i++) {
-                    if (!reprice(data, due[i], Objects.requireNonNull(quotes[placeIn(data[due[i] + OWNER])]))) {
-                        setAside(data, due[i]);
-                    }
+        long[] data = moving.data;
+        int end = moving.end;
+        for (int at = 0; at < end; ) {
+            int count = 0;
+            int until = Math.min(end, at + ReadAhead.STREAMED_LONGS);
+            families.touched = ReadAhead.touch(data, at, until);
+            // Nets are due in no order, so they are picked out with no branch.
+            for (; at < until; at += (int) data[at]) {
+                long owner = data[at + OWNER];
+                long wanted = ticked | (moved & (owner << Long.numberOfLeadingZeros(USES_VALUES)) >> 63);
+                long isCharged = (~data[at] & ((owner & (CHANGED | SET_ASIDE)) - 1)) >>> 63;
+                due[count] = at;
+                count += (int) (isCharged & wanted >>> placeIn(owner));
+            }
+            touchValues(data, due, count);
+            for (int i = 0; i < count; i++) {
+                if (!reprice(data, due[i], Objects.requireNonNull(quotes[placeIn(data[due[i] + OWNER])]))) {
+                    setAside(data, due[i]);
                 }
             }
         }
-        return work;
+        return end;
     }
 
     /** A chain's values lie side by side, so that of a net's last leg brings in most of the others. */
@@ -324,11 +319,11 @@ final class PairedNets implements Nets {
     }
 
     private Blocks blocksOf(int net) {
-        return byForm[net % FORMS];
+        return net % 2 == 0 ? resting : moving;
     }
 
     private static int indexOf(int net) {
-        return net / FORMS;
+        return net / 2;
     }
 
     private long ownerOf(int net) {
@@ -349,7 +344,7 @@ final class PairedNets implements Nets {
 
     @Override
     public long touch() {
-        return (long) byForm[0].end + byForm[FORMS - 1].end;
+        return (long) resting.end + moving.end;
     }
 
     @Override

@@ -4,7 +4,6 @@ import static org.shortfall.margin.engine.StressedLegs.ALONE;
 import static org.shortfall.margin.engine.StressedLegs.GAINS;
 import static org.shortfall.margin.engine.StressedLegs.MINIMUM;
 
-import java.math.BigInteger;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.margin.accounts.Invariants;
@@ -13,7 +12,6 @@ import org.shortfall.margin.rules.GroupCharge;
 import org.shortfall.margin.rules.Mixed;
 import org.shortfall.margin.rules.Stresses;
 import org.shortfall.margin.rules.Terms;
-import org.shortfall.model.Decimals;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Scenarios;
@@ -79,10 +77,6 @@ sealed class StressedNets extends PackedRecords implements Nets permits ScannedN
     private final int width;
     private final @Nullable StressedNets group;
     private final long offset;
-    /** The offset times 2^62, rounded up. One multiplication by it gives {@link GroupCharge#result}, up to the next reach. */
-    private final long scaledOffset;
-
-    private final long mostQuickReach;
     private long @Nullable [] parts;
 
     /** For a class that is in no group, or for a group. */
@@ -105,16 +99,6 @@ sealed class StressedNets extends PackedRecords implements Nets permits ScannedN
         this.group = group;
         this.offset = offset;
         totals = families.totals;
-        BigInteger share = BigInteger.valueOf(offset);
-        BigInteger one = BigInteger.valueOf(Decimals.ONE);
-        scaledOffset = share.shiftLeft(62)
-                .add(one)
-                .subtract(BigInteger.ONE)
-                .divide(one)
-                .longValueExact();
-        // The offset's rounding adds under gain / 2^62, and an exact result is at least gcd / one from the next whole
-        // number.
-        mostQuickReach = (MOST_REACH >> REACH_SHIFT) * share.gcd(one).longValue() / Decimals.ONE;
     }
 
     /** The key of the nets that are charged for these. */
@@ -292,7 +276,7 @@ sealed class StressedNets extends PackedRecords implements Nets permits ScannedN
         int there = to.width * netInGroup(at);
         theirs[there + LEGS] += sign * own[at + LEGS];
         theirs[there + REACH] += sign * own[at + REACH];
-        if ((own[at + OWNER] & HAS_PARTS) != 0 || own[at + REACH] >= mostQuickReach) {
+        if ((own[at + OWNER] & HAS_PARTS) != 0) {
             for (int column = 0; column < columns; column++) {
                 Mixed sum = exact(at + SUMS + column);
                 to.add(there, SUMS + column, (column < GAINS ? sum : GroupCharge.result(sum, offset)).times(sign));
@@ -302,8 +286,7 @@ sealed class StressedNets extends PackedRecords implements Nets permits ScannedN
         theirs[there + SUMS + MINIMUM] += sign * own[at + SUMS + MINIMUM];
         theirs[there + SUMS + ALONE] += sign * own[at + SUMS + ALONE];
         for (int field = SUMS + GAINS; field < SUMS + GAINS + POINTS; field++) {
-            long gain = own[at + field];
-            theirs[there + field] += sign * Math.min(gain, Math.multiplyHigh(4 * gain, scaledOffset));
+            theirs[there + field] += sign * GroupCharge.result(own[at + field], offset);
         }
     }
 

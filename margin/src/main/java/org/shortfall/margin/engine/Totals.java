@@ -76,8 +76,8 @@ final class Totals {
 
     int open(int account) {
         if (unused.isEmpty() && sleeves == accounts.length) {
-            // So many balances take over 30 GB in one partition, and inputs are refused before the heap is full.
-            Invariants.check(sleeves < 1 << SLEEVE_BITS, "a partition has under 2^28 balances");
+            // So many balances take over 30 GB in one worker, and inputs are refused before the heap is full.
+            Invariants.check(sleeves < 1 << SLEEVE_BITS, "a worker has under 2^28 balances");
             accounts = Arrays.copyOf(accounts, Math.max(Long.SIZE, 2 * sleeves));
             exemptCells = Arrays.copyOf(exemptCells, accounts.length);
             inShortfall = Arrays.copyOf(inShortfall, accounts.length / Long.SIZE);
