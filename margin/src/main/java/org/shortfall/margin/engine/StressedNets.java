@@ -45,6 +45,7 @@ sealed class StressedNets extends PackedRecords implements Nets permits ScannedN
 
     private static final long CHANGING = Long.MIN_VALUE;
 
+    /** What a leg that is not paid for adds to {@link #LEGS}, beyond one. */
     static final long UNPAID_LEG = 1L << Integer.SIZE;
 
     private static final int CELL_MASK = (1 << Quantities.OWNER_BITS) - 1;
@@ -54,11 +55,12 @@ sealed class StressedNets extends PackedRecords implements Nets permits ScannedN
     /** Some of its fields may have {@link #parts}. */
     private static final long HAS_PARTS = SET_ASIDE << 2;
 
+    /** Such a net is charged in {@link Mixed} numbers, or not at all. */
     private static final long UNUSUAL = SET_ASIDE | EXEMPT | HAS_PARTS;
 
     /** A net whose legs could add this much to a sum is set aside. It is over 23 billion. */
     private static final long MOST_REACH = 1L << 61;
-    /** A leg's reach is rounded up to this many bits, so that those of any number of legs add up without wrapping. */
+    /** A leg's reach leaves out this many bits, so that those of any number of legs add up without wrapping. */
     private static final int REACH_SHIFT = 26;
 
     private static final int POINTS = Scenarios.POINTS;
