@@ -2,6 +2,7 @@ package org.shortfall.prices;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
@@ -9,104 +10,118 @@ import org.shortfall.model.Tick;
 import org.shortfall.protocol.FeedMessage.Ticks;
 import org.shortfall.protocol.Marks;
 
-/** Each instrument's first and latest tick among some arrivals, by ascending id. */
+/**
+ * Finds each instrument's first and latest tick among some arrivals. A site that falls behind sends every tick through
+ * here, and can only catch up if that is cheap. So it has a cell for each instrument, and sorts nothing.
+ */
 final class Conflation {
-    // The fields of every tick, in the order of arrival.
-    private final int[] ids;
-    private final long[] prices;
-    private final long[] timesNs;
+    // A cell has two ticks, each a price and then a time.
+    private static final int LATEST = 0;
+    private static final int FIRST = 2;
+    private static final int WIDTH = 4;
 
-    // For each instrument, the rows of its first and its latest tick in the arrays above.
-    private final IntArrayList firstRows = new IntArrayList();
-    private final IntArrayList latestRows = new IntArrayList();
+    /** The instruments whose cells mean something. */
+    private final BitSet ticked = new BitSet();
 
-    Conflation(List<Arrival> arrivals) {
-        int count =
-                arrivals.stream().mapToInt(arrival -> arrival.ticks().size()).sum();
-        ids = new int[count];
-        prices = new long[count];
-        timesNs = new long[count];
-        long[] order = new long[count];
-        int row = 0;
-        for (Arrival arrival : arrivals) {
-            Ticks ticks = arrival.ticks();
-            for (int at = 0; at < ticks.size(); at++, row++) {
-                ids[row] = ticks.ref(at);
-                prices[row] = ticks.price(at);
-                timesNs[row] = ticks.timeNs(at);
-                order[row] = (long) ids[row] << Integer.SIZE | row;
+    private long[] cells = {};
+
+    @SuppressWarnings("unused") // Written so that the compiler keeps the reads that fetch memory ahead.
+    private long fetched;
+
+    /** Each instrument's latest tick, by ascending id, in parts of at most so many. There is always a part. */
+    List<Marks> latest(List<Arrival> arrivals, int mostInPart) {
+        fill(arrivals);
+        List<Marks> parts = new ArrayList<>();
+        Marks.Builder part = new Marks.Builder(Math.min(mostInPart, ticked.cardinality()));
+        for (int id = ticked.nextSetBit(0); id >= 0; id = ticked.nextSetBit(id + 1)) {
+            if (part.size() == mostInPart) {
+                parts.add(part.build());
             }
+            part.add(id, cells[WIDTH * id + LATEST], cells[WIDTH * id + LATEST + 1]);
         }
-        Arrays.sort(order);
-        for (long key : order) {
-            absorb((int) key);
-        }
-    }
-
-    int size() {
-        return latestRows.size();
-    }
-
-    /** The latest ticks of some of the instruments. */
-    Marks marks(int from, int to) {
-        Marks.Builder marks = new Marks.Builder(to - from);
-        for (int at = from; at < to; at++) {
-            int row = latestRows.getInt(at);
-            marks.add(ids[row], prices[row], timesNs[row]);
-        }
-        return marks.build();
+        parts.add(part.build());
+        return parts;
     }
 
     /**
      * Returns each instrument's first and latest tick, grouped by feed. The latest is the one to journal. The first is
      * kept because it tells how long the journal has lacked a price for the instrument.
      */
-    List<Arrival> ends(FeedAssignments assignments) {
-        Int2ObjectHashMap<IntArrayList> rowsByFeed = new Int2ObjectHashMap<>();
-        for (int at = 0; at < size(); at++) {
-            int latest = latestRows.getInt(at);
-            IntArrayList rows = rowsByFeed.computeIfAbsent(assignments.feedOf(ids[latest]), _ -> new IntArrayList());
-            rows.addInt(latest);
-            if (firstRows.getInt(at) != latest) {
-                rows.addInt(firstRows.getInt(at));
+    List<Arrival> ends(List<Arrival> arrivals, FeedAssignments assignments) {
+        fill(arrivals);
+        Int2ObjectHashMap<IntArrayList> placesByFeed = new Int2ObjectHashMap<>();
+        for (int id = ticked.nextSetBit(0); id >= 0; id = ticked.nextSetBit(id + 1)) {
+            IntArrayList places = placesByFeed.computeIfAbsent(assignments.feedOf(id), _ -> new IntArrayList());
+            int at = WIDTH * id;
+            places.addInt(at + LATEST);
+            if (Tick.supersedes(cells[at + LATEST + 1], cells[at + LATEST], cells[at + FIRST + 1], cells[at + FIRST])) {
+                places.addInt(at + FIRST);
             }
         }
         List<Arrival> ends = new ArrayList<>();
-        rowsByFeed.forEachInt((feed, rows) -> {
-            for (int from = 0; from < rows.size(); from += Ticks.MAX_SIZE) {
+        placesByFeed.forEachInt((feed, places) -> {
+            for (int from = 0; from < places.size(); from += Ticks.MAX_SIZE) {
                 ends.add(new Arrival(
-                        ticks(rows, from, Math.min(rows.size() - from, Ticks.MAX_SIZE)), 1L << feed, assignments));
+                        ticks(places, from, Math.min(places.size() - from, Ticks.MAX_SIZE)), 1L << feed, assignments));
             }
         });
         return ends;
     }
 
-    private Ticks ticks(IntArrayList rows, int from, int count) {
-        int[] someIds = new int[count];
-        long[] somePrices = new long[count];
-        long[] someTimesNs = new long[count];
-        for (int at = 0; at < count; at++) {
-            int row = rows.getInt(from + at);
-            someIds[at] = ids[row];
-            somePrices[at] = prices[row];
-            someTimesNs[at] = timesNs[row];
+    private Ticks ticks(IntArrayList places, int from, int count) {
+        int[] ids = new int[count];
+        long[] prices = new long[count];
+        long[] timesNs = new long[count];
+        for (int row = 0; row < count; row++) {
+            int at = places.getInt(from + row);
+            ids[row] = at / WIDTH;
+            prices[row] = cells[at];
+            timesNs[row] = cells[at + 1];
         }
-        return new Ticks(someIds, List.of(), somePrices, someTimesNs);
+        return new Ticks(ids, List.of(), prices, timesNs);
     }
 
-    private void absorb(int row) {
-        int last = size() - 1;
-        if (last < 0 || ids[latestRows.getInt(last)] != ids[row]) {
-            firstRows.addInt(row);
-            latestRows.addInt(row);
-        } else if (supersedes(row, latestRows.getInt(last))) {
-            latestRows.setInt(last, row);
-        } else if (supersedes(firstRows.getInt(last), row)) {
-            firstRows.setInt(last, row);
+    private void fill(List<Arrival> arrivals) {
+        ticked.clear();
+        for (Arrival arrival : arrivals) {
+            Ticks ticks = arrival.ticks();
+            for (int row = 0; row < ticks.size(); row++) {
+                if (row % MarkTable.AT_ONCE == 0) {
+                    fetch(ticks, row);
+                }
+                absorb(ticks.ref(row), ticks.price(row), ticks.timeNs(row));
+            }
         }
     }
 
-    private boolean supersedes(int row, int otherRow) {
-        return Tick.supersedes(timesNs[row], prices[row], timesNs[otherRow], prices[otherRow]);
+    /** Makes room for the next few ticks' cells, and reads them ahead. */
+    private void fetch(Ticks ticks, int fromRow) {
+        long sum = 0;
+        for (int row = fromRow, end = Math.min(ticks.size(), fromRow + MarkTable.AT_ONCE); row < end; row++) {
+            int id = ticks.ref(row);
+            if (id >= cells.length / WIDTH) {
+                cells = Arrays.copyOf(cells, Math.multiplyExact(id + id / 8 + 1, WIDTH));
+            }
+            sum += cells[WIDTH * id] + cells[WIDTH * id + WIDTH - 1];
+        }
+        fetched = sum;
+    }
+
+    private void absorb(int id, long price, long timeNs) {
+        int at = WIDTH * id;
+        if (!ticked.get(id)) {
+            ticked.set(id);
+            put(at + LATEST, price, timeNs);
+            put(at + FIRST, price, timeNs);
+        } else if (Tick.supersedes(timeNs, price, cells[at + LATEST + 1], cells[at + LATEST])) {
+            put(at + LATEST, price, timeNs);
+        } else if (Tick.supersedes(cells[at + FIRST + 1], cells[at + FIRST], timeNs, price)) {
+            put(at + FIRST, price, timeNs);
+        }
+    }
+
+    private void put(int at, long price, long timeNs) {
+        cells[at] = price;
+        cells[at + 1] = timeNs;
     }
 }

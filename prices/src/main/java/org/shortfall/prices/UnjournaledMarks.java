@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.shortfall.prices.PeerMessage.Relay;
 import org.shortfall.protocol.FeedMessage.Ticks;
+import org.shortfall.protocol.Marks;
 import org.shortfall.protocol.Mentions;
 import org.shortfall.protocol.Watermark;
 
@@ -28,6 +29,7 @@ final class UnjournaledMarks {
     private final MarkTable table;
     private final FeedAssignments assignments;
     private final MentionTracker tracker;
+    private final Conflation conflation = new Conflation();
     private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
     private final ArrayDeque<Sent> sent = new ArrayDeque<>();
     private List<Arrival> unsealed = new ArrayList<>();
@@ -135,13 +137,13 @@ final class UnjournaledMarks {
             }
         }
         overdue.forEach(arrival -> arrival.dropJournaled(table));
-        Conflation due = new Conflation(overdue);
+        List<Marks> due = conflation.latest(overdue, MAX_MARKS_IN_RELAY);
         List<Watermark> watermarks = Stream.concat(
                         dueWatermarks.stream().filter(each -> !each.isAmong(urgentFeeds)),
                         sealedWatermarks.stream().filter(each -> each.isAmong(urgentFeeds)))
                 .filter(wanted)
                 .toList();
-        if (due.size() > 0) {
+        if (due.getFirst().size() > 0) {
             sent.add(new Sent(nowNs, nextNumber, thinned(overdue, staleBeforeNs)));
         } else if (sentWatermarks.containsAll(watermarks) && mentions.isEmpty()) {
             return;
@@ -149,19 +151,16 @@ final class UnjournaledMarks {
         sentWatermarks = watermarks;
         long needsFrom = sent.isEmpty() ? nextNumber : sent.getFirst().firstNumber;
         Invariants.check(needsFrom <= nextNumber, "a relay depends on one that has not been sent");
-        int from = 0;
-        do {
-            int to = Math.min(due.size(), from + MAX_MARKS_IN_RELAY);
-            boolean last = to == due.size();
+        for (int part = 0; part < due.size(); part++) {
+            boolean last = part == due.size() - 1;
             leader.accept(new Relay(
                     boot,
                     nextNumber++,
                     needsFrom,
-                    due.marks(from, to),
+                    due.get(part),
                     last ? watermarks : List.of(),
                     last ? mentions : List.of()));
-            from = to;
-        } while (from < due.size());
+        }
     }
 
     /**
@@ -191,7 +190,7 @@ final class UnjournaledMarks {
             kept.add(arrival.only(timeNs -> timeNs >= staleBeforeNs, assignments));
         }
         kept.removeIf(Arrival::isEmpty);
-        kept.addAll(new Conflation(stale).ends(assignments));
+        kept.addAll(conflation.ends(stale, assignments));
         return kept;
     }
 

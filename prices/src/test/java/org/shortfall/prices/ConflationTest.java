@@ -43,21 +43,27 @@ class ConflationTest {
             first.merge(row.id, row, BinaryOperator.minBy(BY_AGE));
         });
 
-        Conflation conflation = new Conflation(arrivals);
+        // An earlier use leaves later ticks in some cells, and they must not show.
+        Conflation conflation = new Conflation();
+        Ticks earlier = new Ticks(new int[] {0, 7, instruments}, List.of(), new long[] {9, 9, 9}, new long[] {9, 9, 9});
+        assertThat(conflation.latest(List.of(new Arrival(earlier, 1, assignments)), 2))
+                .extracting(Marks::size)
+                .containsExactly(2, 1);
 
-        Marks marks = conflation.marks(0, conflation.size());
-        assertThat(IntStream.range(0, marks.size())
-                        .mapToObj(at -> new Row(marks.instrument(at), marks.price(at), marks.timeNs(at)))
+        assertThat(conflation.latest(arrivals, 1_000).stream()
+                        .flatMap(marks -> IntStream.range(0, marks.size())
+                                .mapToObj(at -> new Row(marks.instrument(at), marks.price(at), marks.timeNs(at))))
                         .toList())
                 .isEqualTo(List.copyOf(latest.values()));
         List<Row> ends = Stream.concat(latest.values().stream(), first.values().stream())
                 .distinct()
                 .toList();
-        assertThat(rows(conflation.ends(assignments)).toList()).hasSameSizeAs(ends);
-        assertThat(rows(conflation.ends(assignments))
+        assertThat(rows(conflation.ends(arrivals, assignments)).toList()).hasSameSizeAs(ends);
+        assertThat(rows(conflation.ends(arrivals, assignments))
                         .collect(Collectors.toSet())
                         .equals(new HashSet<>(ends)))
                 .isTrue();
+        assertThat(conflation.latest(List.of(), 1)).extracting(Marks::size).containsExactly(0);
     }
 
     private static Stream<Row> rows(List<Arrival> arrivals) {
