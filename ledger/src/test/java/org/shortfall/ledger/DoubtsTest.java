@@ -29,6 +29,7 @@ import org.shortfall.model.Fill;
 import org.shortfall.model.FillBust;
 import org.shortfall.model.Input;
 import org.shortfall.model.Kind;
+import org.shortfall.model.LoadNotice;
 import org.shortfall.model.Rates;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Side;
@@ -145,6 +146,23 @@ class DoubtsTest {
         assertThat(causes("B")).containsExactly(TOO_MANY_DOUBTS);
         desk.send(dismissal("B", second));
         assertThat(causes("B")).isEmpty();
+    }
+
+    @Test
+    void aLoadOfMoreAccountsThanTheLimitEndsAllItsDoubtsAndLeavesRoomForOthers() {
+        for (int from = 0; from < AccountDoubts.MOST_OPEN; from += 1000) {
+            desk.rig.apply(IntStream.range(from, from + 1000)
+                    .mapToObj(id -> new LoadNotice("other" + id, 1, false))
+                    .toArray(Input[]::new));
+        }
+        desk.restart();
+        desk.send(new LoadNotice("A", 1, false));
+        desk.send(unbooked("e1", "B"));
+        assertThat(causes("A")).containsExactly(Reason.Cause.HALF_LOADED);
+        assertThat(causes("B")).containsExactly(REJECTED_REPORT);
+
+        desk.send(new LoadNotice("A", 1, true));
+        assertThat(causes("A")).isEmpty();
     }
 
     @Test

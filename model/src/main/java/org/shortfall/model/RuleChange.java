@@ -26,6 +26,7 @@ public enum RuleChange {
     AMENDMENTS_AFTER_BREAKS(
             V3, "A bust or correction flags its account if a statement since its trade has booked any break."),
     UNDATED_OPENINGS(V3, "An input from before the load of an opening with no cut-off flags its account."),
+    LOADS_OF_ANY_SIZE(V3, "Half-loaded accounts do not count toward the limit on open doubts."),
     EVERY_OPENING_PRICE(
             V3, "An opening position's price is refused for an option, and compared with any other's mark."),
     UNDATED_PRICE_AT_A_SPLIT(V3, "A price with no time of its own is in doubt near a split or a dividend."),

@@ -21,6 +21,8 @@ import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.model.Reason;
 import org.shortfall.model.ReportId;
+import org.shortfall.model.RuleChange;
+import org.shortfall.model.Version;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
 
@@ -87,6 +89,7 @@ public final class AccountDoubts implements Section {
     private final NavigableSet<Key> closed = new TreeSet<>();
     private final Queue<Key> closedInOrder = new ArrayDeque<>();
     private final IntConsumer onRestored;
+    private int halfLoadedCount;
 
     public AccountDoubts(IntConsumer onRestored) {
         this.onRestored = onRestored;
@@ -122,11 +125,11 @@ public final class AccountDoubts implements Section {
                         .anyMatch(key -> key != null && key.isAbout(least)));
     }
 
-    public boolean raise(int account, StoredReason reason, long position, @Nullable Awaited awaited) {
+    public boolean raise(int account, StoredReason reason, long position, @Nullable Awaited awaited, Version version) {
         if (keys(account, reason).stream().anyMatch(key -> open.containsKey(key) || closed.contains(key))) {
             return false;
         }
-        if (open.size() < MOST_OPEN) {
+        if (hasRoomFor(reason, version)) {
             file(new Open(account, reason, position, awaited));
         } else {
             // The merged doubt moves to the new position, so that an operator who dismisses it as they saw it earlier
@@ -135,6 +138,17 @@ public final class AccountDoubts implements Section {
             file(new Open(account, TOO_MANY, position, null));
         }
         return true;
+    }
+
+    /** A load doubts all of its accounts at once, and must be able to end that. No account has more than a few such doubts. */
+    private boolean hasRoomFor(StoredReason reason, Version version) {
+        return version.has(RuleChange.LOADS_OF_ANY_SIZE)
+                ? isOfLoad(reason) || open.size() - halfLoadedCount < MOST_OPEN
+                : open.size() < MOST_OPEN;
+    }
+
+    private static boolean isOfLoad(StoredReason reason) {
+        return reason.cause() == Reason.Cause.HALF_LOADED;
     }
 
     public boolean end(int account, Reason.Cause cause, Phrase input) {
@@ -202,6 +216,7 @@ public final class AccountDoubts implements Section {
 
     private void file(Open doubt) {
         open.put(doubt.key(), doubt);
+        halfLoadedCount += isOfLoad(doubt.stored) ? 1 : 0;
         bySize.add(doubt);
         asInAnswers.add(doubt);
         byPosition.computeIfAbsent(doubt.position, _ -> new TreeSet<>()).add(doubt.key());
@@ -215,6 +230,7 @@ public final class AccountDoubts implements Section {
     private void remove(Key key) {
         Open doubt = open.remove(key);
         if (doubt != null) {
+            halfLoadedCount -= isOfLoad(doubt.stored) ? 1 : 0;
             bySize.remove(doubt);
             asInAnswers.remove(doubt);
             unfile(byPosition, doubt.position, key);

@@ -49,7 +49,12 @@ public final class Doubts {
 
     boolean raise(int account, StoredReason reason, @Nullable Awaited awaited) {
         boolean isNew = isInForce()
-                && onAccounts.raise(account, stored(replicated(reason)), state.progress.position(), awaited);
+                && onAccounts.raise(
+                        account,
+                        stored(replicated(reason)),
+                        state.progress.position(),
+                        awaited,
+                        state.versions.active());
         if (isNew) {
             accountChanged(account);
         }
