@@ -2,16 +2,21 @@ package org.shortfall.model;
 
 /**
  * The best rate that something has lately reached, which is its capacity if it was ever kept busy. It rises at once, and
- * fades over about a second, so that the gap of a failover hardly lowers it. Confined to one thread.
+ * by default fades over about a second, so that the gap of a failover hardly lowers it. Confined to one thread.
  */
 public final class PeakRate {
-    private static final double FADES_OVER_NS = 4.0 * Timing.FRESH_NS;
+    private final double fadesOverNs;
 
     private double perNs;
     private long amount;
     private long sinceNs;
 
     public PeakRate(long nowNs) {
+        this(4 * Timing.FRESH_NS, nowNs);
+    }
+
+    public PeakRate(long fadesOverNs, long nowNs) {
+        this.fadesOverNs = (double) fadesOverNs;
         sinceNs = nowNs;
     }
 
@@ -20,7 +25,7 @@ public final class PeakRate {
         amount += more;
         long elapsedNs = nowNs - sinceNs;
         if (elapsedNs >= Timing.ROUND_NS) {
-            perNs = Math.max((double) amount / elapsedNs, perNs * Math.exp(-elapsedNs / FADES_OVER_NS));
+            perNs = Math.max((double) amount / elapsedNs, perNs * Math.exp(-elapsedNs / fadesOverNs));
             amount = 0;
             sinceNs = nowNs;
         }

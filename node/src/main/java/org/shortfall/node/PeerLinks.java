@@ -94,8 +94,8 @@ final class PeerLinks implements Environment, PeerMesh.Listener {
     }
 
     @Override
-    public long farRoundTripNs() {
-        long roundTripNs = mesh == null ? 0 : mesh.farRoundTripNs();
+    public long roundTripNs(int member) {
+        long roundTripNs = mesh == null ? 0 : mesh.roundTripNs(member);
         if (roundTripNs > Timing.LONGEST_ROUND_TRIP_NS && !warnedOfRoundTrip) {
             warnedOfRoundTrip = true;
             LOG.warn(

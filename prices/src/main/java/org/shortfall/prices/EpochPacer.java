@@ -2,6 +2,7 @@ package org.shortfall.prices;
 
 import java.util.ArrayDeque;
 import java.util.function.IntSupplier;
+import org.shortfall.model.Timing;
 
 /**
  * Says when the leader may cut. A round, in which every feed has its turn, lengthens with the work that its epochs cause,
@@ -11,7 +12,7 @@ final class EpochPacer {
     static final long SHORTEST_NS = 5 * Durations.MS;
 
     /** A round adds to every age, and a failover needs the other four fifths of the limit. */
-    static final long LONGEST_NS = Durations.FRESH / 5;
+    static final long LONGEST_NS = Timing.ROUND_NS;
 
     /** A round is this many times as long as the busiest thread's work on it. The rest of its time is for fills. */
     private static final int ROUND_PER_WORK = 3;
@@ -27,6 +28,7 @@ final class EpochPacer {
     private int turnsAtLastCut = 1;
     private long cutAtNs;
     private volatile long earliestCutAtNs;
+    private volatile long followersLagNs;
     private boolean firstOfTerm;
 
     EpochPacer(IntSupplier unsweptEpochs) {
@@ -69,6 +71,11 @@ final class EpochPacer {
         roundWorkNs += (Math.min(workNs, LONGEST_NS) * turns - roundWorkNs) / (2L * turns);
     }
 
+    /** Any thread may call it. */
+    void setFollowersLag(long lagNs) {
+        followersLagNs = lagNs;
+    }
+
     /** Whether the time that was planned at the last cut has passed. Any thread may ask. */
     boolean isCutNear(long nowNs) {
         return nowNs - earliestCutAtNs >= 0;
@@ -104,10 +111,13 @@ final class EpochPacer {
 
     /**
      * Once a commit has taken longer than the longest round, rounds grow by half of the excess. They then need fewer
-     * bytes, which relieves a narrow link, and a leader that is cut off proposes ever more seldom.
+     * bytes, which relieves a narrow link, and a leader that is cut off proposes ever more seldom. A round also lasts
+     * as long as a follower lags, if epochs alone are too much for it. That stops at
+     * twice the longest, so that a follower which has stopped makes nobody else stale.
      */
     private long plannedNs(long nowNs) {
         long overdueNs = uncommittedCutsNs.isEmpty() ? 0 : nowNs - uncommittedCutsNs.getFirst() - LONGEST_NS;
-        return Math.max(Math.clamp(ROUND_PER_WORK * roundWorkNs, SHORTEST_NS, LONGEST_NS), overdueNs / 2);
+        long ownNs = Math.clamp(ROUND_PER_WORK * roundWorkNs, SHORTEST_NS, LONGEST_NS);
+        return Math.max(Math.clamp(followersLagNs, ownNs, 2 * LONGEST_NS), overdueNs / 2);
     }
 }

@@ -159,6 +159,11 @@ public final class PriceDesk {
         }
     }
 
+    /** The longest lag of a follower that holding inputs back does not help, or 0. */
+    public void setFollowersLag(long lagNs) {
+        state.pacer.setFollowersLag(lagNs);
+    }
+
     /** Safe on any thread. */
     public long lastEpochWorkNs() {
         return lastEpochWorkNs;

@@ -1,9 +1,11 @@
 package org.shortfall.replica;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
+import org.shortfall.consensus.Settings;
 import org.shortfall.model.PeakRate;
 import org.shortfall.model.Timing;
 
@@ -11,108 +13,165 @@ import org.shortfall.model.Timing;
  * How many bytes of clients' inputs the leader may journal now. An epoch must wait for every input ahead of it in the
  * journal, so inputs that the ledgers have no time for wait outside, where epochs pass them.
  *
- * <p>A window keeps the leader's own ledger a short queue of work. A follower that lags says so at every beat, with how
- * much it has applied, and the leader then admits a little less than that. So the shard goes at the pace of its slowest
- * ledger, and that one gains.
+ * <p>The leader has a window, which keeps its ledger a short queue of work, and so has a follower while it lags. So the shard goes at the pace
+ * of its slowest ledger, and that one is always busy and never far behind.
  */
 final class Admission {
-    /** The window grows from this, which is about two full batches of fills. */
+    /** A window grows from this, which is about two full batches of fills. */
     static final long LEAST_WINDOW_BYTES = 32 << 10;
-
-    /** Of what a lagging follower applies. It gains by the rest. */
-    private static final double GRANTED_SHARE = 0.75;
 
     /** Of the leader's own best rate. No follower can slow the shard further, however slow it is. */
     private static final double LEAST_SHARE = 0.25;
 
-    /** Of the wait behind epochs. The best rate is reached between them, so allowing for all of it would overfill the queue. */
+    /** Of the wait behind an epoch. The best rate is reached between them, so allowing for all of it would overfill the queue. */
     private static final double EPOCHS_SHARE = 0.6;
 
-    private record Proposal(long index, long inputBytes, long atNs) {}
+    private static final long CAPACITY_FADES_OVER_NS = 40 * Timing.FRESH_NS;
 
-    /** What a lagging follower has room for. */
-    private static final class Credit {
-        long bytes;
-        long lagNs;
-        long grantedAtNs;
-    }
+    private record Proposal(long bytesBefore, long atNs) {}
 
-    private final Deque<Proposal> uncommitted = new ArrayDeque<>();
-    private final Deque<Proposal> unapplied = new ArrayDeque<>();
-    private final Map<Integer, Credit> credits = new HashMap<>();
+    private record Follower(Pace pace, long heardAtNs) {}
+
+    /** The entries with inputs that some member may not have applied, by index. */
+    private final NavigableMap<Long, Proposal> proposals = new TreeMap<>();
+
+    private final Map<Integer, Follower> followers = new HashMap<>();
+    private final IntToLongFunction roundTripsNs;
+
+    /** It soon follows a shard that has slowed, so a follower's pace and the floor go by it. */
     private final PeakRate rate;
-    private long outstandingBytes;
-    private long commitNs;
-    private long epochsNs;
-    private long longestCommitNs = Timing.commitNs(0);
 
-    Admission(long nowNs) {
+    /** It lasts from one burst to the next, so that the leader's window is open when that comes, or until it proves too high. */
+    private PeakRate capacity;
+
+    private long proposedBytes;
+    private long commitIndex;
+    private long appliedIndex;
+    private long epochNs;
+    private long nowNs;
+
+    /** What may go although a follower's window is full. */
+    private long floorBytes;
+
+    /** @param roundTripsNs by member, with no queue on the way */
+    Admission(IntToLongFunction roundTripsNs, long nowNs) {
+        this.roundTripsNs = roundTripsNs;
+        this.nowNs = nowNs;
         rate = new PeakRate(nowNs);
+        capacity = new PeakRate(CAPACITY_FADES_OVER_NS, nowNs);
     }
 
-    void setFarRoundTrip(long roundTripNs) {
-        longestCommitNs = Timing.commitNs(roundTripNs);
-    }
-
-    /** The work that the epochs in the ledger's queue will take. */
+    /** Of one epoch. Allowing for all that are queued would widen a ledger's window as it falls behind. */
     void setEpochWork(long workNs) {
-        epochsNs = (long) (EPOCHS_SHARE * Math.min(workNs, Timing.ROUND_NS));
+        epochNs = workNs;
     }
 
-    /** A follower calls this too, so that it knows its ledger's rate when it comes to lead. */
-    void onProgress(long commitIndex, long appliedIndex, long appliedBytes, long nowNs) {
-        while (!uncommitted.isEmpty() && uncommitted.element().index <= commitIndex) {
-            unapplied.add(uncommitted.remove());
+    /** How much more than the leader a follower lags, although it has no more inputs than the floor lets through. */
+    long lagFromEpochsNs() {
+        long mostNs = 0;
+        for (Follower follower : followers.values()) {
+            Pace pace = follower.pace;
+            long leastBytes = LEAST_WINDOW_BYTES + floorOver(waitNs(pace.appliedIndex()));
+            if (Priority.LIVE.waitsFor(pace.lagNs()) && bytesAfter(pace.appliedIndex()) <= leastBytes) {
+                mostNs = Math.max(mostNs, pace.lagNs() - waitNs(appliedIndex));
+            }
         }
-        while (!unapplied.isEmpty() && unapplied.element().index <= appliedIndex) {
-            outstandingBytes -= unapplied.remove().inputBytes;
-        }
-        rate.add(appliedBytes, nowNs);
-        commitNs = uncommitted.isEmpty() ? 0 : Math.min(nowNs - uncommitted.element().atNs, longestCommitNs);
-        credits.values().removeIf(credit -> nowNs - credit.grantedAtNs >= Timing.SILENCE_NS);
+        return mostNs;
     }
 
-    void onProposed(long index, long inputBytes, long nowNs) {
+    /** A follower calls this too, for its own {@link #pace}. */
+    void onProgress(long newCommitIndex, long newAppliedIndex, long appliedBytes, long newNowNs) {
+        rate.add(appliedBytes, newNowNs);
+        // A follower's rate may be that of a replay, which values nothing.
+        capacity.add(proposals.isEmpty() ? 0 : appliedBytes, newNowNs);
+        floorBytes =
+                Math.min(floorBytes + floorOver(Math.min(newNowNs - nowNs, Timing.BEAT_NS)), floorOver(Timing.BEAT_NS));
+        commitIndex = newCommitIndex;
+        appliedIndex = newAppliedIndex;
+        nowNs = newNowNs;
+        if (waitNs(appliedIndex) > allowedNs(epochNs) + Timing.LAG_NS) {
+            capacity = new PeakRate(CAPACITY_FADES_OVER_NS, nowNs);
+        }
+        followers.values().removeIf(follower -> nowNs - follower.heardAtNs >= Timing.SILENCE_NS);
+        while (!proposals.isEmpty()
+                && proposals.firstKey() <= appliedIndex
+                && !Priority.BACKLOG.waitsFor(waitNs(Long.MIN_VALUE))) {
+            proposals.pollFirstEntry();
+        }
+    }
+
+    Pace pace(long lagNs) {
+        return new Pace(appliedIndex, lagNs, rate.over(Timing.FRESH_NS), epochNs);
+    }
+
+    void onPace(int member, Pace pace, long heardAtNs) {
+        Follower known = followers.get(member);
+        // Reports can overtake each other.
+        if (known == null || pace.appliedIndex() >= known.pace.appliedIndex()) {
+            followers.put(member, new Follower(pace, heardAtNs));
+        }
+    }
+
+    void onProposed(long index, long inputBytes, long atNs) {
         if (inputBytes > 0) {
-            uncommitted.add(new Proposal(index, inputBytes, nowNs));
-            outstandingBytes += inputBytes;
-            credits.values().forEach(credit -> credit.bytes -= inputBytes);
+            proposals.put(index, new Proposal(proposedBytes, atNs));
+            proposedBytes += inputBytes;
+            floorBytes = Math.max(floorBytes - inputBytes, -floorOver(Timing.BEAT_NS) - LEAST_WINDOW_BYTES / 2);
         }
-    }
-
-    void onLag(int member, Lag lag, long nowNs) {
-        long grantedBytes = (long) Math.max(GRANTED_SHARE * lag.appliedBytes(), LEAST_SHARE * peakBytesInBeat());
-        Credit credit = credits.computeIfAbsent(member, _ -> new Credit());
-        credit.bytes = Math.clamp(credit.bytes + grantedBytes, -windowBytes(), windowBytes());
-        credit.lagNs = lag.ns();
-        credit.grantedAtNs = nowNs;
     }
 
     void onLeaderChanged() {
-        uncommitted.clear();
-        unapplied.clear();
-        credits.clear();
-        outstandingBytes = 0;
+        proposals.clear();
+        followers.clear();
     }
 
     /** While this is above zero, one more batch of any size may go. */
     long roomBytes(Priority priority) {
-        long roomBytes = windowBytes() - outstandingBytes;
-        for (Credit credit : credits.values()) {
-            roomBytes = priority.waitsFor(credit.lagNs) ? Math.min(roomBytes, credit.bytes) : roomBytes;
+        long peakBytes = Math.max(rate.over(Timing.FRESH_NS), capacity.over(Timing.FRESH_NS));
+        long roomBytes = roomBytes(new Pace(appliedIndex, 0, peakBytes, epochNs), 0);
+        for (Map.Entry<Integer, Follower> follower : followers.entrySet()) {
+            Pace pace = follower.getValue().pace;
+            if (priority.waitsFor(pace.lagNs())) {
+                long reportNs = roundTripsNs.applyAsLong(follower.getKey()) + Timing.BEAT_NS;
+                roomBytes = Math.min(roomBytes, Math.max(floorBytes, roomBytes(pace, reportNs)));
+            }
         }
         return roomBytes;
     }
 
     /**
-     * The window also allows for the time that inputs wait for their commit, and behind epochs. Otherwise a long wait of
-     * either kind would lower the rate, and so the window, and so the rate again.
+     * A window also allows for the time that inputs wait for their commit, behind an epoch, and to be reported. Otherwise a
+     * long wait would lower the rate, and so the window, and so the rate again. The best rate may have been for cheaper
+     * inputs, or before the machine slowed, so the window shrinks steeply once its oldest input is overdue.
      */
-    private long windowBytes() {
-        return Math.max(LEAST_WINDOW_BYTES, rate.over(Timing.QUEUE_NS + commitNs + epochsNs));
+    private long roomBytes(Pace pace, long reportNs) {
+        long allowedNs = allowedNs(pace.epochNs()) + reportNs;
+        double onTime = Math.min(1, (double) (allowedNs + Timing.LAG_NS) / Math.max(1, waitNs(pace.appliedIndex())));
+        long windowBytes = (long) (onTime * onTime * pace.bytesOver(Timing.QUEUE_NS + allowedNs));
+        return Math.max(LEAST_WINDOW_BYTES, windowBytes) - bytesAfter(pace.appliedIndex());
     }
 
-    private long peakBytesInBeat() {
-        return Math.max(LEAST_WINDOW_BYTES * Timing.BEAT_NS / Timing.QUEUE_NS, rate.over(Timing.BEAT_NS));
+    private long bytesAfter(long index) {
+        Map.Entry<Long, Proposal> first = proposals.higherEntry(index);
+        return first == null ? 0 : proposedBytes - first.getValue().bytesBefore;
+    }
+
+    private long allowedNs(long epochWorkNs) {
+        long farNs = 0;
+        for (int member = 0; member < Settings.VOTERS; member++) {
+            farNs = Math.max(farNs, roundTripsNs.applyAsLong(member));
+        }
+        return Math.min(waitNs(commitIndex), Timing.commitNs(farNs)) + (long) (EPOCHS_SHARE * Math.min(epochWorkNs, Timing.ROUND_NS));
+    }
+
+    /** How long ago the first inputs after this index were proposed. */
+    private long waitNs(long index) {
+        Map.Entry<Long, Proposal> first = proposals.higherEntry(index);
+        return first == null ? 0 : Math.max(0, nowNs - first.getValue().atNs);
+    }
+
+    private long floorOver(long durationNs) {
+        return (long)
+                (LEAST_SHARE * Math.max(LEAST_WINDOW_BYTES * durationNs / Timing.QUEUE_NS, rate.over(durationNs)));
     }
 }

@@ -11,13 +11,16 @@ import org.shortfall.ledger.Ledger;
 import org.shortfall.prices.PriceDesk;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.InputBatch;
+import org.shortfall.replica.room.Heap;
 
 /** Feeds committed entries to the ledger at its pace, and works out from that whether this replica may answer. */
 final class Applier {
-    // A replica this many entries behind, about a second at peak, skips the valuing of epochs until it has caught up.
-    // Its subscribers have moved to other sites by then.
-    private static final long CATCH_UP_BEYOND_ENTRIES = 1000;
-    private static final long CAUGHT_UP_WITHIN_ENTRIES = 200;
+    /**
+     * A replica that is left behind, by this many entries or more, skips the valuing of epochs until it has caught up. Its
+     * subscribers have moved to other sites by then. One slow input leaves every member behind, but by few entries.
+     */
+    private static final long CATCH_UP_BEYOND_ENTRIES = 200;
+
     private static final int MOST_CONTACTS = 1024;
 
     private final Sequencer sequencer;
@@ -26,6 +29,7 @@ final class Applier {
     private final Ledgers ledgers;
     private final PriceDesk desk;
     private final ReplicaState progress;
+    private final Heap heap;
     private final Deque<Contact> unappliedContacts = new ArrayDeque<>();
 
     private @Nullable Run run;
@@ -42,6 +46,8 @@ final class Applier {
             this.ledger = ledger;
             this.queue = queue;
             ledger.catchingUp(true);
+            // An account's first valuation is dear, and the partitions have little else to do during the replay.
+            ledger.shortfalls(_ -> {});
         }
     }
 
@@ -51,7 +57,9 @@ final class Applier {
             SnapshotTaker snapshots,
             Ledgers ledgers,
             PriceDesk desk,
-            ReplicaState progress) {
+            ReplicaState progress,
+            Heap heap) {
+        this.heap = heap;
         this.sequencer = sequencer;
         this.submissions = submissions;
         this.snapshots = snapshots;
@@ -68,7 +76,7 @@ final class Applier {
         snapshots.onRestored(snapshot);
         ledgers.restore(snapshot, ledger -> {
             if (restore == restores) {
-                run = new Run(ledger, new LedgerQueue(ledger, snapshot.index()));
+                run = new Run(ledger, new LedgerQueue(ledger, snapshot.index(), heap.sizeBytes()));
                 progress.setLatest(ledger);
             }
         });
@@ -89,16 +97,16 @@ final class Applier {
         return run == null ? 0 : run.queue.poll();
     }
 
-    void advance() {
+    void advance(long nowNs) {
         Run current = run;
         if (current == null) {
             return;
         }
         Entry entry;
-        while (!current.queue.isFull() && (entry = sequencer.nextCommitted()) != null) {
+        while (!current.queue.isFull(current.catchingUp) && (entry = sequencer.nextCommitted()) != null) {
             give(entry, current);
         }
-        choosePace(current);
+        choosePace(current, nowNs);
         current.queue.watch();
         progress.setReadable(
                 trusted && !current.catchingUp && current.queue.appliedIndex() >= sequencer.caughtUpIndex());
@@ -126,11 +134,11 @@ final class Applier {
         snapshots.onApplied(entry, inputBytes, current.ledger);
     }
 
-    private void choosePace(Run current) {
-        long behindEntries = sequencer.commitIndex() - current.queue.givenIndex();
+    private void choosePace(Run current, long nowNs) {
+        long behindEntries = sequencer.commitIndex() - current.queue.appliedIndex();
         boolean catchUp = current.catchingUp
-                ? current.queue.givenIndex() < sequencer.caughtUpIndex() || behindEntries > CAUGHT_UP_WITHIN_ENTRIES
-                : behindEntries > CATCH_UP_BEYOND_ENTRIES;
+                ? current.queue.givenIndex() < sequencer.caughtUpIndex() || behindEntries > CATCH_UP_BEYOND_ENTRIES / 2
+                : behindEntries > CATCH_UP_BEYOND_ENTRIES && progress.isLeftBehind(nowNs);
         if (catchUp != current.catchingUp) {
             current.catchingUp = catchUp;
             current.ledger.catchingUp(catchUp);

@@ -1,19 +1,21 @@
 package org.shortfall.replica;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.shortfall.consensus.Sequencer;
 import org.shortfall.model.Timing;
 
-/** Tells the leader's {@link Admission} at every beat that this follower's ledger or link lags, for as long as it does. */
+/**
+ * Tells the leader this follower's {@link Pace} at every beat, from when its ledger or link lags until it has time to spare.
+ * A follower that keeps up says nothing, because the far one's word comes a round trip late and would slow every burst.
+ */
 final class BackPressure {
     private static final int MOST_COMMITS = 2048;
 
     private record Commit(long index, long knownAtNs) {}
 
     private final Sequencer sequencer;
+    private final Admission admission;
     private final ReplicaState progress;
     private final Environment environment;
     private final StatusReport report;
@@ -22,10 +24,17 @@ final class BackPressure {
     private final Deque<Commit> unapplied = new ArrayDeque<>();
 
     private long beatAtNs;
-    private long appliedBytes;
+    private boolean isLagging;
 
-    BackPressure(Sequencer sequencer, ReplicaState progress, Environment environment, StatusReport report, long nowNs) {
+    BackPressure(
+            Sequencer sequencer,
+            Admission admission,
+            ReplicaState progress,
+            Environment environment,
+            StatusReport report,
+            long nowNs) {
         this.sequencer = sequencer;
+        this.admission = admission;
         this.progress = progress;
         this.environment = environment;
         this.report = report;
@@ -33,25 +42,24 @@ final class BackPressure {
     }
 
     /** @param appliedIndex negative while a snapshot loads, when slowing the shard would not help */
-    void onProgress(long appliedIndex, long moreBytes, long nowNs) {
-        appliedBytes += moreBytes;
+    void onProgress(long appliedIndex, long nowNs) {
         if (nowNs - beatAtNs < Timing.BEAT_NS) {
             return;
         }
         if (appliedIndex < 0 || sequencer.isLeader()) {
             unapplied.clear();
         } else {
-            tellLeader(new Lag(lagNs(appliedIndex, nowNs), appliedBytes), nowNs - beatAtNs);
+            tellLeader(admission.pace(lagNs(appliedIndex, nowNs)), nowNs - beatAtNs);
         }
         beatAtNs = nowNs;
-        appliedBytes = 0;
     }
 
-    private void tellLeader(Lag lag, long elapsedNs) {
-        if (sequencer.leader() != Sequencer.NOBODY && Priority.BACKLOG.waitsFor(lag.ns())) {
-            environment.send(sequencer.leader(), Topic.BACK_PRESSURE.wrap(lag.encode()), true);
+    private void tellLeader(Pace pace, long elapsedNs) {
+        isLagging = pace.lagNs() > (isLagging ? Timing.QUEUE_NS : Timing.LAG_NS);
+        if (isLagging && sequencer.leader() != Sequencer.NOBODY && Priority.BACKLOG.waitsFor(pace.lagNs())) {
+            environment.send(sequencer.leader(), Topic.BACK_PRESSURE.wrap(pace.encode()), true);
         }
-        if (Priority.LIVE.waitsFor(lag.ns())) {
+        if (isLagging && Priority.LIVE.waitsFor(pace.lagNs())) {
             report.add("back_pressure_ns", elapsedNs);
         }
     }
@@ -67,7 +75,7 @@ final class BackPressure {
         }
         long lagNs = unapplied.isEmpty() ? 0 : nowNs - unapplied.element().knownAtNs;
         // A replica that has been away has only just heard of commits that are old.
-        boolean isLeftBehind = MILLISECONDS.toNanos(progress.outOfTouchMs(nowNs)) >= Timing.LEFT_BEHIND_NS;
-        return isLeftBehind && lagNs > Timing.LAG_NS ? Math.max(lagNs, Timing.LEFT_BEHIND_NS) : lagNs;
+        boolean isLeftBehind = progress.readable() == null || progress.isLeftBehind(nowNs);
+        return isLeftBehind && lagNs > Timing.QUEUE_NS ? Math.max(lagNs, Timing.LEFT_BEHIND_NS) : lagNs;
     }
 }

@@ -24,8 +24,8 @@ public interface Environment {
     /** Message bytes taken for this member since the process started. */
     long bytesSent(int member);
 
-    /** To the farthest peer, with no queue on the way. */
-    long farRoundTripNs();
+    /** With no queue on the way. It is 0 for this member itself. */
+    long roundTripNs(int member);
 
     default Heap heap() {
         return Heap.AMPLE;

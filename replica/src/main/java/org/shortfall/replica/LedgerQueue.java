@@ -9,6 +9,10 @@ import org.shortfall.ledger.Ledger;
 /** The entries that a ledger has been given and has not applied. */
 final class LedgerQueue {
     private static final long MOST_BYTES = 2 << 20;
+
+    /** A ledger that is catching up replays further ahead of its partitions, which are busy with their first valuation. */
+    private static final long HEAP_PER_BYTE_IN_REPLAY = 512;
+
     private static final int ENTRY_OVERHEAD_BYTES = 256;
 
     /** With checks only at the end of a long run of entries, the ledger would seem to stand still and then leap. */
@@ -17,13 +21,15 @@ final class LedgerQueue {
     private record Point(long index, long bytes, long inputBytes) {}
 
     private final Ledger ledger;
+    private final long mostBytesInReplay;
     private final Deque<Point> checks = new ArrayDeque<>();
     private final AtomicLong passedChecks = new AtomicLong();
     private long notedChecks;
     private Point given;
     private Point applied;
 
-    LedgerQueue(Ledger ledger, long index) {
+    LedgerQueue(Ledger ledger, long index, long heapBytes) {
+        mostBytesInReplay = Math.max(MOST_BYTES, heapBytes / HEAP_PER_BYTE_IN_REPLAY);
         this.ledger = ledger;
         given = new Point(index, 0, 0);
         applied = given;
@@ -37,8 +43,8 @@ final class LedgerQueue {
         return applied.index;
     }
 
-    boolean isFull() {
-        return given.bytes - applied.bytes >= MOST_BYTES;
+    boolean isFull(boolean isReplaying) {
+        return given.bytes - applied.bytes >= (isReplaying ? mostBytesInReplay : MOST_BYTES);
     }
 
     void onGiven(Entry entry, long inputBytes) {

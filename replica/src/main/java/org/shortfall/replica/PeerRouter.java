@@ -200,8 +200,13 @@ final class PeerRouter implements Environment {
     }
 
     @Override
-    public long farRoundTripNs() {
-        return direct.farRoundTripNs();
+    public long roundTripNs(int member) {
+        for (Peer peer : peers) {
+            if (peer.member == member && peer.detoured) {
+                return 2 * direct.roundTripNs(third(peer).member);
+            }
+        }
+        return direct.roundTripNs(member);
     }
 
     @Override

@@ -39,6 +39,6 @@ enum Priority {
     }
 
     boolean waitsFor(long lagNs) {
-        return lagNs > Timing.LAG_NS && lagNs < givesUpAtLagNs;
+        return lagNs < givesUpAtLagNs;
     }
 }

@@ -125,7 +125,7 @@ public final class Replica {
                 clock.monotonicNs());
 
         long boot = random.nextLong() | 1;
-        admission = new Admission(clock.monotonicNs());
+        admission = new Admission(environment::roundTripNs, clock.monotonicNs());
         versions = new MemberVersions(self, Version.CURRENT, MemberVersions.LEAST);
         intake = new Intake(sequencer, admission, versions, clock, environment::after);
         submissions = new Submissions(boot, self, intake, clock, environment);
@@ -143,7 +143,7 @@ public final class Replica {
         Ledgers ledgers =
                 new Ledgers(settings.shard(), stages, folder, index, desk, lateTicks, answers, stream, warmUp);
         taker = new SnapshotTaker(folder, writer, index, stages, settings.snapshotEveryBytes(), this::onSnapshotTaken);
-        applier = new Applier(sequencer, submissions, taker, ledgers, desk, progress);
+        applier = new Applier(sequencer, submissions, taker, ledgers, desk, progress, environment.heap());
         hashes = new StateHashes(self);
         room = new ShardRoom(
                 settings.members(),
@@ -164,7 +164,7 @@ public final class Replica {
                 new HistoryReach(files, stages.history(), clock),
                 environment,
                 clock);
-        backPressure = new BackPressure(sequencer, progress, environment, report, clock.monotonicNs());
+        backPressure = new BackPressure(sequencer, admission, progress, environment, report, clock.monotonicNs());
         unreadable = new UnreadableMessages(settings.members(), report, environment, clock.monotonicNs());
         gates = new ReadGates(sequencer, progress, stages.sequencer(), clock, report::explanation);
         forks = new Forks(progress, submissions, folder.forkFiles(), stages, clock.monotonicNs());
@@ -262,7 +262,6 @@ public final class Replica {
         if (heartbeatDue) {
             nextHeartbeatNs = nowNs + STREAM_HEARTBEAT_NS;
             stages.applyThread().execute(stream::heartbeat);
-            admission.setFarRoundTrip(environment.farRoundTripNs());
             taker.review(room.wantsEarlySnapshots());
         }
         if ((heartbeatDue && room.review(nowNs)) || nowNs - nextReportNs >= 0) {
@@ -333,11 +332,12 @@ public final class Replica {
         submissions.send();
         long nowNs = clock.monotonicNs();
         long appliedBytes = applier.poll();
-        admission.setEpochWork(unsweptEpochs() * desk.lastEpochWorkNs());
+        admission.setEpochWork(desk.lastEpochWorkNs());
         admission.onProgress(sequencer.commitIndex(), applier.appliedIndex(), appliedBytes, nowNs);
-        backPressure.onProgress(applier.appliedIndex(), appliedBytes, nowNs);
+        desk.setFollowersLag(admission.lagFromEpochsNs());
+        backPressure.onProgress(applier.appliedIndex(), nowNs);
         intake.propose();
-        applier.advance();
+        applier.advance(nowNs);
         gates.release(applier.appliedIndex());
         announceOutbox();
         if (!busy && sequencer.commitIndex() != lastCommitIndex) {
@@ -427,7 +427,7 @@ public final class Replica {
                 }
                 case BACK_PRESSURE -> {
                     report.count("requests_for_ease");
-                    admission.onLag(member, Lag.decode(Topic.content(message)), clock.monotonicNs());
+                    admission.onPace(member, Pace.decode(Topic.content(message)), clock.monotonicNs());
                 }
                 case VERSION -> versions.onReport(member, Topic.content(message));
                 case ROOM -> room.onReport(member, Topic.content(message), clock.monotonicNs());

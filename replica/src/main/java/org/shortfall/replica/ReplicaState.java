@@ -10,6 +10,7 @@ import org.shortfall.model.Answer;
 import org.shortfall.model.Grant;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Role;
+import org.shortfall.model.Timing;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.Reply;
 
@@ -58,6 +59,10 @@ final class ReplicaState {
 
     boolean isInTouch(long nowNs) {
         return outOfTouchMs(nowNs) <= Limits.FRESH_MS;
+    }
+
+    boolean isLeftBehind(long nowNs) {
+        return TimeUnit.MILLISECONDS.toNanos(outOfTouchMs(nowNs)) >= Timing.LEFT_BEHIND_NS;
     }
 
     boolean isCutOff(long nowNs) {
@@ -128,6 +133,7 @@ final class ReplicaState {
 
     void setReadable(boolean isReadable) {
         readable = isReadable ? latest : null;
+        warm = warm && isReadable;
     }
 
     /** Whether the ledger holds the accounts that this node's slot table gives its shard, and no others. */

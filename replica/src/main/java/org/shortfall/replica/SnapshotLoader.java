@@ -9,9 +9,10 @@ import org.shortfall.storage.SnapshotId;
 import org.shortfall.storage.SnapshotReader;
 import org.shortfall.storage.Snapshots;
 
-/** Reads a snapshot file into a new ledger, a few chunks ahead of it. Confined to the snapshots' executor. */
+/** Reads a snapshot file into a new ledger, some chunks ahead of it. Confined to the snapshots' executor. */
 final class SnapshotLoader {
-    private static final int CHUNKS_AHEAD = 16;
+    /** Enough to keep the ledger busy while this executor prepares a segment for the journal that is arriving. */
+    private static final int CHUNKS_AHEAD = 128;
 
     private final SnapshotReader file;
     private final Ledger ledger;

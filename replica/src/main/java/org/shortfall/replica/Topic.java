@@ -12,7 +12,7 @@ enum Topic {
     BATCHES,
     PRICES,
     STATE_HASHES,
-    /** See {@link Lag}. */
+    /** See {@link Pace}. */
     BACK_PRESSURE,
     /** The latest version that the sender has. */
     VERSION,

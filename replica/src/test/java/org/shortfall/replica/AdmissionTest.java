@@ -3,11 +3,17 @@ package org.shortfall.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.shortfall.model.Timing.BEAT_NS;
+import static org.shortfall.model.Timing.FRESH_NS;
+import static org.shortfall.model.Timing.LAG_NS;
 import static org.shortfall.model.Timing.QUEUE_NS;
 import static org.shortfall.model.Timing.ROUND_NS;
 import static org.shortfall.replica.Priority.BACKLOG;
 import static org.shortfall.replica.Priority.LIVE;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -16,7 +22,8 @@ class AdmissionTest {
     private static final long MS = 1_000_000;
     private static final long BYTES_PER_MS = 10_000;
 
-    private final Admission admission = new Admission(-ROUND_NS);
+    private long farRoundTripNs;
+    private final Admission admission = new Admission(member -> member == 2 ? farRoundTripNs : 0, -ROUND_NS);
 
     @Test
     void theWindowIsTheLedgersQueuePlusTheWaitForACommit() {
@@ -48,7 +55,7 @@ class AdmissionTest {
             nowNs += epochNs + admitted * MS / BYTES_PER_MS;
             admission.onProgress(index, index, admitted, nowNs);
         }
-        assertThat(admitted).isCloseTo(bytesIn(QUEUE_NS / 2), withinPercentage(10));
+        assertThat(admitted).isBetween(bytesIn(QUEUE_NS / 2), bytesIn(QUEUE_NS));
     }
 
     @Test
@@ -60,37 +67,79 @@ class AdmissionTest {
 
     @Test
     void theWindowStopsGrowingOnceCommitsQueue() {
-        admission.onProposed(1, bytesIn(QUEUE_NS), -500 * MS);
-        admission.setFarRoundTrip(80 * MS);
+        admission.onProposed(1, bytesIn(QUEUE_NS), -130 * MS);
+        farRoundTripNs = 80 * MS;
         measureRate();
         assertThat(admission.roomBytes(LIVE)).isEqualTo(bytesIn(80 * MS + QUEUE_NS));
     }
 
+    @Test
+    void theWindowShrinksOnceItsOldestInputIsOverdue() {
+        admission.onProposed(1, 1, -2 * LAG_NS);
+        admission.onProgress(1, 0, bytesIn(ROUND_NS), 0);
+
+        assertThat(admission.roomBytes(LIVE)).isEqualTo(bytesIn(QUEUE_NS) / 4 - 1);
+    }
+
+    /** The follower applies inputs only in every other beat, as if epochs took the rest, and starts 100 ms behind. */
     @ParameterizedTest
-    @CsvSource({"8000, 9000, 6000", "9000, 4000, 3000", "0, 9000, 2500"})
-    void theSlowerFollowerSetsTheRateDownToAQuarterAndOnlyWhileItAsks(long onePerMs, long otherPerMs, long ratePerMs) {
+    @CsvSource({"0, 3000", "32, 4000", "32, 8000"})
+    void aSlowFollowerIsKeptBusyAndSoonLagsByLittle(long roundTripMs, long followerPerMs) {
+        farRoundTripNs = roundTripMs * MS;
         measureRate();
+        long beatBytes = followerPerMs * BEAT_NS / MS;
+        List<Long> proposed = new ArrayList<>(List.of(0L, followerPerMs * 100));
+        admission.onProposed(1, proposed.getLast(), 0);
+        Deque<Pace> reports = new ArrayDeque<>();
+        long applied = 0;
+        int appliedIndex = 0;
+
+        for (int beat = 2; beat < 200; beat++) {
+            long nowNs = beat * BEAT_NS;
+            applied += beat % 2 == 0 ? 2 * beatBytes : 0;
+            while (appliedIndex + 1 < beat && proposed.get(appliedIndex + 1) <= applied) {
+                appliedIndex++;
+            }
+            reports.add(new Pace(appliedIndex, LAG_NS, followerPerMs * FRESH_NS / MS, BEAT_NS));
+            if (reports.size() > farRoundTripNs / BEAT_NS) {
+                admission.onPace(2, reports.remove(), nowNs);
+            }
+            admission.onProgress(beat, beat, bytesIn(BEAT_NS), nowNs);
+            long room = Math.max(0, admission.roomBytes(LIVE));
+            admission.onProposed(beat, room, nowNs);
+            proposed.add(proposed.getLast() + room);
+            if (beat > 150) {
+                assertThat(proposed.getLast() - applied).isBetween(0L, followerPerMs * LAG_NS / MS);
+            }
+        }
+    }
+
+    @Test
+    void aFollowerThatHasStoppedLeavesAQuarterOfTheRateAndOnlyWhileItAsks() {
+        measureRate();
+        admission.onProposed(1, bytesIn(LAG_NS), 0);
         long admitted = 0;
-        int beats = 100;
+        int beats = 400;
+
         for (int beat = 1; beat <= beats; beat++) {
             long nowNs = beat * BEAT_NS;
             admission.onProgress(beat, beat, bytesIn(BEAT_NS), nowNs);
-            admission.onLag(1, new Lag(100 * MS, onePerMs * BEAT_NS / MS), nowNs);
-            admission.onLag(2, new Lag(100 * MS, otherPerMs * BEAT_NS / MS), nowNs);
-            long room = admission.roomBytes(LIVE);
+            admission.onPace(1, new Pace(0, 100 * MS, 0, 0), nowNs);
+            long room = Math.max(0, admission.roomBytes(LIVE));
             admission.onProposed(beat + 1, room, nowNs);
             admitted += room;
         }
-        assertThat(admitted).isCloseTo(ratePerMs * beats * BEAT_NS / MS, withinPercentage(1));
+
+        assertThat(admitted).isCloseTo(bytesIn(beats * BEAT_NS) / 4, withinPercentage(1));
         admission.onProgress(beats + 1, beats + 1, bytesIn(3 * BEAT_NS), (beats + 3) * BEAT_NS);
         assertThat(admission.roomBytes(LIVE)).isCloseTo(bytesIn(QUEUE_NS), withinPercentage(1));
     }
 
     @ParameterizedTest
-    @CsvSource({"30, false, false", "100, true, true", "2000, false, true", "11000, false, false"})
+    @CsvSource({"100, true, true", "2000, false, true", "11000, false, false"})
     void aBacklogWaitsForAFollowerLongerThanLiveInputsDo(long lagMs, boolean live, boolean backlog) {
         measureRate();
-        admission.onLag(1, new Lag(lagMs * MS, 0), 0);
+        admission.onPace(1, new Pace(0, lagMs * MS, 0, 0), 0);
         assertThat(admission.roomBytes(LIVE) < bytesIn(BEAT_NS)).isEqualTo(live);
         assertThat(admission.roomBytes(BACKLOG) < bytesIn(BEAT_NS)).isEqualTo(backlog);
     }

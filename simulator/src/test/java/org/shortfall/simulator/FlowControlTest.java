@@ -25,7 +25,7 @@ class FlowControlTest {
         });
     }
 
-    /** Repeats are cheaper than new fills, so a run of them overstates the ledger's rate. Five times does turn answers stale. */
+    /** Repeats are cheaper than new fills, so a run of them overstates the ledger's rate. */
     @Test
     void aRunOfInputsAtAThirdOfTheCostDoesNotOpenTheWindowUntilPricesAreStale() {
         play(s -> {
@@ -35,6 +35,18 @@ class FlowControlTest {
             s.simulation.machines.forEach(machine -> machine.inputCostNs = COST_NS);
             s.run(1500);
             assertThat(s.judge.longestGapNs).isLessThan(70 * MS);
+        });
+    }
+
+    /** One window of those is in the journal before any ledger can tell, so the gap is longer, but no second one follows. */
+    @Test
+    void norDoesARunAtAFifthOfTheCost() {
+        play(s -> {
+            s.simulation.machines.forEach(machine -> machine.inputCostNs = COST_NS / 5);
+            venue(s, 1, s.a).send(260_000, 5 * CAPACITY_PER_MS);
+            s.run(200);
+            s.simulation.machines.forEach(machine -> machine.inputCostNs = COST_NS);
+            s.run(700);
         });
     }
 

@@ -242,8 +242,8 @@ final class Machine implements Environment {
     }
 
     @Override
-    public long farRoundTripNs() {
-        return 35 * MS;
+    public long roundTripNs(int member) {
+        return member == site ? 0 : member == 2 || site == 2 ? 35 * MS : 2 * MS;
     }
 
     @Override

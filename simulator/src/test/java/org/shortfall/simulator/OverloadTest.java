@@ -40,6 +40,20 @@ class OverloadTest {
         });
     }
 
+    /** The leader has time for an epoch every 5 ms, and the follower has not. */
+    @Test
+    void aFollowerThatIsTooSlowForTheEpochsAloneStaysFresh() {
+        play(1, s -> {
+            s.run(300);
+            s.judge.startCounting();
+            s.b.bookDelayNs = 6 * MS / 5;
+            s.run(1500);
+
+            assertThat(s.judge.staleAnswers).isZero();
+            assertThat(s.judge.freshAnswers).isPositive();
+        });
+    }
+
     @Test
     void aFollowerWhoseLedgerStopsAppliesBackPressureAndHoldsNobodyUp() {
         play(s -> {

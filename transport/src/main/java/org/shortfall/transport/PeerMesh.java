@@ -93,12 +93,10 @@ public final class PeerMesh implements AutoCloseable {
         link(member).sendUrgent(message);
     }
 
-    /** To the farthest peer, with no queue on the way. */
-    public long farRoundTripNs() {
-        return links.values().stream()
-                .mapToLong(PeerLink::leastRoundTripNs)
-                .max()
-                .orElseThrow();
+    /** With no queue on the way. It is 0 for this node itself. */
+    public long roundTripNs(int member) {
+        PeerLink link = links.get(member);
+        return link == null ? 0 : link.leastRoundTripNs();
     }
 
     @Override
