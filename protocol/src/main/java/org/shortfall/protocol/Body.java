@@ -58,6 +58,12 @@ public sealed interface Body
         return code == EPOCH || code == EPOCH_WITH_MENTIONS || code == DELTA_EPOCH;
     }
 
+    /** Whether they are fills, or postings that may be. */
+    static boolean mayBeFills(ByteBuffer encoded) {
+        int code = encoded.hasRemaining() ? encoded.get(encoded.position()) : 0;
+        return code == FILLS || code == FILLS + FRACTIONAL || code == TRANSLATED;
+    }
+
     static boolean isFork(ByteBuffer encoded) {
         return encoded.hasRemaining() && encoded.get(encoded.position()) == FORK;
     }

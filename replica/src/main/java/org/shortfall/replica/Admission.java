@@ -161,7 +161,8 @@ final class Admission {
         for (int member = 0; member < Settings.VOTERS; member++) {
             farNs = Math.max(farNs, roundTripsNs.applyAsLong(member));
         }
-        return Math.min(waitNs(commitIndex), Timing.commitNs(farNs)) + (long) (EPOCHS_SHARE * Math.min(epochWorkNs, Timing.ROUND_NS));
+        return Math.min(waitNs(commitIndex), Timing.commitNs(farNs))
+                + (long) (EPOCHS_SHARE * Math.min(epochWorkNs, Timing.ROUND_NS));
     }
 
     /** How long ago the first inputs after this index were proposed. */

@@ -46,7 +46,7 @@ final class Applier {
             this.ledger = ledger;
             this.queue = queue;
             ledger.catchingUp(true);
-            // An account's first valuation is dear, and the partitions have little else to do during the replay.
+            // An account's first valuation is dear, and the workers have little else to do during the replay.
             ledger.shortfalls(_ -> {});
         }
     }
@@ -124,6 +124,9 @@ final class Applier {
             }
             if (Body.isFork(batch.body())) {
                 snapshots.onFork(current.ledger);
+            }
+            if (Body.mayBeFills(batch.body())) {
+                snapshots.onFills(current.ledger);
             }
             if (batch.origin() != InputBatch.NO_ORIGIN) {
                 inputBytes += batch.sizeBytes();

@@ -10,7 +10,7 @@ import org.shortfall.ledger.Ledger;
 final class LedgerQueue {
     private static final long MOST_BYTES = 2 << 20;
 
-    /** A ledger that is catching up replays further ahead of its partitions, which are busy with their first valuation. */
+    /** A ledger that is catching up replays further ahead of its workers, which are busy with their first valuation. */
     private static final long HEAP_PER_BYTE_IN_REPLAY = 512;
 
     private static final int ENTRY_OVERHEAD_BYTES = 256;

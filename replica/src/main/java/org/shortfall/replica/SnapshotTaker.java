@@ -43,6 +43,7 @@ final class SnapshotTaker {
     private Snapshot latest = Snapshot.NONE;
     private long previousSnapshotBytes;
     private boolean early;
+    private boolean rehearsed;
 
     // Since the latest snapshot was begun, and since the latest that is durable.
     private final Growth sinceBegun = new Growth();
@@ -131,11 +132,43 @@ final class SnapshotTaker {
         }
     }
 
+    /**
+     * A process's first fills bring a snapshot that is thrown away. Otherwise its first real one would load that code,
+     * and have the code that books fills compiled again, in the middle of the day.
+     */
+    void onFills(Ledger ledger) {
+        if (!rehearsed && !busy && unwrittenForks == 0) {
+            rehearsed = true;
+            busy = true;
+            ledger.snapshot(new Rehearsal());
+        }
+    }
+
     /** Call when {@code ledger} has been given a fork, and nothing after it. */
     void onFork(Ledger ledger) {
         unwrittenForks++;
         Runnable done = () -> stages.sequencer().execute(() -> unwrittenForks--);
         ledger.snapshotForChildren(version -> new ForkSink(folder.forkFiles(), version, fillIndex, stages, done), done);
+    }
+
+    private final class Rehearsal implements SnapshotSink {
+        @Override
+        public void begin(Tag tag) {}
+
+        @Override
+        public void write(byte[] chunk, Runnable written) {
+            offload(written);
+        }
+
+        @Override
+        public void offload(Runnable work) {
+            stages.snapshots().execute(work);
+        }
+
+        @Override
+        public void finish(Tag tag, StateDigest digest) {
+            stages.sequencer().execute(() -> busy = false);
+        }
     }
 
     private final class FileSink implements SnapshotSink {
