@@ -27,7 +27,7 @@ public final class Timing {
     /** A follower may lag by the leader's own queue, and by more than as much again for a pause or an epoch. */
     public static final long LAG_NS = share(6);
 
-    /** The longest that a round of epochs takes, unless a member falls further behind than that. */
+    /** The longest round, which is the time from one epoch to the next, unless a member falls further behind than that. */
     public static final long ROUND_NS = share(5);
 
     /**

@@ -30,7 +30,7 @@ final class Arrival {
 
     /** A mask that includes every feed that these instruments are on now. */
     long feeds(FeedAssignments assignments) {
-        return moves == assignments.moves() ? feeds : FeedTurns.ALL_FEEDS;
+        return moves == assignments.moves() ? feeds : FeedAssignments.ALL_FEEDS;
     }
 
     /**

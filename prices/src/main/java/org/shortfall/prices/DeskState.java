@@ -122,9 +122,6 @@ final class DeskState {
             case Relay relay -> takeRelay(peer, relay, nowNs);
             case LateRelay late -> {
                 table.offer(late.marks());
-                for (int row = 0; row < late.marks().size(); row++) {
-                    table.hurry(late.marks().instrument(row));
-                }
                 cutIfDue();
             }
             case Offer offer -> {
@@ -330,7 +327,7 @@ final class DeskState {
         sealedAtNs = nowNs;
         backlog.seal(
                 hasFutureMark(nowNs) ? List.of() : intake.watermarks(),
-                cutter == null ? mentions.take(FeedTurns.ALL_FEEDS, nowNs) : List.of(),
+                cutter == null ? mentions.take(nowNs) : List.of(),
                 nowNs);
         boolean wasWithholding = withholding;
         rejoining = output.isOutOfTouch() && (rejoining || leader == PriceDesk.NO_LEADER);

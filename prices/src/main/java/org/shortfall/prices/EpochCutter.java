@@ -1,7 +1,6 @@
 package org.shortfall.prices;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import org.shortfall.protocol.Epoch;
 import org.shortfall.protocol.Marks;
@@ -22,16 +21,10 @@ final class EpochCutter {
     private final Timekeeper time;
     private final EpochPacer pacer;
     private final PriceDesk.Output output;
-    private final FeedAssignments assignments;
     private final MentionTracker mentions;
-    private final FeedTurns turns = new FeedTurns();
     private final Watermarks proposed;
     private final Watermarks journaled;
     private final Marks.Builder marks = new Marks.Builder(1_024);
-
-    // Room to work in, kept because each set is as long as the list of instruments.
-    private final BitSet passedOver = new BitSet();
-    private final BitSet chosen = new BitSet();
     private final int[] ids = new int[MarkTable.AT_ONCE];
 
     private long datesLastPlausibleAtNs;
@@ -46,8 +39,7 @@ final class EpochCutter {
         output = desk.output;
         journaled = desk.journaled;
         mentions = desk.mentions;
-        assignments = desk.catalogue.assignments;
-        proposed = new Watermarks(assignments, time);
+        proposed = new Watermarks(desk.catalogue.assignments, time);
         datesLastPlausibleAtNs = nowNs;
         pacer.beginTerm(nowNs);
     }
@@ -60,19 +52,18 @@ final class EpochCutter {
     void cut(List<Watermark> vouched, boolean hasFutureMark, boolean wanted, long nowNs) {
         if (hasFutureMark || undating) {
             undateIfClockIsProved(vouched, nowNs);
-            cutMarks(FeedTurns.ALL_FEEDS, List.of(), List.of(), wanted, nowNs);
+            cutMarks(List.of(), List.of(), wanted, nowNs);
             return;
         }
         datesLastPlausibleAtNs = nowNs;
-        long feeds = chooseFeeds(vouched, nowNs);
         List<Watermark> advanced = new ArrayList<>();
         for (Watermark watermark : vouched) {
-            if (watermark.isAmong(feeds) && proposed.offer(watermark, nowNs)) {
+            if (proposed.offer(watermark, nowNs)) {
                 advanced.removeIf(earlier -> earlier.feed() == watermark.feed());
                 advanced.add(watermark);
             }
         }
-        cutMarks(feeds, advanced, mentions.take(feeds, nowNs), wanted, nowNs);
+        cutMarks(advanced, mentions.take(nowNs), wanted, nowNs);
     }
 
     void undated() {
@@ -80,51 +71,18 @@ final class EpochCutter {
         proposed.clear();
     }
 
-    private long chooseFeeds(List<Watermark> vouched, long nowNs) {
-        long feedsWithNews = mentions.feedsWithNews(nowNs);
-        for (Watermark watermark : vouched) {
-            feedsWithNews |= proposed.isImprovedBy(watermark, nowNs) ? 1L << watermark.feed() : 0;
-        }
-        feedsWithNews |= assignments.feedsOf(table.uncut);
-        long feeds = turns.next(feedsWithNews, pacer.wantedTurns());
-        pacer.divideInto(turns.turns());
-        return feeds;
-    }
-
-    private void cutMarks(long feeds, List<Watermark> watermarks, List<Mentions> named, boolean wanted, long nowNs) {
-        assignments.findOutside(feeds, passedOver);
-        takeHurriedOutOfTurn();
-        chosen.clear();
-        chosen.or(table.uncut);
-        chosen.andNot(passedOver);
-        table.uncut.and(passedOver);
-        for (int next = chosen.nextSetBit(0); next >= 0; ) {
+    private void cutMarks(List<Watermark> watermarks, List<Mentions> named, boolean wanted, long nowNs) {
+        for (int next = table.uncut.nextSetBit(0); next >= 0; ) {
             int count = 0;
-            for (; next >= 0 && count < ids.length; next = chosen.nextSetBit(next + 1)) {
+            for (; next >= 0 && count < ids.length; next = table.uncut.nextSetBit(next + 1)) {
                 ids[count++] = next;
             }
             addUnjournaled(count, nowNs);
         }
-        for (Watermark each : watermarks) {
-            Invariants.check(
-                    !assignments.hasAny(each.feed(), table.uncut), "a watermark was cut ahead of marks that it covers");
-        }
+        table.uncut.clear();
         if (wanted || marks.size() > 0 || !watermarks.isEmpty() || !named.isEmpty()) {
             propose(Epoch.KEEP_DATES, watermarks, named, nowNs);
         }
-    }
-
-    /**
-     * Lets hurried marks into this epoch although it is not their feed's turn. Only marks at or before the feed's
-     * proposed watermark qualify: they belong with marks already cut, so the feed's prices stay consistent with each
-     * other.
-     */
-    private void takeHurriedOutOfTurn() {
-        table.hurried.and(passedOver);
-        table.hurried.stream()
-                .filter(id -> proposed.covers(assignments.feedOf(id), table.timeNs(id)))
-                .forEach(passedOver::clear);
-        table.hurried.clear();
     }
 
     private void addUnjournaled(int count, long nowNs) {

@@ -13,12 +13,12 @@ import org.shortfall.model.Limits;
  */
 final class FeedAssignments {
     static final int NO_FEED = -1;
+    static final long ALL_FEEDS = -1;
 
     private final AtomicIntegerArray digests = new AtomicIntegerArray(Limits.MAX_FEEDS);
     private final BitSet[] members =
             Stream.generate(BitSet::new).limit(Limits.MAX_FEEDS).toArray(BitSet[]::new);
     private final String[] names = new String[Limits.MAX_FEEDS];
-    private final BitSet assigned = new BitSet();
     private byte[] feedPlusOne = new byte[0];
     private long moves;
 
@@ -51,32 +51,8 @@ final class FeedAssignments {
         return found;
     }
 
-    boolean hasAny(int feed, BitSet ids) {
-        return members[feed].intersects(ids);
-    }
-
     int feedOf(int id) {
         return id < feedPlusOne.length ? feedPlusOne[id] - 1 : NO_FEED;
-    }
-
-    /** A mask of the feeds that these instruments are on. */
-    long feedsOf(BitSet ids) {
-        long feeds = 0;
-        for (int feed = 0; feed < members.length; feed++) {
-            feeds |= hasAny(feed, ids) ? 1L << feed : 0;
-        }
-        return feeds;
-    }
-
-    /** Makes {@code ids} the instruments that are on a feed outside the mask. One that is not known yet may be on any. */
-    void findOutside(long feeds, BitSet ids) {
-        ids.clear();
-        if (feeds != FeedTurns.ALL_FEEDS) {
-            ids.or(assigned);
-            for (long rest = feeds; rest != 0; rest &= rest - 1) {
-                ids.andNot(members[Long.numberOfTrailingZeros(rest)]);
-            }
-        }
     }
 
     /** A feed's name counts in its digest, because the bit of one with no instruments may pass to another. */
@@ -94,7 +70,6 @@ final class FeedAssignments {
         }
         feedPlusOne[id] = (byte) (feed + 1);
         members[feed].set(id);
-        assigned.set(id);
         digests.addAndGet(feed, scramble(id));
         if (oldFeed != NO_FEED) {
             moves++;

@@ -190,7 +190,6 @@ final class LateTicks {
             if (timeNs + RELAY_BEHIND_NS <= watermarksNs[feed] && table.offer(id, price, timeNs)) {
                 unrelayed.set(id);
             }
-            table.hurry(id);
             if (flags.confirm(id, price, timeNs)) {
                 return;
             }

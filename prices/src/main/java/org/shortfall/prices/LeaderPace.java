@@ -80,7 +80,7 @@ final class LeaderPace {
     long dueNs(boolean isRejoining, long nowNs) {
         // However far behind this site's ledger is, a tick leaves in time for a trip before it is too old.
         long longestNs = isRejoining ? tripNs() : Math.max(tripNs(), Durations.FRESH - tripNs());
-        // Every feed has had its turn in the round before the last cut.
+        // A tick that reached the leader just after one cut waited a round for the next.
         return Math.clamp(lastCutAtNs - intervalNs - FEED_SKEW_NS, nowNs - longestNs, nowNs - tripNs());
     }
 

@@ -33,12 +33,6 @@ final class MarkTable {
     /** Offered since the epoch cutter last looked. */
     final BitSet uncut = new BitSet();
 
-    /**
-     * The instruments whose marks should not wait for their feed's turn. A watermark has passed those marks, so an
-     * answer may be waiting for them.
-     */
-    final BitSet hurried = new BitSet();
-
     private long[] cells = new long[PADDING];
     private long latestTimeNs;
 
@@ -94,11 +88,6 @@ final class MarkTable {
         return isNew;
     }
 
-    /** The instrument's mark should not wait for its feed's turn. */
-    void hurry(int id) {
-        hurried.set(id);
-    }
-
     /** Every instrument must be defined. */
     void offer(Ticks ticks) {
         for (int row = 0; row < ticks.size(); row++) {
@@ -142,7 +131,6 @@ final class MarkTable {
     void clear(int id) {
         Arrays.fill(cells, at(id), at(id) + WIDTH, NO_TIME);
         uncut.clear(id);
-        hurried.clear(id);
     }
 
     /** Forgets what earlier terms cut, since their epochs may never commit. */

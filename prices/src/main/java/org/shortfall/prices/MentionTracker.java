@@ -79,14 +79,8 @@ final class MentionTracker {
         changed = true;
     }
 
-    /** A mask of the feeds for which {@link #take} has something. */
-    long feedsWithNews(long nowNs) {
-        review(nowNs);
-        return unreported.isEmpty() ? 0 : catalogue.assignments.feedsOf(unreported);
-    }
-
-    /** The next mentions by the feeds in this mask. They must reach the journal no sooner than the ticks so far. */
-    List<Mentions> take(long feeds, long nowNs) {
+    /** The next mentions. They must reach the journal no sooner than the ticks so far. */
+    List<Mentions> take(long nowNs) {
         review(nowNs);
         if (reported.isEmpty()) {
             firstReportedAtNs = nowNs;
@@ -95,13 +89,11 @@ final class MentionTracker {
         int count = 0;
         for (int id = unreported.nextSetBit(0); id >= 0 && count < MOST_AT_ONCE; id = unreported.nextSetBit(id + 1)) {
             int feed = catalogue.assignments.feedOf(id);
-            if ((feeds >>> feed & 1) != 0) {
-                taken.computeIfAbsent(catalogue.assignments.name(feed), _ -> new ArrayList<>())
-                        .add(id);
-                unreported.clear(id);
-                reported.set(id);
-                count++;
-            }
+            taken.computeIfAbsent(catalogue.assignments.name(feed), _ -> new ArrayList<>())
+                    .add(id);
+            unreported.clear(id);
+            reported.set(id);
+            count++;
         }
         List<Mentions> mentions = new ArrayList<>();
         taken.forEach((feed, ids) -> mentions.add(new Mentions(feed, ids)));

@@ -165,7 +165,7 @@ final class UnjournaledMarks {
 
     /**
      * Visits the ticks that are not journaled. What is wholly after its feed's limit is skipped,
-     * so an epoch costs only its own feeds' ticks, whose cells it has just brought into the cache.
+     * so an epoch costs only the ticks that it covers, whose cells it has just brought into the cache.
      */
     void forEachUnjournaled(long[] limitByFeedNs, Consumer<Ticks> visitor) {
         forEachGroup(arrivals -> {

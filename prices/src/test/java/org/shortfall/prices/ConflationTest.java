@@ -34,7 +34,7 @@ class ConflationTest {
                         random.longs(1_000, 0, 3).toArray(),
                         random.longs(1_000, 0, 3).toArray()))
                 .limit(80)
-                .map(ticks -> new Arrival(ticks, FeedTurns.ALL_FEEDS, assignments))
+                .map(ticks -> new Arrival(ticks, FeedAssignments.ALL_FEEDS, assignments))
                 .toList();
         Map<Integer, Row> latest = new TreeMap<>();
         Map<Integer, Row> first = new TreeMap<>();

@@ -8,23 +8,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A leader with four feeds, and one worker that takes epochs in order. */
+/** A leader with one worker that takes epochs in order. */
 class EpochPacerTest {
-    private static final long FEEDS = 0xf;
-
     private final Timeline time = new Timeline();
-    private final FeedTurns turns = new FeedTurns();
     private int unswept;
     private final EpochPacer pacer = new EpochPacer(() -> unswept);
     private long workerFreeAtNs;
     private long longestToSweepNs;
 
     @ParameterizedTest
-    @CsvSource({"1, 5, 1", "3, 9, 2", "10, 30, 4", "30, 50, 4"})
-    void aRoundIsThreeTimesItsWorkWithinBounds(long workMs, long roundMs, int turnCount) {
+    @CsvSource({"1, 5", "3, 9", "10, 30", "14, 30", "20, 40", "30, 50"})
+    void aRoundIsTwoOrThreeTimesItsWorkWithinBounds(long workMs, long roundMs) {
         run(workMs, 0, 3);
         assertThat(pacer.intervalNs()).isCloseTo(roundMs * MS, within(MS));
-        assertThat(turns.turns()).isEqualTo(turnCount);
     }
 
     @Test
@@ -36,7 +32,7 @@ class EpochPacerTest {
     @Test
     void epochsThatCostMoreThanTheLongestRoundDoNotQueue() {
         run(80, 0, 3);
-        assertThat(longestToSweepNs).isLessThanOrEqualTo(EpochPacer.LONGEST_NS + 2 * 20 * MS);
+        assertThat(longestToSweepNs).isLessThanOrEqualTo(80 * MS);
     }
 
     @Test
@@ -49,9 +45,8 @@ class EpochPacerTest {
         pacer.beginTerm(time.nowNs);
         time.every(MS / 50, () -> {
             if (pacer.mayCut(time.nowNs)) {
-                long workNs = roundWorkMs * MS * Long.bitCount(FEEDS & turns.next(FEEDS, pacer.wantedTurns())) / 4;
+                long workNs = roundWorkMs * MS;
                 long cutAtNs = time.nowNs;
-                pacer.divideInto(turns.turns());
                 pacer.proposed(cutAtNs);
                 time.after(commitMs * MS, () -> commit(cutAtNs, workNs, behindFillsMs * MS));
             }

@@ -217,9 +217,9 @@ class PriceDeskTest {
     }
 
     @Test
-    void busyFeedsTakeTurnsEachWholeAndWithItsOwnWatermark() {
+    void busyFeedsShareOneEpochEachWithItsOwnWatermark() {
         int each = 1_000;
-        leader.epochWorkNs = 3 * EpochPacer.TURN_WORK_NS;
+        leader.epochWorkNs = 6 * MS;
         for (int id = 2; id < 2 + 2 * each; id++) {
             shard.define(id, FakeFeed.stock("S" + id, "feed" + (1 + id % 2)), 1 + id % 2);
         }
@@ -234,14 +234,9 @@ class PriceDeskTest {
             leader.publish(FeedMessage.whole("feed" + feed, 1, true, now(), ticks));
         }
         shard.time.runMs(30);
-        List<Epoch> turns = shard.epochs().reversed().subList(0, 2);
-        assertThat(turns).allSatisfy(epoch -> {
-            assertThat(epoch.marks().size()).isEqualTo(each);
-            assertThat(epoch.watermarks())
-                    .singleElement()
-                    .matches(watermark -> IntStream.range(0, each)
-                            .allMatch(row -> 1 + epoch.marks().instrument(row) % 2 == watermark.feed()));
-        });
+        Epoch epoch = shard.epochs().getLast();
+        assertThat(epoch.marks().size()).isEqualTo(2 * each);
+        assertThat(epoch.watermarks()).map(watermark -> watermark.feed()).containsExactlyInAnyOrder(1, 2);
         assertThat(List.of(leader.ageMs(1), leader.ageMs(2))).allMatch(ageMs -> ageMs < 60);
     }
 
@@ -263,7 +258,7 @@ class PriceDeskTest {
         leader.epochWorkNs = 20 * MS;
         leader.unsweptEpochs = 2;
         shard.time.runMs(1_000);
-        assertThat(shard.site(B).status().epochIntervalUs()).isEqualTo(50_000);
+        assertThat(shard.site(B).status().epochIntervalUs()).isBetween(39_990L, 40_000L);
         leader.unsweptEpochs = 3;
         shard.time.runMs(10);
         long epoch = leader.epoch;
