@@ -26,7 +26,7 @@ final class EpochPacer {
     private long roundNs = SHORTEST_NS;
     private long cutAtNs;
     private volatile long earliestCutAtNs;
-    private volatile long followersLagNs;
+    private volatile long leastRoundNs;
     private boolean firstOfTerm;
 
     EpochPacer(IntSupplier unsweptEpochs) {
@@ -58,8 +58,8 @@ final class EpochPacer {
     }
 
     /** Any thread may call it. */
-    void setFollowersLag(long lagNs) {
-        followersLagNs = lagNs;
+    void setLeastRound(long leastNs) {
+        leastRoundNs = leastNs;
     }
 
     /** Whether the time that was planned at the last cut has passed. Any thread may ask. */
@@ -93,13 +93,12 @@ final class EpochPacer {
 
     /**
      * Once a commit has taken longer than the longest round, rounds grow by half of the excess. They then need fewer
-     * bytes, which relieves a narrow link, and a leader that is cut off proposes ever more seldom. A round also lasts
-     * as long as a follower lags, if epochs alone are too much for it. That stops at twice the longest, so that a
-     * follower which has stopped makes nobody else stale.
+     * bytes, which relieves a narrow link, and a leader that is cut off proposes ever more seldom. What flow control asks
+     * for stops at twice the longest, so that a follower which has stopped makes nobody else stale.
      */
     private long plannedNs(long nowNs) {
         long overdueNs = uncommittedCutsNs.isEmpty() ? 0 : nowNs - uncommittedCutsNs.getFirst() - LONGEST_NS;
         long ownNs = Math.clamp(Math.clamp(BRISK_NS, 2 * roundWorkNs, 3 * roundWorkNs), SHORTEST_NS, LONGEST_NS);
-        return Math.max(Math.clamp(followersLagNs, ownNs, 2 * LONGEST_NS), overdueNs / 2);
+        return Math.max(Math.clamp(leastRoundNs, ownNs, 2 * LONGEST_NS), overdueNs / 2);
     }
 }

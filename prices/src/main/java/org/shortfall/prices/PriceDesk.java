@@ -159,9 +159,9 @@ public final class PriceDesk {
         }
     }
 
-    /** The longest lag of a follower that holding inputs back does not help, or 0. */
-    public void setFollowersLag(long lagNs) {
-        state.pacer.setFollowersLag(lagNs);
+    /** Lengthens rounds to this, if need be past their usual limit, or with 0 ends that. */
+    public void setLeastRound(long roundNs) {
+        state.pacer.setLeastRound(roundNs);
     }
 
     /** Safe on any thread. */

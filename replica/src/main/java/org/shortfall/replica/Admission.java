@@ -66,17 +66,23 @@ final class Admission {
         epochNs = workNs;
     }
 
-    /** How much more than the leader a follower lags, although it has no more inputs than the floor lets through. */
-    long lagFromEpochsNs() {
-        long mostNs = 0;
+    /**
+     * How long a round must be for the shard to keep moving. While inputs wait, epochs may take two thirds of a ledger's
+     * time. And a follower that lags although it has no more inputs than the floor lets through needs fewer epochs.
+     */
+    long leastRoundNs(long waitingBytes) {
+        long mostWorkNs = epochNs;
+        long mostLagNs = 0;
         for (Follower follower : followers.values()) {
             Pace pace = follower.pace;
-            long leastBytes = LEAST_WINDOW_BYTES + floorOver(waitNs(pace.appliedIndex()));
-            if (Priority.LIVE.waitsFor(pace.lagNs()) && bytesAfter(pace.appliedIndex()) <= leastBytes) {
-                mostNs = Math.max(mostNs, pace.lagNs() - waitNs(appliedIndex));
+            if (Priority.LIVE.waitsFor(pace.lagNs())) {
+                mostWorkNs = Math.max(mostWorkNs, pace.epochNs());
+                if (bytesAfter(pace.appliedIndex()) <= LEAST_WINDOW_BYTES + floorOver(waitNs(pace.appliedIndex()))) {
+                    mostLagNs = Math.max(mostLagNs, pace.lagNs() - waitNs(appliedIndex));
+                }
             }
         }
-        return mostNs;
+        return Math.max(mostLagNs, waitingBytes > LEAST_WINDOW_BYTES ? 3 * mostWorkNs / 2 : 0);
     }
 
     /** A follower calls this too, for its own {@link #pace}. */

@@ -334,7 +334,7 @@ public final class Replica {
         long appliedBytes = applier.poll();
         admission.setEpochWork(desk.lastEpochWorkNs());
         admission.onProgress(sequencer.commitIndex(), applier.appliedIndex(), appliedBytes, nowNs);
-        desk.setFollowersLag(admission.lagFromEpochsNs());
+        desk.setLeastRound(admission.leastRoundNs(intake.waitingBytes()));
         backPressure.onProgress(applier.appliedIndex(), nowNs);
         intake.propose();
         applier.advance(nowNs);

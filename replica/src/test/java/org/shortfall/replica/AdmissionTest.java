@@ -59,6 +59,16 @@ class AdmissionTest {
     }
 
     @Test
+    void inputsThatWaitGetAThirdOfTheSlowestLedgersTime() {
+        admission.setEpochWork(40 * MS);
+        assertThat(admission.leastRoundNs(0)).isZero();
+        assertThat(admission.leastRoundNs(bytesIn(QUEUE_NS))).isEqualTo(60 * MS);
+
+        admission.onPace(1, new Pace(0, 45 * MS, 0, 50 * MS), 0);
+        assertThat(admission.leastRoundNs(bytesIn(QUEUE_NS))).isEqualTo(75 * MS);
+    }
+
+    @Test
     void theWindowNeverCloses() {
         admission.onProgress(0, 0, 0, 0);
         assertThat(admission.roomBytes(LIVE)).isEqualTo(32_768);
