@@ -5,6 +5,7 @@ import static org.shortfall.simulator.Scenario.play;
 import static org.shortfall.simulator.Timeline.MS;
 
 import java.util.stream.Stream;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,8 +32,12 @@ class CutLinkTest {
 
                 s.network.healAll();
                 s.run(400);
+                List<Long> detours = detoursSoFar(s);
+                // The network may repeat a message that was sent on the detour, up to this much later.
+                s.run(300);
                 long relayedBytes = s.counter(third, "relayed_bytes");
-                s.run(1300);
+                s.run(1000);
+                assertThat(detoursSoFar(s)).isEqualTo(detours);
                 assertThat(s.counter(third, "relayed_bytes"))
                         .isEqualTo(relayedBytes)
                         .isPositive();
@@ -81,5 +86,16 @@ class CutLinkTest {
             s.run(400);
             assertThat(s.counter(s.c, "relayed_bytes")).isEqualTo(relayedBytes);
         });
+    }
+
+    /** For each machine, none of which may be on one now. */
+    private static List<Long> detoursSoFar(Scenario s) {
+        return s.simulation.machines.stream()
+                .map(s.simulation::status)
+                .map(status -> {
+                    assertThat(status.gauges()).containsEntry("detoured", 0L);
+                    return status.counters().get("detours");
+                })
+                .toList();
     }
 }
