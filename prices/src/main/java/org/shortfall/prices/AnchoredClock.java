@@ -1,6 +1,7 @@
 package org.shortfall.prices;
 
 import org.shortfall.model.Clock;
+import org.shortfall.model.Timing;
 
 /**
  * Holds wall time to the monotonic clock, as an offset. A step of the wall clock may be a fault or a correction, so the
@@ -53,7 +54,7 @@ final class AnchoredClock {
 
     void feedReached(long watermarkNs, long nowNs) {
         provedNs = Math.max(provedNs, watermarkNs - nowNs);
-        if (Math.abs(nowNs + anchorNs - watermarkNs) <= Durations.FRESH) {
+        if (Math.abs(nowNs + anchorNs - watermarkNs) <= Timing.FRESH_NS) {
             feedConfirmedAtNs = nowNs;
         }
     }

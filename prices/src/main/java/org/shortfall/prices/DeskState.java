@@ -9,6 +9,7 @@ import org.shortfall.model.Clock;
 import org.shortfall.model.FeedStatus;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.PriceStatus;
+import org.shortfall.model.Timing;
 import org.shortfall.prices.PeerMessage.LateRelay;
 import org.shortfall.prices.PeerMessage.Offer;
 import org.shortfall.prices.PeerMessage.Ping;
@@ -340,7 +341,7 @@ final class DeskState {
         if (!leadersPace.awaitsFirstEpoch(nowNs)) {
             backlog.relay(
                     leadersPace.dueNs(rejoining, nowNs),
-                    time.bounds().lateNs(nowNs) - Durations.FRESH,
+                    time.bounds().lateNs(nowNs) - Timing.FRESH_NS,
                     leadersPace.wantedFeeds(nowNs),
                     watermark -> journaled.isImprovedBy(watermark, nowNs),
                     relay -> sendToLeader(relay, relay.marks()),

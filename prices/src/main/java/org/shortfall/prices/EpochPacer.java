@@ -77,7 +77,7 @@ final class EpochPacer {
     void proposed(long nowNs) {
         Invariants.check(nowNs - cutAtNs >= 0, "an epoch was cut before its predecessor");
         if (nowNs != cutAtNs) {
-            roundNs = Math.min(plannedNs(nowNs), Durations.FRESH);
+            roundNs = Math.min(plannedNs(nowNs), Timing.FRESH_NS);
             uncommittedCutsNs.add(nowNs);
         }
         cutAtNs = nowNs;

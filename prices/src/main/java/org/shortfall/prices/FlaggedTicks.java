@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.agrona.collections.IntArrayList;
+import org.shortfall.model.Timing;
 
 /**
  * The late ticks whose holders are flagged. A tick is kept for a while after it is journaled, because the workers may
@@ -95,7 +96,7 @@ final class FlaggedTicks {
 
     /** How many more ticks may be flagged now. */
     int room(long nowNs) {
-        while (!ended.isEmpty() && nowNs - ended.getFirst().endedAtNs > Durations.FRESH) {
+        while (!ended.isEmpty() && nowNs - ended.getFirst().endedAtNs > Timing.FRESH_NS) {
             Flag flag = ended.removeFirst();
             knownFromEpoch = flag.endEpoch;
             byInstrument.computeIfPresent(flag.instrument, (_, flags) -> {

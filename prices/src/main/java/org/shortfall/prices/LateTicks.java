@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.shortfall.model.Limits;
+import org.shortfall.model.Timing;
 import org.shortfall.protocol.FeedMessage.Ticks;
 import org.shortfall.protocol.Marks;
 import org.shortfall.protocol.Watermark;
@@ -71,7 +72,7 @@ final class LateTicks {
         // Looking behind watermarks that are stale anyway would slow a replica that is catching up.
         Arrays.fill(watermarksNs, Long.MIN_VALUE);
         for (Watermark each : watermarks) {
-            if (nowNs - each.heardAtNs() <= Durations.FRESH) {
+            if (nowNs - each.heardAtNs() <= Timing.FRESH_NS) {
                 watermarksNs[each.feed()] = each.timeNs();
             }
         }

@@ -1,5 +1,7 @@
 package org.shortfall.prices;
 
+import org.shortfall.model.Timing;
+
 /**
  * Tells a follower how long to wait for its ticks to be journaled before it relays them. A leader that is slow, or a
  * ledger here that is behind, is no reason to send them, as that would only slow both further. So the wait goes by when
@@ -26,7 +28,7 @@ final class LeaderPace {
     /** Takes the latest word on how long the leader's rounds are, and how far away it is. */
     void follow(long leadersIntervalNs, long leadersRoundTripNs) {
         intervalNs = leadersIntervalNs;
-        roundTripNs = Math.min(leadersRoundTripNs, Durations.FRESH);
+        roundTripNs = Math.min(leadersRoundTripNs, Timing.FRESH_NS);
     }
 
     /** A new leader's first epoch has every mark that it knows, and usually comes at once, so relaying pauses for it. */
@@ -50,7 +52,7 @@ final class LeaderPace {
 
     /** The total pause is bounded, so that a run of elections can't stop relaying for ever. */
     boolean awaitsFirstEpoch(long nowNs) {
-        if (nowNs - firstEpochAwaitedUntilNs < 0 && nowNs - notAwaitedAtNs < Durations.FRESH) {
+        if (nowNs - firstEpochAwaitedUntilNs < 0 && nowNs - notAwaitedAtNs < Timing.FRESH_NS) {
             return true;
         }
         notAwaitedAtNs = nowNs;
@@ -79,7 +81,7 @@ final class LeaderPace {
      */
     long dueNs(boolean isRejoining, long nowNs) {
         // However far behind this site's ledger is, a tick leaves in time for a trip before it is too old.
-        long longestNs = isRejoining ? tripNs() : Math.max(tripNs(), Durations.FRESH - tripNs());
+        long longestNs = isRejoining ? tripNs() : Math.max(tripNs(), Timing.FRESH_NS - tripNs());
         // A tick that reached the leader just after one cut waited a round for the next.
         return Math.clamp(lastCutAtNs - intervalNs - FEED_SKEW_NS, nowNs - longestNs, nowNs - tripNs());
     }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.shortfall.model.Timing;
 import org.shortfall.protocol.FeedMessage.Ticks;
 import org.shortfall.protocol.Mentions;
 
@@ -17,7 +18,7 @@ final class MentionTracker {
     private static final int MOST_AT_ONCE = 16_384;
 
     /** A report can be lost with a message or a term, so one that has had no effect by then is made again. */
-    private static final long PATIENCE_NS = Durations.FRESH;
+    private static final long PATIENCE_NS = Timing.FRESH_NS;
 
     private final FeedInstruments catalogue;
     private final Map<String, BitSet> byFeed = new HashMap<>();

@@ -10,6 +10,7 @@ import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Limits;
 import org.shortfall.model.PriceStatus;
+import org.shortfall.model.Timing;
 import org.shortfall.protocol.Epoch;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedOutcome;
@@ -37,7 +38,7 @@ public final class PriceDesk {
 
         public Options {
             Limits.whole("a replica's number", self, 0, members - 1L);
-            Limits.whole("the feed clock error in nanoseconds", feedClockErrorNs, 0, Durations.FRESH / 2);
+            Limits.whole("the feed clock error in nanoseconds", feedClockErrorNs, 0, Timing.FRESH_NS / 2);
         }
 
         public Options(int self, int members, long bootId) {

@@ -1,6 +1,7 @@
 package org.shortfall.prices;
 
 import org.shortfall.model.Times;
+import org.shortfall.model.Timing;
 import org.shortfall.protocol.Watermark;
 
 /**
@@ -38,7 +39,7 @@ record TimeBounds(long earlyOffsetNs, long lateOffsetNs, long feedClockErrorNs, 
     }
 
     boolean isFresh(Watermark watermark, long nowNs) {
-        return ageNs(watermark, nowNs, 0) <= Durations.FRESH;
+        return ageNs(watermark, nowNs, 0) <= Timing.FRESH_NS;
     }
 
     String describeFuture(long timeNs, long nowNs) {

@@ -13,6 +13,7 @@ import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Rates;
+import org.shortfall.model.Timing;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedMessage.Ticks;
 import org.shortfall.protocol.FeedOutcome;
@@ -104,7 +105,7 @@ final class FakeFeed {
             return;
         }
         long trueAgeNs = Math.max(missingForNs(site), shard.time.nowNs - bestWatermarkNs);
-        boolean wrong = hasLied ? ageMs <= Limits.FRESH_MS && trueAgeNs > Durations.FRESH : trueAgeNs > ageMs * MS;
+        boolean wrong = hasLied ? ageMs <= Limits.FRESH_MS && trueAgeNs > Timing.FRESH_NS : trueAgeNs > ageMs * MS;
         if (wrong) {
             fail("site %d gives %s the age %d ms, but it is %d ms", site.number, name(), ageMs, trueAgeNs / MS);
         }

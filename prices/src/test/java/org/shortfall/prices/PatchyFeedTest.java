@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.model.Limits;
+import org.shortfall.model.Timing;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedMessage.Ticks;
 
@@ -60,7 +61,7 @@ class PatchyFeedTest {
         isPatchy = true;
         shard.time.every(MS, () -> {
             far.applyLagNs = Math.min(mostLagMs * MS, far.applyLagNs + 9 * MS / 10);
-            far.outOfTouch = far.applyLagNs > Durations.FRESH;
+            far.outOfTouch = far.applyLagNs > Timing.FRESH_NS;
             assertThat(trueAgeMs(shard.site(A))).isLessThan(Limits.FRESH_MS);
             assertThat(trueAgeMs(shard.site(B))).isLessThan(Limits.FRESH_MS);
             assertThat((long) far.holdersAgeMs(LOST)).isGreaterThanOrEqualTo(trueAgeMs(far));

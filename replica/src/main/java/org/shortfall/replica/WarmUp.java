@@ -4,6 +4,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.shortfall.model.Clock;
 import org.shortfall.model.Limits;
+import org.shortfall.model.Timing;
 import org.shortfall.prices.Freshness;
 import org.shortfall.protocol.Epoch;
 import org.shortfall.protocol.Watermark;
@@ -14,8 +15,6 @@ import org.shortfall.protocol.Watermark;
  */
 final class WarmUp {
     private static final long LIVE_WITHIN_NS = TimeUnit.SECONDS.toNanos(1);
-    // Code that has never run stalls often, so one fresh moment says little.
-    private static final long STEADY_FOR_NS = TimeUnit.MILLISECONDS.toNanos(Limits.FRESH_MS);
     // A feed can be live and always late, and then no site does better.
     private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(10);
 
@@ -63,7 +62,8 @@ final class WarmUp {
         if (freshness.ageMs(sweptEpoch, liveFeeds()) > Limits.FRESH_MS) {
             steadySinceNs = nowNs;
         }
-        if (nowNs - steadySinceNs >= STEADY_FOR_NS || nowNs - caughtUpAtNs >= PATIENCE_NS) {
+        // Code that has never run stalls often, so one fresh moment says little.
+        if (nowNs - steadySinceNs >= Timing.FRESH_NS || nowNs - caughtUpAtNs >= PATIENCE_NS) {
             progress.setWarm();
         }
     }
