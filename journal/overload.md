@@ -1,6 +1,6 @@
 # Overload
 
-**Chosen:** a window at the leader, credits from a follower that lags, live fills ahead of old ones, and a client whose inputs in
+**Chosen:** a window at the leader and for a follower that lags, longer rounds where those are not enough, live fills ahead of old ones, and a client whose inputs in
 flight are bounded by time. [architecture.md](../docs/architecture.md#overload) has the rules, and `Timing` has every time.
 
 ## The problem
@@ -61,11 +61,50 @@ Prices come first, so the freshest was chosen. A queue of 32 ms, or a lag of 83,
 | Names a share of its best rate, with a floor of 1.5 times the mean | Trims a surge. 48% stale at 1.3 times the shard's capacity |
 | Stops all intake | Failed. The far follower's word comes 35 ms late, so the shard runs in bursts |
 | Asks for half of its best rate; grants credit only from 60 ms | Both failed |
-| Has a window of its own at all times | Not built. The far follower's would limit every burst, since it reports a round trip late |
-| **Grants credit for three quarters of what it applies, from 42 ms** | On slowed local nodes, stale answers at a follower fell from 76-92% to 0-0.2% |
+| Has a window of its own at all times | Failed. The far follower's starts small and grows once a round trip, so in the simulator live fills waited 86 ms and not 32. And a leader that is held back from the start never learns its own rate |
+| Grants credit for three quarters of what it applies, from 42 ms | On slowed local nodes, stale answers at a follower fell from 76-92% to 0-0.2%. Replaced: see below |
+| **Has a window from 42 ms of lag, until it is down to 16** | Chosen |
 
-Credits let one sick follower slow its shard, so they have two bounds. The leader always grants a quarter of its own rate, and stops waiting
+A trace of every epoch on three sites, at `--scale 1`, showed why credits left followers stale. One lagged by 150 ms for a third of a second while it was
+granted credit. A ledger applies in lumps, and in each beat with no lump the floor was granted as well, so the sum was all that it applied. And where epochs take three
+quarters of its time, a quarter fewer fills gains it a sixteenth. A window stops inputs until the excess is gone.
+
+A window lets one sick follower slow its shard, so it has two bounds. The leader always grants a quarter of its own rate, and stops waiting
 for a follower that is so far behind that its clients have left. A follower that can't take the quarter reaches that point by itself.
+
+## Bursts, and rates that mislead
+
+The best rate fades in a second, so each burst began with a small window. The leader now also keeps a rate that fades in ten. The two took turns of 2 s at
+`--scale 0.6 --seed 7311`. Inputs waited for the window 13% of the time before and 11% after, and with a metro site dark 15% and 4%.
+
+A rate that is too high fills the journal, so a window shrinks with the square of how overdue its oldest input is, and the slow rate is then forgotten. In the simulator,
+a run of inputs at a fifth of the cost had made 108 answers stale, and now makes none. The slow rate at first counted a follower's replay too, and a node that
+took the lead just after one opened a window of 2.5 MB.
+
+## Longer rounds
+
+| Rounds grow past 50 ms, up to 100 | Result |
+|---|---|
+| Until epochs take half of any member's time, which followers report | Failed. At `--scale 1 --seed 8103` rounds went to 100 ms, late ticks were then flagged in every round, and B and C had 4% and 0.9% stale. A run without it, while their machines were faster, had under 0.1% |
+| To any follower's lag | Failed in the simulator. Where inputs cause the lag, a longer round only adds to the age: 102 stale answers |
+| **To a follower's lag beyond the leader's, once its inputs are down to the floor** | In the simulator, 94 stale answers became none |
+| **While inputs wait, until epochs take two thirds of the time** | After `--day terms` at scale 1, epochs had taken 95% of the time, and fills almost stopped. Not measured again at that scale |
+
+## One epoch a round
+
+Feeds used to take turns, in epochs of 2 ms of work, so that no fill waited long behind one. But an option family is walked whenever any of its members ticks, so
+turns multiply the work. These settings took turns of 2 s on three sites at `--scale 1`. The share is the busiest worker's time on each epoch, summed, so it can pass 1. Both runs were overloaded.
+
+| Work in a turn, ms | Seed 8103, 8 feeds: epochs' share; roughly, MB/s of fills | Seed 8107, 4 feeds |
+|---|---|---|
+| 2 | 1.17; 1.6 | 0.97; 3.7 |
+| 8 | 1.18; 1.1 | 0.96; 3.5 |
+| 16 | 0.93; 4.2 | 0.83; 5.1 |
+| **No turns** | 0.62; 7.0 | 0.63; 7.8 |
+
+A tick waits for the next cut, for the commit and for the epoch's work. At `--scale 0.5 --seed 7312` that was up to a round of 54 ms, 7 ms in the publisher and on the way, 4 for the commit
+and 4 in the workers, at the median. Rounds of 31 ms in place of 51 took its p99 from 91 ms to 76, and the fills' from 46 to 56. So a round is twice its work, and not three times, past 30 ms.
+Putting a cut off to 50 ms whenever the window was full showed no gain (81 and 48).
 
 ## Backlogs
 
@@ -108,7 +147,8 @@ site. Callers are not blocked by this: the rest waits in the client, up to `maxI
 | Without | What failed |
 |---|---|
 | The window | A gap of 211 ms in other clients' acknowledgements, against under 70 |
-| Credits | 169 stale answers at a follower of half the speed; 119 behind a narrow link |
+| Longer rounds for a follower | 94 stale answers, in `OverloadTest` |
+| Holding inputs back for a follower, then by credits | 169 stale answers at a follower of half the speed; 119 behind a narrow link |
 | Giving up on a hopeless follower | 79,000 of 200,000 live fills answered |
 | The floor of a quarter | 8,800 live fills in 450 ms, against over 11,250 |
 | Ignoring a node that has been away | Live fills waited 144 ms as it returned, against 41 |
@@ -118,9 +158,7 @@ site. Callers are not blocked by this: the rest waits in the client, up to `maxI
 
 ## Left as it is
 
-- Where epochs leave the workers little time, an overload still makes a few percent of answers stale.
-- A follower that can't keep up with the epochs alone turns stale. The leader paces them by its own workers.
-- The window counts bytes, and some inputs cost far more for each byte than fills do.
-- After a run of cheap inputs the window is too wide until the rate fades. In the simulator, 200 ms of them at a third of the cost made no answer
-  stale, and at a fifth 108 of 612. The second design's ceiling, 64 MB/s or more, lay far above both rates, and was dropped.
+- A follower that needs over 100 ms for each epoch, or that slows to under a quarter of its leader's rate, turns stale.
+- The window counts bytes, and some inputs cost far more for each byte than fills do. One batch of new terms can take a worker 0.6 s.
+- The sequencer's timers are not in `Timing`. That module depends on no other, and only its heartbeat means the same as a time there.
 - Repeats of text identities, such as FIX fills, are still journaled, as a backlog.

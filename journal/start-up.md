@@ -46,6 +46,9 @@ CPU for ever, and the limit at peak is CPU.
 first snapshot, 54 compiled methods were thrown away and the compiler worked for 6.3 s. In the 20 s before, it was 0 to 4 methods a second. Among them was the
 booking of a fill, twice, at the branches that copy a frozen account. The only pause of the collector in those seconds took 12 ms.
 
+So a process's first fills now bring a snapshot that is thrown away. In the first real one after that, the optimizing compiler worked for 0.42 s on 64 methods (at `--scale 1`), where it had taken
+1.48 s on 150 (at 0.5). A second snapshot takes 0.1 to 0.2 s. The waits varied too much between runs to show a gain.
+
 ## Smaller causes
 
 - Netty read the node's key with Bouncy Castle, whose signed jars are checked as they load, and stretched an empty password for each key store in memory.
@@ -71,6 +74,25 @@ had drifted to about 0.1 s fast in those, which showed a fault that [has since b
 round trip more. C then flagged many late ticks, and its reads and fills waited until the run ended, 8 s later. I blamed the pair, which forms at the same moment. With the pair at 4 s, the stall stayed at 10.
 With B's clock 7 ms fast, A's clients still had 600 to 27,000 stale answers in each second from that moment on.
 
+## The limit
+
+A trace at `--scale 0.6` gave these steps. The ledger's thread replays 20 MB/s, which is 1.7 million fills and their epochs, and it is busy throughout.
+
+| Step | Took, s | Bound by |
+|---|---|---|
+| The JVM and the journal; or the link, and fetching 67 MB | 1.5; 1.7 | Loading classes; the link |
+| Loading the snapshot | 1.6 to 2.3 | Code not yet compiled, and the loader's thread, which also prepares journal segments |
+| Replaying up to 128 MiB, and what arrives meanwhile | 0 to 6.5 | One thread |
+| The first valuation | 1.5 to 3 | The workers, and the compiler |
+| The first sweep, and 250 ms of fresh prices | 0.8 | The workers |
+
+Even with nothing to replay that is about 6 s, so the aim needs a replay on several threads, or a snapshot that holds the engine's state. Three small changes were made:
+
+- The first valuation starts with the replay, and the ledger's thread may run ahead of the workers by a 512th of the heap. By the figures above it saves about 1 s and not 3,
+  since the seven workers and the compiler then take that thread's core. With a replay of over 100 MB, a frozen node served after 9.2 s, and a killed one after 14.4.
+- Epochs are skipped from 500 ms and 200 entries behind what the workers have applied. It was 1,000 entries behind what they had been given.
+- A node invited clients as soon as it stopped skipping, and its first sweep then gave them stale answers. It now waits as it does after a start.
+
 ## Not built
 
 | Idea | Why not |
@@ -78,6 +100,5 @@ With B's clock 7 ms fast, A's clients still had 600 to 27,000 stale answers in e
 | A new snapshot for the node that returns, so that it replays less | By the figures above, writing one takes about as long as replaying half an interval |
 | Snapshots twice as often | It would halve the replay, and double the spikes in every node's waits |
 | Loading a snapshot while it is fetched | It would save up to 2 s. But the old ledger would have to go before the new one is known to be whole |
-| Building the engine during the replay, when the workers are mostly idle | It would save about 3 s, but the first sweep would have to let epochs pass |
 | Touching the heap in the background | Java has no plain way to, and untouched pages would be touched inside pauses |
-| Method profiles in the start-up cache; a rehearsal | [Neither](interface-timings.md#the-start-up-cache) showed [a gain](failover.md) |
+| Method profiles in the start-up cache; a rehearsal before any input | [Neither](interface-timings.md#the-start-up-cache) showed [a gain](failover.md) |

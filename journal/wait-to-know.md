@@ -73,7 +73,7 @@ It drove the books to saturation by design, and changing its shortest length did
 epoch's burst first, and made the feeds take turns; alone, that gained little too. The pacer now samples how much of the
 time the books spend on epochs and holds that to a half. This trades some tick to shortfall for fill to answer.
 
-Turns are by feed, not by a hash of the instrument. A hash would work for a single feed as well, but an epoch could then
+Turns were [dropped later](overload.md#one-epoch-a-round). They were by feed, not by a hash of the instrument. A hash would work for a single feed as well, but an epoch could then
 show a mix of prices that never stood together, and flash a false shortfall on a hedged account.
 
 ## Not built
