@@ -19,6 +19,9 @@ final class Context {
     private final LatestAnswers latest = new LatestAnswers();
     private final Token emptyToken;
     private final AtomicReference<Token> token;
+    /** For each shard, the newest position that was read with a stale answer allowed. */
+    private final long[] unconfirmed;
+
     private int generation;
 
     Context(ClientOptions options) {
@@ -29,6 +32,7 @@ final class Context {
         loop = new NetworkLoop("shortfall-client-" + options.site());
         emptyToken = Token.empty(cluster.id().toString(), cluster.shardCount());
         token = new AtomicReference<>(emptyToken);
+        unconfirmed = new long[cluster.shardCount()];
     }
 
     ClientOptions options() {
@@ -83,16 +87,18 @@ final class Context {
     }
 
     void saw(int shard, long position) {
-        token.updateAndGet(own -> own.including(shard, position));
+        token.updateAndGet(own -> own.including(shard, Math.max(position, unconfirmed[shard - 1])));
     }
 
     /**
-     * Adds a read's position to the client's token, unless the read allowed a stale answer. That position may be old,
-     * and having it in the token would let the next read skip its check with the leader.
+     * Adds a read's position to the client's token. If the read allowed a stale answer, that waits until the token has
+     * seen the shard: the position may be old, and would let the next read skip its check with the leader.
      */
     void saw(int shard, Gate gate, long position) {
-        if (gate.mode() != Gate.Mode.STALE_OK) {
+        if (gate.mode() != Gate.Mode.STALE_OK || token().position(shard) > 0) {
             saw(shard, position);
+        } else {
+            unconfirmed[shard - 1] = Math.max(unconfirmed[shard - 1], position);
         }
     }
 

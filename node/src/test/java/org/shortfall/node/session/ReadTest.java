@@ -44,6 +44,35 @@ class ReadTest extends WithCluster {
     }
 
     @Test
+    void aSessionReadFollowsAReadThatAllowedAStaleAnswer() {
+        ShortfallClient client = cluster.pinned();
+        client.submit(fill(1, first, 1)).join();
+        cluster.pinned().submit(fill(2, first, 1)).join();
+        client.read(first, Consistency.STALE_OK).join();
+        client.read(first).join();
+
+        assertThat(cluster.node("a1").gates).containsExactly(Gate.STALE_OK, Gate.after(2));
+    }
+
+    @Test
+    void aTokensFirstPositionCoversAnEarlierReadThatAllowedAStaleAnswer() throws Exception {
+        ShortfallClient client = cluster.pinned();
+        FakeNode node = cluster.node("a1");
+        cluster.pinned().submit(fill(1, first, 1)).join();
+        node.holding = true;
+        var overtaken = client.read(first, Consistency.CONFIRMED);
+        Runnable oldReply = node.heldReplies.take();
+        node.holding = false;
+        cluster.pinned().submit(fill(2, first, 1)).join();
+        client.read(first, Consistency.STALE_OK).join();
+        oldReply.run();
+        overtaken.join();
+        client.read(first).join();
+
+        assertThat(node.gates).containsExactly(Gate.CONFIRMED, Gate.STALE_OK, Gate.after(2));
+    }
+
+    @Test
     void aCallersTokenGatesItsReadAndComesBackMerged() {
         ShortfallClient client = cluster.pinned();
         Token saved = client.submit(fill(1, second, 1)).join().token();
