@@ -30,14 +30,16 @@ class StoredReasonsTest {
         Desk old = doubted(Version.V2);
         Desk current = doubted(Version.CURRENT);
         List<Reason> reasons = current.rig.margin("A").reasons();
-        assertThat(reasons)
+        assertThat(old.rig.margin("A").reasons())
                 .hasSize(4)
-                .map(reason -> reason.withDetail(reason.detail().replace("4900.00 USD at stake: ", "")))
-                .as("but for a suspect fill's size, which is new")
-                .isEqualTo(old.rig.margin("A").reasons());
+                .map(reason -> reason.cause() == Reason.Cause.SUSPECT_FILL
+                        ? reason.withDetail("4900.00 USD at stake: " + reason.detail())
+                        : reason)
+                .as("with a suspect fill's size, which is new")
+                .isEqualTo(reasons);
 
         assertThat(stored(old)).contains("of source", "with the mark at", "run it again");
-        assertThat(stored(current)).doesNotContain("of source", "with the mark at", "run it again");
+        assertThat(stored(current)).doesNotContain("of source", "with the mark at", "run it again", "at stake");
 
         long hash = current.rig.snapshot().hash;
         current.restart();
