@@ -127,7 +127,7 @@ final class ByInstrument {
         if (!moved.isEmpty()) {
             int next = moved.nextSetBit(0);
             for (; next >= 0 && left > 0; next = moved.nextSetBit(next + 1), left--) {
-                batch.add(next, instruments.mark(next));
+                batch.add(next);
             }
             batch.apply();
             if (next >= 0) {

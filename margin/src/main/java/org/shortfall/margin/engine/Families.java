@@ -141,7 +141,7 @@ final class Families {
     /** The instrument has a new mark or new terms. */
     void ticked(int instrument) {
         setAside.instrumentChanged(instrument);
-        if (instruments.firstOptionOn(instrument) != Instruments.END) {
+        if (instruments.everWithOptions().get(instrument)) {
             ticked[instrument / PairedNets.UNDERLYINGS] |= 1L << instrument;
             underlyingMoved(instrument);
         }

@@ -54,6 +54,9 @@ final class Instruments implements Market {
     private int[] firstOptions = new int[0];
 
     private int[] nextOptions = new int[0];
+    /** Every tick asks, and this much stays in the cache. */
+    private final BitSet everWithOptions = new BitSet();
+
     private Version version = Version.V1;
     private int today = NO_DATE;
     private int loanHorizon = Maintenance.loanHorizon(NO_DATE);
@@ -214,6 +217,11 @@ final class Instruments implements Market {
         return has(RuleChange.STRATEGIES) ? loanHorizon : Maintenance.loanHorizon(NO_DATE);
     }
 
+    /** The instruments that have, or once had, an option on them. It is not a copy. */
+    BitSet everWithOptions() {
+        return everWithOptions;
+    }
+
     /** The first option on an underlying, or {@link #END}. */
     int firstOptionOn(int underlying) {
         return firstOptions[underlying];
@@ -267,6 +275,7 @@ final class Instruments implements Market {
         if (newTerms.kind().isOption()) {
             nextOptions[instrument] = firstOptions[newTerms.underlying()];
             firstOptions[newTerms.underlying()] = instrument;
+            everWithOptions.set(newTerms.underlying());
         }
     }
 

@@ -13,6 +13,7 @@ final class MarkBatch {
     private static final int LISTS = 48;
 
     private final ByInstrument index;
+    private final Instruments instruments;
     private final Floors floors;
     private final Floors.Mover toFloor = this::movePositions;
     private final Moves bands = new Moves();
@@ -25,13 +26,11 @@ final class MarkBatch {
 
     private static final class Moves {
         final int[] instruments = new int[LISTS];
-        final long[] values = new long[LISTS];
         int count;
 
         /** Returns whether it is now full. */
-        boolean addIf(boolean wanted, int instrument, long value) {
+        boolean addIf(boolean wanted, int instrument) {
             instruments[count] = instrument;
-            values[count] = value;
             count += wanted ? 1 : 0;
             return count == LISTS;
         }
@@ -40,15 +39,16 @@ final class MarkBatch {
     MarkBatch(ByInstrument index, Floors floors) {
         this.floors = floors;
         this.index = index;
+        instruments = index.instruments();
     }
 
     /** The totals mean nothing from now until {@link #apply}. */
-    void add(int instrument, long mark) {
-        if (positions.addIf(index.withPositions.get(instrument), instrument, mark)) {
+    void add(int instrument) {
+        if (positions.addIf(index.withPositions.get(instrument), instrument)) {
             movePositions();
         }
         index.families().ticked(instrument);
-        if (bands.addIf(floors.hasBand(instrument), instrument, mark)) {
+        if (bands.addIf(floors.hasBand(instrument), instrument)) {
             checkBands();
         }
     }
@@ -64,7 +64,7 @@ final class MarkBatch {
 
     private void checkBands() {
         for (int i = 0; i < bands.count; i++) {
-            floors.underlyingTicked(bands.instruments[i], bands.values[i]);
+            floors.underlyingTicked(bands.instruments[i], instruments.mark(bands.instruments[i]));
         }
         bands.count = 0;
     }
@@ -77,7 +77,10 @@ final class MarkBatch {
             read += index.positions(ids[i]).touch();
         }
         for (int i = 0; i < count; i++) {
-            read += index.positions(ids[i]).data.length + index.value(ids[i]);
+            read += index.positions(ids[i]).data.length
+                    + index.value(ids[i])
+                    + instruments.mark(ids[i])
+                    + instruments.underlying(ids[i]);
         }
         for (int i = 0; i < count; i++) {
             read += index.positions(ids[i]).touchTerms();
@@ -87,10 +90,10 @@ final class MarkBatch {
         }
         touched = read;
         for (int i = 0; i < count; i++) {
-            if (positions.values[i] < index.positions(ids[i]).highestFloor) {
+            if (instruments.mark(ids[i]) < index.positions(ids[i]).highestFloor) {
                 floors.tickedLow(ids[i]);
             } else {
-                movePositions(ids[i], positions.values[i]);
+                movePositions(ids[i], instruments.mark(ids[i]));
             }
         }
         positions.count = 0;
