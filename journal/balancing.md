@@ -32,6 +32,7 @@ Waiting behind an epoch is the smaller part.
 | **Seven, by counts of trades**, the same | 67,000; 55,000 | | |
 
 The number of workers gained the most. Balancing took a further fifth off the busiest worker's fills, and its effect on the wait could not be told from noise.
+With the later engine and one epoch a round, seven, six and five balanced workers gave 30 / 514, 41 / 815 and 54 / 2,130.
 
 Time was a bad measure. On a node that is short of cores, a worker's time is mostly a matter of who preempted it, and one node moved 2.2 million lots back and forth
 in 30 s. Counts need no clock, and settle: 130,000 to 160,000 lots moved in a run of 130 s, and about as many in one of 30.
@@ -54,4 +55,4 @@ that had left a book, followed by an activation, made the next sweep throw.
 
 - More books than threads, with threads taking whichever has work. An epoch has a large cost for each book: 39 ms of CPU in one book, and 65 in seven.
 - Moving large accounts in slices. The new worker would have to follow a second copy through every kind of input meanwhile.
-- Pinning workers to cores, and running them at a lower priority, were each tried once. Neither showed a gain.
+- Pinning workers to cores was tried once, and running them at a lower priority twice. Neither showed a gain.
