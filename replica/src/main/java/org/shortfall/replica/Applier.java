@@ -42,12 +42,16 @@ final class Applier {
         final LedgerQueue queue;
         boolean catchingUp = true;
 
+        /**
+         * Whether the log has caught up, so that no peer's snapshot is about to replace this ledger. Until then it is given
+         * no long work, which would delay the next ledger and keep both in the heap.
+         */
+        boolean willLast;
+
         Run(Ledger ledger, LedgerQueue queue) {
             this.ledger = ledger;
             this.queue = queue;
             ledger.catchingUp(true);
-            // An account's first valuation is dear, and the workers have little else to do during the replay.
-            ledger.shortfalls(_ -> {});
         }
     }
 
@@ -102,8 +106,14 @@ final class Applier {
         if (current == null) {
             return;
         }
+        if (!current.willLast && sequencer.commitIndex() >= sequencer.caughtUpIndex()) {
+            current.willLast = true;
+            // An account's first valuation is dear, and the workers have little else to do during the replay.
+            current.ledger.shortfalls(_ -> {});
+        }
         Entry entry;
-        while (!current.queue.isFull(current.catchingUp) && (entry = sequencer.nextCommitted()) != null) {
+        while (!current.queue.isFull(current.catchingUp && current.willLast)
+                && (entry = sequencer.nextCommitted()) != null) {
             give(entry, current);
         }
         choosePace(current, nowNs);
@@ -125,7 +135,7 @@ final class Applier {
             if (Body.isFork(batch.body())) {
                 snapshots.onFork(current.ledger);
             }
-            if (Body.mayBeFills(batch.body())) {
+            if (current.willLast && Body.mayBeFills(batch.body())) {
                 snapshots.onFills(current.ledger);
             }
             if (batch.origin() != InputBatch.NO_ORIGIN) {
