@@ -38,12 +38,15 @@ final class Arrival {
      * skip the whole arrival.
      */
     boolean isDueBy(long[] limitByFeedNs, FeedAssignments assignments) {
+        return ticks.earliestNs() <= latestLimitNs(limitByFeedNs, assignments);
+    }
+
+    long latestLimitNs(long[] limitByFeedNs, FeedAssignments assignments) {
+        long limitNs = Long.MIN_VALUE;
         for (long rest = feeds(assignments); rest != 0; rest &= rest - 1) {
-            if (ticks.earliestNs() <= limitByFeedNs[Long.numberOfTrailingZeros(rest)]) {
-                return true;
-            }
+            limitNs = Math.max(limitNs, limitByFeedNs[Long.numberOfTrailingZeros(rest)]);
         }
-        return false;
+        return limitNs;
     }
 
     Arrival only(LongPredicate byTimeNs, FeedAssignments assignments) {
@@ -55,7 +58,11 @@ final class Arrival {
     }
 
     Arrival dropJournaled(MarkTable table) {
-        ticks = table.unjournaled(ticks);
+        return dropJournaled(table, Long.MAX_VALUE);
+    }
+
+    Arrival dropJournaled(MarkTable table, long upToNs) {
+        ticks = table.unjournaled(ticks, upToNs);
         return this;
     }
 }

@@ -33,6 +33,10 @@ final class MarkTable {
     /** Offered since the epoch cutter last looked. */
     final BitSet uncut = new BitSet();
 
+    // Room for the ticks that are looked up together.
+    private final int[] dueRows = new int[AT_ONCE];
+    private final int[] dueIds = new int[AT_ONCE];
+
     private long[] cells = new long[PADDING];
     private long latestTimeNs;
 
@@ -65,18 +69,25 @@ final class MarkTable {
         return isJournaled(id, price(id), timeNs(id));
     }
 
-    /** Every instrument must be defined. */
-    Ticks unjournaled(Ticks ticks) {
-        BitSet rows = new BitSet();
-        for (int row = 0; row < ticks.size(); row++) {
-            if (row % AT_ONCE == 0) {
-                fetch(ticks, row);
+    /** Leaves out the ticks up to a time that are journaled. Later ones cost no wait for memory. Every instrument must be defined. */
+    Ticks unjournaled(Ticks ticks, long upToNs) {
+        BitSet kept = new BitSet(ticks.size());
+        kept.set(0, ticks.size());
+        for (int row = 0; row < ticks.size(); ) {
+            int count = 0;
+            for (; row < ticks.size() && count < AT_ONCE; row++) {
+                dueRows[count] = row;
+                dueIds[count] = ticks.ref(row);
+                count += ticks.timeNs(row) <= upToNs ? 1 : 0;
             }
-            if (!isJournaled(ticks.ref(row), ticks.price(row), ticks.timeNs(row))) {
-                rows.set(row);
+            fetch(dueIds, count);
+            for (int i = 0; i < count; i++) {
+                if (isJournaled(dueIds[i], ticks.price(dueRows[i]), ticks.timeNs(dueRows[i]))) {
+                    kept.clear(dueRows[i]);
+                }
             }
         }
-        return ticks.only(rows);
+        return ticks.only(kept);
     }
 
     /** Takes a mark that the journal may lack, and returns whether it is later than any that was offered before. */

@@ -164,14 +164,15 @@ final class UnjournaledMarks {
     }
 
     /**
-     * Visits the ticks that are not journaled. What is wholly after its feed's limit is skipped,
-     * so an epoch costs only the ticks that it covers, whose cells it has just brought into the cache.
+     * Visits the ticks up to their feeds' limits that are not journaled, among some later ones that may be. Nearly every
+     * message has a late tick, so looking up all of its ticks would make each epoch look up the whole backlog.
      */
     void forEachUnjournaled(long[] limitByFeedNs, Consumer<Ticks> visitor) {
         forEachGroup(arrivals -> {
             for (Arrival arrival : arrivals) {
                 if (arrival.isDueBy(limitByFeedNs, assignments)) {
-                    visitor.accept(arrival.dropJournaled(table).ticks());
+                    long limitNs = arrival.latestLimitNs(limitByFeedNs, assignments);
+                    visitor.accept(arrival.dropJournaled(table, limitNs).ticks());
                 }
             }
             arrivals.removeIf(Arrival::isEmpty);
