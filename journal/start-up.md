@@ -3,7 +3,7 @@
 ## The problem
 
 Under load, a node that started cold or returned after 90 s took 15 to 17 s to be fresh, and stayed slow for seconds. A node's first snapshot made
-answers stale. The aim is 6 s, and it is not reached.
+answers stale. The aim is 6 s. A return can reach it at half of the peak, and a start does not.
 
 All figures are from three sites of 8-core AMD EPYC virtual machines, 3 and 35 ms apart with 0.1% loss, under `bench --seed 7311`. Each is
 one run, and the machines' speeds differ.
@@ -92,6 +92,17 @@ Even with nothing to replay that is about 6 s, so the aim needs a replay on seve
   since the seven workers and the compiler then take that thread's core. With a replay of over 100 MB, a frozen node served after 9.2 s, and a killed one after 14.4.
 - Epochs are skipped from 500 ms and 200 entries behind what the workers have applied. It was 1,000 entries behind what they had been given.
 - A node invited clients as soon as it stopped skipping, and its first sweep then gave them stale answers. It now waits as it does after a start.
+
+At first the valuation and the rehearsal began with any ledger. After a long absence they ran on the one from the node's own disk, and the peer's snapshot then took 4.1 s to load, where it now
+takes 0.9. They wait until the log has caught up. Together, at `--scale 0.5` and in one run each:
+
+| | Serving after |
+|---|---|
+| A site was cut off for 90 s | 4.3 s |
+| Killed, and started at once | 9.0, 11.2 and 11.3 s |
+| Killed, and started after 60 s | 12.3 s, of which 2.8 went before the replica was made |
+
+The rehearsal may cost a start about 1.5 s: the second row's 11.2 s was 9.7 in a run without it. With it, a restarted leader's first snapshot gave 11 stale answers at its site, and without it 68,000.
 
 ## Not built
 
