@@ -266,7 +266,8 @@ public final class Book {
 
     private DoubtedMarks outdateUsers(InstrumentReason doubt) {
         DoubtedMarks table = instruments.doubts.tableFor(doubt.reason());
-        engine.forEachUser(doubt.instrument(), account -> instruments.doubts.outdate(account, table));
+        engine.forEachUser(
+                doubt.instrument(), account -> instruments.doubts.outdate(account, table, doubt.instrument()));
         return table;
     }
 

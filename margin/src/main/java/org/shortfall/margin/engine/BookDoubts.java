@@ -69,7 +69,7 @@ final class BookDoubts {
     void useChanged(int account, int instrument) {
         for (int i = 0; i < all.size(); i++) {
             if (all.get(i).isDoubted(instrument)) {
-                outdate(account, all.get(i));
+                outdate(account, all.get(i), instrument);
             }
         }
     }
@@ -81,7 +81,14 @@ final class BookDoubts {
         }
     }
 
-    void outdate(int account, DoubtedMarks table) {
+    /** For a change that concerns only this instrument. */
+    void outdate(int account, DoubtedMarks table, int instrument) {
+        if (!table.isCrowdedOut(account, instrument)) {
+            outdate(account, table);
+        }
+    }
+
+    private void outdate(int account, DoubtedMarks table) {
         table.outdate(account);
         if (table.equals(incomplete) || table.equals(unpriced)) {
             changedSinceSweep.set(account);

@@ -48,6 +48,9 @@ final class DoubtedMarks {
 
     private @Nullable Used[] used = new Used[0];
 
+    /** By account, if its answer is full: one more than the last instrument in it. Otherwise zero. */
+    private int[] fullBefore = {};
+
     DoubtedMarks(Instruments instruments, boolean ofShortsOnly) {
         this.ofShortsOnly = ofShortsOnly;
         this.instruments = instruments;
@@ -84,6 +87,14 @@ final class DoubtedMarks {
     void outdate(int account) {
         outdated.set(account);
         concerned.set(account);
+        if (account < fullBefore.length) {
+            fullBefore[account] = 0;
+        }
+    }
+
+    /** Whether the account's answer has no room left for the reasons of this instrument, so that they can't change it. */
+    boolean isCrowdedOut(int account, int instrument) {
+        return account < fullBefore.length && fullBefore[account] != 0 && instrument >= fullBefore[account];
     }
 
     /** The reasons of the doubted marks that the account uses, by instrument, as far as an answer has room. */
@@ -127,11 +138,14 @@ final class DoubtedMarks {
     private Used lookUp(int account, Exposure exposure) {
         if (account >= used.length) {
             used = Arrays.copyOf(used, 2 * account + 1);
+            fullBefore = Arrays.copyOf(fullBefore, used.length);
         }
         Used found = used[account];
         if (found == null || outdated.get(account)) {
             found = search(exposure);
             used[account] = found;
+            boolean isFull = found.reasons.size() == Reason.MOST_PER_FLAG;
+            fullBefore[account] = isFull ? found.instruments[found.instruments.length - 1] + 1 : 0;
             outdated.clear(account);
             concerned.set(account, found.instruments.length > 0);
         }
@@ -151,22 +165,23 @@ final class DoubtedMarks {
             if (!instruments.isDefined(instrument)) {
                 continue;
             }
-            IntArrayList users = ofShortsOnly ? new IntArrayList() : instruments.optionsOn(instrument);
-            users.addInt(instrument);
-            steps -= users.size();
-            if (steps < 0) {
-                return first(ofPositions(exposure));
+            boolean isUsed = ofShortsOnly ? isShortUnderStress(exposure, instrument) : holds(exposure, instrument);
+            for (int option = ofShortsOnly ? Instruments.END : instruments.firstOptionOn(instrument);
+                    option != Instruments.END && !isUsed && steps > 0;
+                    option = instruments.nextOption(option), steps--) {
+                isUsed = holds(exposure, option);
             }
-            for (int i = users.size() - 1; i >= 0; i--) {
-                if (ofShortsOnly
-                        ? isShortUnderStress(exposure, instrument)
-                        : exposure.entries().quantity(users.getInt(i)) != 0) {
-                    found.addInt(instrument);
-                    break;
-                }
+            if (isUsed) {
+                found.addInt(instrument);
+            } else if (--steps < 0) {
+                return first(ofPositions(exposure));
             }
         }
         return first(found.toIntArray());
+    }
+
+    private static boolean holds(Exposure exposure, int instrument) {
+        return exposure.entries().positionSlot(instrument) != PackedRecords.NO_SLOT;
     }
 
     /** Some may be there twice. A crash sends most accounts through here at once, so it uses no stream. */
