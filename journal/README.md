@@ -78,6 +78,7 @@ Each file has one decision: the problem, the options that were tried, and why on
 - [stalls.md](stalls.md): Why all three nodes stopped at once.
 - [garbage.md](garbage.md): Collector pauses.
 - [scaling.md](scaling.md): A million instruments, and many shards.
+- [a-shard-of-ten.md](a-shard-of-ten.md): Why one node does not yet hold a shard's share of scale 10.
 - [console.md](console.md): Keeping the console live without slowing the node.
 
 ## Testing and measuring
