@@ -39,6 +39,9 @@ final class LateTicks {
     /** Long enough for the far site to relay a tick and hear of its commit while a metro site is dark. */
     static final long LONGEST_WAIT_NS = 120 * Durations.MS;
 
+    /** Of the room for flags, ticks that grow old may take this much. The rest is kept for ticks that come late. */
+    static final int MOST_GROWN = FlaggedTicks.MOST / 16;
+
     private record Waiter(long flaggedByNs, long deadlineNs, Runnable resume) {}
 
     private final DeskState desk;
@@ -138,12 +141,12 @@ final class LateTicks {
     }
 
     /**
-     * Ticks that grow old are flagged only while there is room for all that are missing. When a feed has lost many
-     * instruments at the leader's site, flags would come and go by the thousand, and slow the very workers whose delay
-     * made the ticks old.
+     * Ticks that grow old are flagged only while there is room for all that are missing. On a node that lags, or when a feed
+     * has lost many instruments at the leader's site, flags would come and go by the thousand, and slow the very workers whose
+     * delay made the ticks old.
      */
     private int roomForGrown(long nowNs) {
-        return flags.room(nowNs) - missingCount;
+        return flags.room(nowNs) - (FlaggedTicks.MOST - MOST_GROWN) - missingCount;
     }
 
     /** By the early bound, or a fast clock would flag every tick on its way. One with no flag ages its whole feed. */

@@ -149,6 +149,22 @@ class ByInstrumentTest {
     }
 
     @Test
+    void hundredsOfTicksThatGrowOldTogetherAgeTheirFeedAndFlagNobody() {
+        FakeSite far = shard.site(C);
+        int[] ids = IntStream.range(NEW, NEW + 2 * LateTicks.MOST_GROWN).toArray();
+        IntStream.of(ids).forEach(id -> shard.define(id, FakeFeed.stock("S" + id, "main"), 0));
+        shard.time.runMs(50);
+        publish(shard.site(A), "main", ticks(ids, 5, 5_000));
+        shard.time.runMs(300);
+
+        shard.messageLoss = 1;
+        publish(far, "main", ticks(ids, 7, 0));
+        shard.time.runMs(200);
+        assertThat(far.late).isEmpty();
+        assertThat(far.holdersAgeMs(HELD)).isGreaterThanOrEqualTo(200);
+    }
+
+    @Test
     void aLateTickCountsAtEveryEpochThatLacksItForOneReadingOfTheClock() {
         FakeSite far = shard.site(C);
         Freshness freshness = far.desk.freshness();
