@@ -101,3 +101,22 @@ side on a busy shared machine.
 
 A feed that once named an instrument and then stops, as after a change of symbol that nobody sent, still vouches for it.
 That can't be told from a quiet instrument without comparing images.
+
+### Flags on a node that lags
+
+With `--scale 1 --seed 7313 --steady --fills 500k` a shard took only 250,000 to 370,000 fills a second, with its workers half idle. The far site lagged, so the ticks that the leader
+lacked grew old there and were flagged. Finding which flags concern an account took 15% of its workers, in bursts, so it lagged more, and the leader held fills back for it.
+
+Each row is one run of 20 or 25 s on each of the sets of machines named. Their hosts were busy, and the clocks of the first two sets had drifted for over 90 minutes.
+
+| Change, by itself | Fills a second, on sets 1; 2; 3 | The search's share of the workers |
+|---|---|---|
+| None | Not run; 280,000; 252,000 | 15% |
+| Skip the search when an answer's reasons are already full, and look up fewer options | Not run; 264,000; not run | 15%: no gain here. It stays, as it also spares an allocation for each doubt |
+| Room for 384 flags of any kind | 510,000; not run; not run | 6% |
+| Flag at 200 ms, not 140 | Not run; 419,000; not run | 2%, but 23% of B's answers were stale |
+| Never flag a tick for growing old | Not run; not run; 468,000 | 14 to 21% stale at every site |
+| **256 flags for ticks that grow old** | 502,000; 330,000; a spoiled run | Not profiled |
+
+The last keeps the room for ticks that come late, one of which would otherwise make its whole feed stale. At the ordinary peak, on fresh machines, it made no difference beyond the noise.
+The loop is weaker, and not gone: under overload a follower still gave 2 to 12% stale answers.
