@@ -102,6 +102,11 @@ side on a busy shared machine.
 A feed that once named an instrument and then stops, as after a change of symbol that nobody sent, still vouches for it.
 That can't be told from a quiet instrument without comparing images.
 
+A late tick that the journal brings before the site's own feed does is never flagged, so the epochs before it understate its holders' age for as long as workers
+answer from them. Beside an overload, `check` found one such answer: it was called 222 ms old, came from an epoch 180 ms old, and lacked a tick of 504 ms.
+That this was the cause is inferred; the gap itself reproduces with `FakeShard`. Flagging an epoch's late marks as it commits would close most of it, but adds flags where they
+cost most, on a node that lags. That is not built or measured.
+
 ### Flags on a node that lags
 
 With `--scale 1 --seed 7313 --steady --fills 500k` a shard took only 250,000 to 370,000 fills a second, with its workers half idle. The far site lagged, so the ticks that the leader
