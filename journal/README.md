@@ -88,6 +88,7 @@ Each file has one decision: the problem, the options that were tried, and why on
 - [benchmark-method.md](benchmark-method.md): How the benchmark makes its load and judges a run.
 - [interface-timings.md](interface-timings.md): Timing every interface.
 - [figures-of-0.1.md](figures-of-0.1.md): The figures of release 0.1.0, to compare with.
+- [figures-before-the-new-nets.md](figures-before-the-new-nets.md): The figures with five workers and the old nets, also on two nodes a site.
 - [figures-of-0.2.md](figures-of-0.2.md): The figures of release 0.2.0, with its runs under random faults.
 
 [prototypes/](prototypes) has the code of options that were tried and not chosen.

@@ -123,5 +123,6 @@ Each row is one run of 20 or 25 s on each of the sets of machines named. Their h
 | Never flag a tick for growing old | Not run; not run; 468,000 | 14 to 21% stale at every site |
 | **256 flags for ticks that grow old** | 502,000; 330,000; a spoiled run | Not profiled |
 
-The last keeps the room for ticks that come late, one of which would otherwise make its whole feed stale. At the ordinary peak, on fresh machines, it made no difference beyond the noise.
+The last keeps the room for ticks that come late, one of which would otherwise make its whole feed stale. At the ordinary peak it showed no gain. On fresh machines, with one run each of seeds 9102 and 7313, the p99 at the leader's site was
+383 and 137 ms without it, and 770 and 225 with it. With it, and with rounds of at most 50 ms, they were 243 and 140. Such runs differ that much by chance, so this needs more of them.
 The loop is weaker, and not gone: under overload a follower still gave 2 to 12% stale answers.
