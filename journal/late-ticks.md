@@ -104,7 +104,7 @@ That can't be told from a quiet instrument without comparing images.
 
 A late tick that the journal brings before the site's own feed does is never flagged, so the epochs before it understate its holders' age for as long as workers
 answer from them. Beside an overload, `check` found one such answer: it was called 222 ms old, came from an epoch 180 ms old, and lacked a tick of 504 ms.
-That this was the cause is inferred; the gap itself reproduces with `FakeShard`. Flagging an epoch's late marks as it commits would close most of it, but adds flags where they
+That this was the cause is inferred; the gap itself reproduces in [this failing test](prototypes/late-tick-from-the-journal.patch). Flagging an epoch's late marks as it commits would close most of it, but adds flags where they
 cost most, on a node that lags. That is not built or measured.
 
 ### Flags on a node that lags
