@@ -31,7 +31,6 @@ final class PairedNets implements Nets {
 
     private static final int LEGS = 4;
 
-    private static final int CELL_MASK = (1 << Quantities.OWNER_BITS) - 1;
     /** It has nothing in the totals, and is paired again before they are next read. */
     private static final long CHANGED = 1L << Quantities.OWNER_BITS;
 
@@ -218,7 +217,8 @@ final class PairedNets implements Nets {
         int at = indexOf(net);
         charges.copyTo(data, at + fixed);
         data[at + OWNER] = (long) charges.length() << LENGTH_SHIFT | (owner & ((1L << LENGTH_SHIFT) - 1) & ~CHANGED);
-        Invariants.check(holds(data, at), "new charges hold at the mark that they were written for");
+        boolean isWatched = holds(data, at);
+        Invariants.check(isWatched, "new charges hold at the mark that they were written for");
         if (!fits || !reprice(data, at, underlying)) {
             setAside(data, at);
         } else if ((owner & SET_ASIDE) != 0) {
@@ -310,7 +310,7 @@ final class PairedNets implements Nets {
     /** Replaces what the net has in the totals. */
     private void count(long[] data, int at, long charge, long exempt) {
         Totals totals = families.totals;
-        totals.addLater((int) data[at + OWNER] & CELL_MASK, charge - data[at + COUNTED]);
+        totals.addLater(Quantities.ownerIn(data[at + OWNER]), charge - data[at + COUNTED]);
         data[at + COUNTED] = charge;
         if (exempt != data[at + COUNTED_EXEMPT]) {
             totals.addLater(totals.exemptCell(sleeveIn(data[at + OWNER])), exempt - data[at + COUNTED_EXEMPT]);
@@ -331,7 +331,7 @@ final class PairedNets implements Nets {
     }
 
     private static int sleeveIn(long owner) {
-        return Totals.sleeveOf((int) owner & CELL_MASK);
+        return Totals.sleeveOf(Quantities.ownerIn(owner));
     }
 
     private static int placeIn(long owner) {

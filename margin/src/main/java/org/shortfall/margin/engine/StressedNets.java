@@ -48,7 +48,6 @@ sealed class StressedNets extends PackedRecords implements Nets permits ScannedN
     /** What a leg that is not paid for adds to {@link #LEGS}, beyond one. */
     static final long UNPAID_LEG = 1L << Integer.SIZE;
 
-    private static final int CELL_MASK = (1 << Quantities.OWNER_BITS) - 1;
     private static final long SET_ASIDE = 1L << Quantities.OWNER_BITS;
     /** What it has in the requirement is also in the part that a house multiplier spares. */
     private static final long EXEMPT = SET_ASIDE << 1;
@@ -267,7 +266,7 @@ sealed class StressedNets extends PackedRecords implements Nets permits ScannedN
         } else if ((nets[at + OWNER] & UNUSUAL) != 0 || (change != 0 && nets[at + HEAD] != 0)) {
             charge(net, true);
         } else {
-            totals.addLater((int) nets[at + OWNER] & CELL_MASK, change);
+            totals.addLater(Quantities.ownerIn(nets[at + OWNER]), change);
             nets[at + COUNTED] += change;
         }
     }
@@ -318,7 +317,7 @@ sealed class StressedNets extends PackedRecords implements Nets permits ScannedN
             loss = addOn(at) - least;
         }
         long charge = Math.max(loss, minimum) - alone;
-        totals.addLater((int) owner & CELL_MASK, charge - nets[at + COUNTED]);
+        totals.addLater(Quantities.ownerIn(owner), charge - nets[at + COUNTED]);
         nets[at + COUNTED] = charge;
         nets[at + LOSS] = loss;
     }
@@ -370,7 +369,7 @@ sealed class StressedNets extends PackedRecords implements Nets permits ScannedN
 
     /** Replaces what the net has in the totals. */
     private void count(int at, Mixed charge, boolean isExempt) {
-        int cell = (int) data[at + OWNER] & CELL_MASK;
+        int cell = Quantities.ownerIn(data[at + OWNER]);
         Mixed old = exact(at + COUNTED);
         totals.add(cell, charge.minus(old), 1);
         if ((data[at + OWNER] & EXEMPT) != 0) {
@@ -400,7 +399,7 @@ sealed class StressedNets extends PackedRecords implements Nets permits ScannedN
     }
 
     final int sleeveOf(int net) {
-        return Totals.sleeveOf((int) data[width * net + OWNER] & CELL_MASK);
+        return Totals.sleeveOf(Quantities.ownerIn(data[width * net + OWNER]));
     }
 
     private int netInGroup(int at) {
