@@ -8,6 +8,9 @@ import static org.shortfall.model.Version.V3;
  * {@link Version#has(RuleChange)}, so the uses of a constant are all the places where that difference is made.
  */
 public enum RuleChange {
+    // Version 4.
+
+    // Version 3.
     // Names and identity.
     LIMITED_NAMES(V3, "An instrument can have only so many names."),
     RELOAD_KEEPS_MULTIPLIER(

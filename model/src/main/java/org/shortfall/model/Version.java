@@ -12,10 +12,11 @@ public enum Version {
     /** A journal means this until it activates another. */
     V1(1),
     V2(2),
-    V3(3);
+    V3(3),
+    V4(4);
 
     /** The latest that this build has. */
-    public static final Version CURRENT = V3;
+    public static final Version CURRENT = V4;
 
     private final int number;
 

@@ -2,7 +2,7 @@ package org.shortfall.protocol.wire;
 
 /** The version and the limits that both ends of a client connection keep to. */
 public final class Wire {
-    public static final int VERSION = 3;
+    public static final int VERSION = 4;
 
     /** The id of a failure that concerns the whole connection, which the node then closes. Calls count from 1. */
     public static final long CONNECTION = 0;
