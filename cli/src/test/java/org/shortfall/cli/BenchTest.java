@@ -27,6 +27,7 @@ import org.shortfall.harness.demo.Demo;
 import org.shortfall.harness.demo.Screen;
 import org.shortfall.harness.local.LocalCluster;
 import org.shortfall.harness.report.BenchReport;
+import org.shortfall.harness.results.FillRoute;
 import org.shortfall.harness.results.ResultFiles;
 import org.shortfall.harness.results.Results;
 import org.shortfall.harness.results.Sample;
@@ -65,8 +66,8 @@ class BenchTest {
         Workload workload = new Workload(BOOK);
         Schedule schedule = new Schedule(1, Day.PEAK, true, 0, 9, List.of(BOOK.peak()));
 
-        BenchReport report =
-                BenchReport.of(new Bench(workload, schedule, _ -> {}).onLocalCluster(cluster(1), Outage.KILL));
+        BenchReport report = BenchReport.of(
+                new Bench(workload, schedule, FillRoute.NUMBERED, _ -> {}).onLocalCluster(cluster(1), Outage.KILL));
 
         assertThat(report.checks().firstWrongs()).isEmpty();
         assertThat(report.wrong()).isZero();

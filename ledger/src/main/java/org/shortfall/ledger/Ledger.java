@@ -79,7 +79,7 @@ public final class Ledger {
             Spill spill,
             int balancingRound) {
         this.applyThread = applyThread;
-        this.workers = new Workers(applyThread, workers, new Tag(shard, 0, 0), listener::monotonicNs);
+        this.workers = new Workers(applyThread, workers, new Tag(shard, 0, 0), listener);
         balancer = new Balancer(applyThread, this.workers, balancingRound);
         dispatcher =
                 new WorkerEffects(this.workers, balancer, listener, () -> applyThread.execute(this::uncountShortfall));

@@ -2,6 +2,7 @@ package org.shortfall.ledger;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Supplier;
 import org.shortfall.ledger.state.Effects;
 import org.shortfall.ledger.state.ListedInstrument;
 import org.shortfall.model.Reason;
@@ -34,6 +35,11 @@ public interface LedgerListener {
     /** The clock by which that work is timed. Any of the ledger's threads may ask. */
     default long monotonicNs() {
         return 0;
+    }
+
+    /** Runs a slice of an epoch's work, on whichever of the ledger's threads has it, so that its CPU can be counted. */
+    default <T> T workOnEpoch(Supplier<T> slice) {
+        return slice.get();
     }
 
     /** Epochs went by without valuation, so every subscriber must take the list again. */

@@ -1,22 +1,21 @@
 package org.shortfall.ledger;
 
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
-/** Adds up the time that one thread spends on some work. No figure depends on it. */
+/** Adds up the time that one thread spends on epochs. No figure depends on it. */
 final class Stopwatch {
-    private final LongSupplier monotonicNs;
+    private final LedgerListener listener;
     private final AtomicLong elapsedNs = new AtomicLong();
 
-    Stopwatch(LongSupplier monotonicNs) {
-        this.monotonicNs = monotonicNs;
+    Stopwatch(LedgerListener listener) {
+        this.listener = listener;
     }
 
     <T> T time(Supplier<T> work) {
-        long startNs = monotonicNs.getAsLong();
-        T result = work.get();
-        elapsedNs.addAndGet(monotonicNs.getAsLong() - startNs);
+        long startNs = listener.monotonicNs();
+        T result = listener.workOnEpoch(work);
+        elapsedNs.addAndGet(listener.monotonicNs() - startNs);
         return result;
     }
 

@@ -51,7 +51,7 @@ final class Sweeps {
         this.workers = workers;
         this.accounts = accounts;
         this.listener = listener;
-        epochWork = new Stopwatch(listener::monotonicNs);
+        epochWork = new Stopwatch(listener);
     }
 
     /** May be called from any thread. */

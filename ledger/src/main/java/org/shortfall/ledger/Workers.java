@@ -7,7 +7,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.shortfall.ledger.state.Names;
 import org.shortfall.margin.accounts.Pass;
 import org.shortfall.margin.engine.Book;
@@ -39,7 +38,7 @@ final class Workers {
     /** Each account's worker plus one, or zero if it has never moved. Other threads may see an outdated one. */
     private volatile byte[] movedTo = {};
 
-    Workers(Executor applyThread, List<Executor> executors, Tag start, LongSupplier monotonicNs) {
+    Workers(Executor applyThread, List<Executor> executors, Tag start, LedgerListener listener) {
         this.applyThread = applyThread;
         count = executors.size();
         if (count == 0 || count > Byte.MAX_VALUE) {
@@ -48,7 +47,7 @@ final class Workers {
         reached = start;
         sent = start;
         all = executors.stream()
-                .map(executor -> new Worker(executor, start, this::handOverSoon, new Stopwatch(monotonicNs)))
+                .map(executor -> new Worker(executor, start, this::handOverSoon, new Stopwatch(listener)))
                 .toList();
         scheduledHandOver = () -> {
             handOverScheduled = false;

@@ -114,7 +114,7 @@ final class PeerLinks implements Environment, PeerMesh.Listener {
     @Override
     public void measure(Map<String, Long> counters, Map<String, Long> gauges) {
         ProcessFigures.addTo(counters, gauges);
-        threads.measure(gauges);
+        threads.measure(counters, gauges);
     }
 
     @Override

@@ -5,11 +5,15 @@ import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** What this process uses of its machine. */
 final class ProcessFigures {
     private static final Path STATM = Path.of("/proc/self/statm");
+    private static final Path STAT = Path.of("/proc/stat");
+    private static final long TICK_MS = 10;
     private static final long PAGE_BYTES = 4096;
 
     private ProcessFigures() {}
@@ -21,13 +25,25 @@ final class ProcessFigures {
                 "heap_bytes",
                 Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory());
         if (Files.exists(STATM)) {
-            gauges.put("resident_bytes", residentPages() * PAGE_BYTES);
+            gauges.put("resident_bytes", Long.parseLong(firstLine(STATM).split(" ", 3)[1]) * PAGE_BYTES);
+            addHostTimes(firstLine(STAT), counters);
         }
     }
 
-    private static long residentPages() {
-        try {
-            return Long.parseLong(Files.readString(STATM).split(" ", 3)[1]);
+    /** Of the line's times, the eighth is what a hypervisor took. Later ones are counted in the first two already. */
+    static void addHostTimes(String statLine, Map<String, Long> counters) {
+        long[] ticks = Arrays.stream(statLine.split(" +"))
+                .skip(1)
+                .limit(8)
+                .mapToLong(Long::parseLong)
+                .toArray();
+        counters.put("host_cpu_ms", Arrays.stream(ticks).sum() * TICK_MS);
+        counters.put("host_stolen_ms", ticks[7] * TICK_MS);
+    }
+
+    private static String firstLine(Path file) {
+        try (Stream<String> lines = Files.lines(file)) {
+            return lines.findFirst().orElseThrow();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

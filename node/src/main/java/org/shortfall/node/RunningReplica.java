@@ -64,6 +64,9 @@ final class RunningReplica implements AutoCloseable {
             opened.keep(new RoomWatch(node.name(), replica.room(), threads));
             PeerMesh mesh = opened.keep(PeerMesh.start(cluster, node, loop, links));
             stages.sequencer().execute(() -> links.connect(mesh, replica));
+            ClockWatch clock = new ClockWatch(node.name());
+            var _ = loop.every(
+                    ClockWatch.INTERVAL_NS, () -> replica.priceStatus(prices -> clock.note(prices.clockErrorMs())));
             clientLoops = IntStream.range(0, sizing.clientLoops())
                     .mapToObj(i -> opened.keep(new NetworkLoop(node.name() + "-clients-" + i)))
                     .toList();

@@ -1,5 +1,6 @@
 package org.shortfall.node;
 
+import java.lang.management.ManagementFactory;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -56,6 +57,11 @@ final class StageThread implements CallerRunsExecutor, AutoCloseable {
             wake();
         }
         return idle;
+    }
+
+    /** What its own thread has used, without the turns that callers borrowed. */
+    long cpuNs() {
+        return Math.max(0, ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()));
     }
 
     /** Waits for the tasks before this call. Later ones never run. */

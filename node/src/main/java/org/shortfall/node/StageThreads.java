@@ -1,5 +1,6 @@
 package org.shortfall.node;
 
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +9,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.shortfall.replica.CpuCounter;
 import org.shortfall.replica.Stages;
 
 /** A thread for each of a replica's stages. After any task fails, no other runs, so a failed fsync is never retried. */
@@ -16,6 +18,8 @@ final class StageThreads implements AutoCloseable {
     private final Consumer<Throwable> onFailure;
     private final List<StageThread> threads = new ArrayList<>();
     private final List<Timing> timings = new CopyOnWriteArrayList<>();
+    private final List<StageThread> ledgerThreads = new CopyOnWriteArrayList<>();
+    private final CpuCounter epochCpu = new CpuCounter(ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
     private volatile boolean stopped;
 
     private record Timing(String gauge, LongestTask task) {}
@@ -30,15 +34,18 @@ final class StageThreads implements AutoCloseable {
                 guarded("sequencer", sequencer),
                 thread("journal"),
                 thread("snapshots"),
-                thread("ledger"),
-                IntStream.range(0, workers).mapToObj(i -> thread("book-" + i)).toList(),
+                ledgerThread("ledger"),
+                IntStream.range(0, workers)
+                        .mapToObj(i -> ledgerThread("book-" + i))
+                        .toList(),
                 thread("prices"),
                 thread("queries"),
                 thread("breakdowns"),
                 thread("history"),
                 thread("index"),
                 // Half as many as there are workers, so that the workers still have cores to run on.
-                task -> IntStream.range(0, Math.ceilDiv(workers, 2)).parallel().forEach(_ -> task.run()));
+                task -> IntStream.range(0, Math.ceilDiv(workers, 2)).parallel().forEach(_ -> task.run()),
+                epochCpu);
     }
 
     void run(Runnable task) {
@@ -53,7 +60,11 @@ final class StageThreads implements AutoCloseable {
         }
     }
 
-    void measure(Map<String, Long> gauges) {
+    void measure(Map<String, Long> counters, Map<String, Long> gauges) {
+        counters.put("epoch_cpu_ns", epochCpu.totalNs());
+        counters.put(
+                "ledger_cpu_ns",
+                ledgerThreads.stream().mapToLong(StageThread::cpuNs).sum());
         long nowNs = System.nanoTime();
         timings.forEach(timing -> gauges.merge(timing.gauge, timing.task.longestNs(nowNs) / 1000, Math::max));
     }
@@ -65,7 +76,13 @@ final class StageThreads implements AutoCloseable {
         threads.forEach(StageThread::close);
     }
 
-    private Executor thread(String stage) {
+    private Executor ledgerThread(String stage) {
+        StageThread thread = thread(stage);
+        ledgerThreads.add(thread);
+        return thread;
+    }
+
+    private StageThread thread(String stage) {
         StageThread thread = new StageThread(node + "-" + stage, timedRunner(stage.replaceFirst("-.*", "")));
         threads.add(thread);
         return thread;

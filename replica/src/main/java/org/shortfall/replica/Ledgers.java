@@ -3,6 +3,7 @@ package org.shortfall.replica;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.audit.ScratchSpill;
 import org.shortfall.consensus.Snapshot;
@@ -143,6 +144,11 @@ final class Ledgers {
         @Override
         public long monotonicNs() {
             return desk.monotonicNs();
+        }
+
+        @Override
+        public <T> T workOnEpoch(Supplier<T> slice) {
+            return stages.epochCpu().count(slice);
         }
 
         @Override

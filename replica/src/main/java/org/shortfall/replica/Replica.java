@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ import org.shortfall.ledger.state.Propagation;
 import org.shortfall.model.Clock;
 import org.shortfall.model.Grant;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.PriceStatus;
 import org.shortfall.model.Version;
 import org.shortfall.prices.PriceDesk;
 import org.shortfall.protocol.ByteReader;
@@ -206,6 +208,11 @@ public final class Replica {
     /** Its heap and its disk must each be reviewed often, on threads that may block. */
     public ShardRoom room() {
         return room;
+    }
+
+    /** Any thread may ask, and is answered on that of the prices. */
+    public void priceStatus(Consumer<PriceStatus> done) {
+        desk.status(done);
     }
 
     /** What this replica knows of the API token with this hash. Safe on any thread. */

@@ -13,6 +13,7 @@ import org.shortfall.audit.LentThreads;
  * @param history for replaying the files, which takes seconds
  * @param index for the fill index's files
  * @param lentThreads for valuing every account in a stress, or in an export of the past
+ * @param epochCpu counts what the apply thread and the workers spend on epochs
  */
 public record Stages(
         Executor sequencer,
@@ -25,7 +26,8 @@ public record Stages(
         Executor breakdowns,
         Executor history,
         Executor index,
-        LentThreads lentThreads) {
+        LentThreads lentThreads,
+        CpuCounter epochCpu) {
     Stages withSequencer(Executor other) {
         return new Stages(
                 other,
@@ -38,6 +40,7 @@ public record Stages(
                 breakdowns,
                 history,
                 index,
-                lentThreads);
+                lentThreads,
+                epochCpu);
     }
 }

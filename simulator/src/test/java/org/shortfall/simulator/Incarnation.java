@@ -12,6 +12,7 @@ import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.shortfall.audit.LentThreads;
 import org.shortfall.model.Clock;
+import org.shortfall.replica.CpuCounter;
 import org.shortfall.replica.Stages;
 
 /** One process, from its start to its death: threads that run when the timeline says, and a clock of its own. */
@@ -55,7 +56,8 @@ final class Incarnation implements Clock {
                 computing(),
                 computing(),
                 onDisk(),
-                LentThreads.NONE);
+                LentThreads.NONE,
+                new CpuCounter(() -> 0));
     }
 
     boolean isAlive() {

@@ -9,13 +9,14 @@ import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.harness.drive.RunClock;
 import org.shortfall.harness.floor.LocalFloor;
 import org.shortfall.harness.local.LocalCluster;
+import org.shortfall.harness.results.FillRoute;
 import org.shortfall.harness.results.Results;
 import org.shortfall.harness.verify.Verifier;
 import org.shortfall.harness.workload.Schedule;
 import org.shortfall.harness.workload.Workload;
 
 /** The whole benchmark from one process: load the book, send every site's traffic, and check the answers. */
-public record Bench(Workload workload, Schedule schedule, Consumer<String> progress) {
+public record Bench(Workload workload, Schedule schedule, FillRoute route, Consumer<String> progress) {
 
     /** Against a cluster that is already running. */
     public Results on(ClusterFolder folder, @Nullable ClusterFolder floor) {
@@ -40,7 +41,7 @@ public record Bench(Workload workload, Schedule schedule, Consumer<String> progr
                 Locale.ROOT, "Loading %,d positions", workload.shape().positions()));
         new BookLoader(folder, folder.config().sites().getFirst().name(), workload).load();
         progress.accept("Running for " + schedule.seconds() + " s");
-        Running running = Running.everySite(folder, workload, schedule, floor);
+        Running running = Running.everySite(folder, workload, schedule, route, floor);
         meanwhile.accept(running.clock());
         Results results = running.finish();
         progress.accept("Checking the answers");

@@ -6,6 +6,7 @@ import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.harness.drive.RunClock;
 import org.shortfall.harness.drive.Stage;
 import org.shortfall.harness.drive.Traffic;
+import org.shortfall.harness.results.FillRoute;
 import org.shortfall.harness.results.Results;
 import org.shortfall.harness.results.Run;
 import org.shortfall.harness.results.TrafficShare;
@@ -40,7 +41,11 @@ public final class Running {
 
     /** All three sites' traffic, starting in a moment. */
     public static Running everySite(
-            ClusterFolder folder, Workload workload, Schedule schedule, @Nullable ClusterFolder floor) {
+            ClusterFolder folder,
+            Workload workload,
+            Schedule schedule,
+            FillRoute route,
+            @Nullable ClusterFolder floor) {
         List<TrafficShare> parts = folder.config().sites().stream()
                 .map(site -> new TrafficShare(site.name(), 1, 1))
                 .toList();
@@ -49,7 +54,7 @@ public final class Running {
         long startMs = (Clock.SYSTEM.wallNs() + offsetNs) / 1_000_000
                 + LEAD_MS
                 + workload.instruments().count() / 1_000;
-        Run run = new Run(workload.shape(), schedule, startMs);
+        Run run = new Run(workload.shape(), schedule, startMs, route);
         return new Running(folder, workload, run, new RunClock(startMs, offsetNs), parts, floor);
     }
 

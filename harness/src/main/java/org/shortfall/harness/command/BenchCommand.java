@@ -115,7 +115,7 @@ final class BenchCommand extends Subcommand {
 
     private Results onOwnCluster(Workload workload, Schedule schedule, OwnCluster own) throws IOException {
         LocalCluster.Options options = own.cluster(UnaryOperator.identity());
-        return new Bench(workload, schedule, this::tell).onLocalCluster(options, own.outage);
+        return new Bench(workload, schedule, traffic.route(), this::tell).onLocalCluster(options, own.outage);
     }
 
     private Results onGivenCluster(Workload workload, Schedule schedule, GivenCluster given) {
@@ -123,11 +123,14 @@ final class BenchCommand extends Subcommand {
         ClusterFolder floor = given.floor ? FloorCluster.beside(folder) : null;
         OnePart one = given.part;
         if (one == null) {
-            return new Bench(workload, schedule, this::tell).on(folder, floor);
+            return new Bench(workload, schedule, traffic.route(), this::tell).on(folder, floor);
         }
         long nowS = Instant.now().getEpochSecond();
-        Run run =
-                new Run(workload.shape(), schedule, 1_000 * Limits.whole("--start-at", one.startS, nowS, nowS + 3_600));
+        Run run = new Run(
+                workload.shape(),
+                schedule,
+                1_000 * Limits.whole("--start-at", one.startS, nowS, nowS + 3_600),
+                traffic.route());
         TrafficShare part = TrafficShare.parse(one.site, one.part);
         new BookLoader(folder, part.site(), workload).requireLoaded();
         Running running = Running.onePart(folder, workload, run, part, floor);

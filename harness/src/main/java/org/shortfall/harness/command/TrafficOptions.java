@@ -3,6 +3,7 @@ package org.shortfall.harness.command;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.shortfall.harness.results.FillRoute;
 import org.shortfall.harness.workload.BookShape;
 import org.shortfall.harness.workload.Day;
 import org.shortfall.harness.workload.Load;
@@ -54,6 +55,21 @@ final class TrafficOptions {
 
     @Option(names = "--steady", description = "Space the traffic evenly, with no bursts.")
     private boolean steady;
+
+    @Option(
+            names = "--ids",
+            paramLabel = "KIND",
+            description = "numbered (the default), or text: every fill is an execution with an id of 20 characters.")
+    private Ids ids = Ids.NUMBERED;
+
+    private enum Ids {
+        NUMBERED,
+        TEXT
+    }
+
+    FillRoute route() {
+        return ids == Ids.TEXT ? FillRoute.TEXT : FillRoute.NUMBERED;
+    }
 
     Schedule schedule(BookShape book) {
         int steps = Math.max(Math.max(1, fills.size()), Math.max(ticks.size(), reads.size()));

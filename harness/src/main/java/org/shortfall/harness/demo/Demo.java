@@ -11,6 +11,7 @@ import org.shortfall.harness.bench.Outage;
 import org.shortfall.harness.bench.Running;
 import org.shortfall.harness.local.LocalCluster;
 import org.shortfall.harness.report.BenchReport;
+import org.shortfall.harness.results.FillRoute;
 import org.shortfall.harness.results.Results;
 import org.shortfall.harness.verify.Verifier;
 import org.shortfall.harness.workload.BookShape;
@@ -92,7 +93,7 @@ public final class Demo {
                 WARM_UP_S,
                 seconds,
                 List.of(workload.shape().peak()));
-        Running running = Running.everySite(cluster.folder(), workload, schedule, null);
+        Running running = Running.everySite(cluster.folder(), workload, schedule, FillRoute.NUMBERED, null);
         long thirdNs = seconds * Schedule.NS_PER_S / 3;
         running.clock().sleepUntil(WARM_UP_S * Schedule.NS_PER_S);
         watch(lookout, running, null, running.clock().nowNs() + thirdNs);

@@ -6,7 +6,7 @@ import org.shortfall.client.ShortfallClient;
 import org.shortfall.harness.results.Measure;
 import org.shortfall.harness.results.Meter;
 import org.shortfall.harness.workload.Source;
-import org.shortfall.model.Fill;
+import org.shortfall.model.Trade;
 
 /**
  * Sends some venues' fills and reads through a client, open loop: each when it falls due, whatever has been answered.
@@ -69,7 +69,7 @@ final class Desk extends Actor {
 
     private void sendFills(long nowNs) {
         Batch batch = new Batch(lastFills);
-        List<Fill> fills = new ArrayList<>(lastFills);
+        List<Trade> fills = new ArrayList<>(lastFills);
         venues.forEach(venue -> venue.takeFills(nowNs, batch, fills));
         lastFills = batch.size();
         if (batch.size() > 0) {

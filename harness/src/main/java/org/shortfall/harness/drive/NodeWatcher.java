@@ -18,6 +18,8 @@ final class NodeWatcher extends Actor {
     private final ClusterConfig config;
     private final Queue<NodeReading> readings = new ConcurrentLinkedQueue<>();
 
+    private volatile Map<String, Long> clockOffsetsNs = Map.of();
+
     NodeWatcher(Stage stage) {
         super(stage);
         config = stage.folder().config();
@@ -27,9 +29,15 @@ final class NodeWatcher extends Actor {
         return List.copyOf(readings);
     }
 
+    /** Of this site's nodes. They are known once the run is over. */
+    Map<String, Long> clockOffsetsNs() {
+        return clockOffsetsNs;
+    }
+
     @Override
     void work() {
         try (ShortfallClient client = stage.openClient()) {
+            ClockSurvey before = ClockSurvey.take(client, stage.clock());
             for (long atNs = 0; atNs <= stage.schedule().endNs(); atNs += Schedule.NS_PER_S) {
                 stage.clock().sleepUntil(atNs);
                 config.nodes().stream()
@@ -37,6 +45,12 @@ final class NodeWatcher extends Actor {
                         .forEach(node -> ask(client, node));
             }
             stage.clock().sleepUntil(stage.graceEndNs());
+            Map<String, Long> offsetsNs = before.worstOffsetsNs(ClockSurvey.take(client, stage.clock()));
+            offsetsNs
+                    .keySet()
+                    .removeIf(node ->
+                            !config.node(node).site().equals(stage.part().site()));
+            clockOffsetsNs = offsetsNs;
         }
     }
 
@@ -57,6 +71,9 @@ final class NodeWatcher extends Actor {
                 status.shard(),
                 status.role().equals("leader"),
                 status.term(),
+                status.serving(),
+                status.position(),
+                status.epoch(),
                 status.gauges().getOrDefault("resident_bytes", 0L),
                 farBytesSent,
                 status.counters());

@@ -10,7 +10,7 @@ import org.shortfall.client.ShortfallException;
 import org.shortfall.harness.workload.FillStream;
 import org.shortfall.harness.workload.Schedule;
 import org.shortfall.harness.workload.TrafficShape.Resend;
-import org.shortfall.model.Fill;
+import org.shortfall.model.Trade;
 
 /** Sends sources' history again, as after a lost session. It wants no answers, and gives up at the end of the run. */
 final class Resender extends Actor implements Handler<Ack> {
@@ -38,7 +38,7 @@ final class Resender extends Actor implements Handler<Ack> {
     private int send(ShortfallClient client, Resend resend) {
         long startNs = resend.atS() * Schedule.NS_PER_S;
         long fromNs = resend.fromS() * Schedule.NS_PER_S;
-        String source = stage.run().sourceName(resend.source());
+        FillMaker maker = new FillMaker(stage, resend.source());
         FillStream fills = stage.workload().fills(stage.schedule(), resend.source());
         boolean more = fills.nextFrom(fromNs);
         stage.clock().sleepUntil(startNs);
@@ -47,9 +47,9 @@ final class Resender extends Actor implements Handler<Ack> {
                 more && fills.timeNs() < startNs && nowNs < stage.schedule().endNs();
                 nowNs = stage.clock().nowNs()) {
             long dueNs = Math.min(startNs, fromNs + (long) ((nowNs - startNs) * resend.speed()));
-            List<Fill> batch = new ArrayList<>();
+            List<Trade> batch = new ArrayList<>();
             for (; more && fills.timeNs() < dueNs && batch.size() < MOST_AT_ONCE; more = fills.next()) {
-                batch.add(stage.fill(source, fills));
+                batch.add(maker.make(fills));
             }
             client.submitAll(batch, false, this);
             sent += batch.size();

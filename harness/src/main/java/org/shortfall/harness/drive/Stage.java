@@ -7,15 +7,11 @@ import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.harness.results.Run;
 import org.shortfall.harness.results.TrafficShare;
-import org.shortfall.harness.workload.FillStream;
 import org.shortfall.harness.workload.Load;
 import org.shortfall.harness.workload.Schedule;
 import org.shortfall.harness.workload.TermsDay;
 import org.shortfall.harness.workload.TrafficShape;
 import org.shortfall.harness.workload.Workload;
-import org.shortfall.harness.workload.WorkloadAccounts;
-import org.shortfall.harness.workload.WorkloadInstruments;
-import org.shortfall.model.Fill;
 
 /** What the actors of one load process share. */
 public record Stage(
@@ -57,20 +53,6 @@ public record Stage(
 
     TrafficShape.AtSite atSite() {
         return shape().sites().get(siteIndex());
-    }
-
-    /** The fill at which the stream stands. */
-    Fill fill(String source, FillStream fills) {
-        int factor = terms.splitFactor(fills.instrument(), fills.timeNs());
-        return new Fill(
-                source,
-                fills.sequence(),
-                workload.accounts().name(fills.account()),
-                WorkloadAccounts.bookName(fills.book()),
-                workload.instruments().name(fills.instrument()),
-                fills.quantity() * factor,
-                fills.priceCents() * WorkloadInstruments.CENT / factor,
-                run.sourceTimeNs(fills.timeNs()));
     }
 
     ShortfallClient openClient() {

@@ -140,6 +140,6 @@ public final class Traffic {
         jobs.forEach(CompletableFuture::join);
         Meter sum = Meter.of(stage.schedule());
         actors.forEach(actor -> actor.meters().forEach(sum::add));
-        return Results.of(stage.run(), stage.part(), sum, nodeWatcher.readings());
+        return Results.of(stage.run(), stage.part(), sum, nodeWatcher.readings(), nodeWatcher.clockOffsetsNs());
     }
 }

@@ -5,7 +5,7 @@ import org.shortfall.harness.drive.Batch.Purpose;
 import org.shortfall.harness.workload.FillStream;
 import org.shortfall.harness.workload.ReadStream;
 import org.shortfall.harness.workload.Source;
-import org.shortfall.model.Fill;
+import org.shortfall.model.Trade;
 
 /** One source's fills as they fall due at a site, with its share of the site's reads. */
 final class Venue {
@@ -15,8 +15,7 @@ final class Venue {
     /** A generator that has fallen behind catches up in batches of this size, so that the venues take turns. */
     private static final int MOST_AT_ONCE = 512;
 
-    private final Stage stage;
-    private final String name;
+    private final FillMaker maker;
     private final boolean copy;
     private final FillStream fills;
     private final ReadStream reads;
@@ -24,8 +23,7 @@ final class Venue {
     private long nextReadNs;
 
     Venue(Stage stage, Source source) {
-        this.stage = stage;
-        name = stage.run().sourceName(source);
+        maker = new FillMaker(stage, source);
         copy = source.site() != stage.siteIndex();
         fills = stage.workload().fills(stage.schedule(), source);
         reads = stage.workload().reads(stage.schedule(), source);
@@ -38,10 +36,10 @@ final class Venue {
         return Math.min(nextFillNs, nextReadNs);
     }
 
-    void takeFills(long nowNs, Batch batch, List<Fill> due) {
+    void takeFills(long nowNs, Batch batch, List<Trade> due) {
         for (int taken = 0; taken < MOST_AT_ONCE && nextFillNs <= nowNs; taken++) {
             batch.add(copy ? Purpose.COPIED_FILL : Purpose.FILL, fills.account(), nextFillNs);
-            due.add(stage.fill(name, fills));
+            due.add(maker.make(fills));
             advanceFills();
         }
     }

@@ -29,6 +29,7 @@ import org.shortfall.harness.history.judge.Violations;
 import org.shortfall.harness.local.LocalCluster;
 import org.shortfall.harness.local.NodeProcess;
 import org.shortfall.harness.report.BenchReport;
+import org.shortfall.harness.results.FillRoute;
 import org.shortfall.harness.results.Results;
 import org.shortfall.harness.verify.Verifier;
 import org.shortfall.harness.workload.BookShape;
@@ -75,7 +76,7 @@ public record LocalCheck(
         Schedule schedule = new Schedule(options.seed(), Day.PEAK, true, 0, options.seconds(), List.of(load.peak()));
         try (Checker checker = Checker.start(folder, options, progress)) {
             Violations findings = checker.scene().findings();
-            Running background = Running.everySite(folder, workload, schedule, null);
+            Running background = Running.everySite(folder, workload, schedule, FillRoute.NUMBERED, null);
             SplittableRandom random = new SplittableRandom(options.seed());
             Nemesis nemesis = new Nemesis(cluster, checker.scene(), checker::awaitServing, random.split());
             try {

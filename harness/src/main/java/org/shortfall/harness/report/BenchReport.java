@@ -19,6 +19,7 @@ import org.shortfall.harness.workload.TrafficShape;
  * A run's figures. Those of its first step also stand at the top level.
  *
  * @param wrong null if nothing was found wrong but the run has not been checked against the cluster
+ * @param disturbed in some step a node lost over 5% of its CPU to its host, or its clock was over 10 ms out
  * @param everyPart false if the results of some load process are missing, which leaves the rates short
  * @param unfinishedWaits waits that no fresh answer or event had ended when the run did
  * @param staleExports those with any stale answer. An export is one list at one tag, so its rows are in no other count
@@ -27,6 +28,7 @@ import org.shortfall.harness.workload.TrafficShape;
 public record BenchReport(
         @JsonUnwrapped StepFigures firstStep,
         @Nullable Long wrong,
+        boolean disturbed,
         CheckSummary checks,
         Run run,
         TrafficShape traffic,
@@ -67,6 +69,7 @@ public record BenchReport(
         return new BenchReport(
                 steps.getFirst(),
                 results.verdict() == null && wrongs.count() == 0 ? null : wrongs.count(),
+                steps.stream().flatMap(step -> step.nodes().values().stream()).anyMatch(NodeFigures::wasDisturbed),
                 new CheckSummary(
                         verdict.finalAnswers(),
                         verdict.recomputedSamples(),

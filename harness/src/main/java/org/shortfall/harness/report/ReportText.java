@@ -5,6 +5,8 @@ import java.util.Locale;
 import java.util.StringJoiner;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.harness.results.FillRoute;
 import org.shortfall.harness.results.Gap;
 import org.shortfall.harness.workload.BookShape;
 import org.shortfall.harness.workload.Schedule;
@@ -35,6 +37,9 @@ public final class ReportText {
                 schedule.warmUpS());
         if (book.untidy()) {
             text.traffic(book, report.traffic());
+        }
+        if (report.run().route() != FillRoute.NUMBERED) {
+            text.lines.add(report.run().route().description());
         }
         report.steps().forEach(text::step);
         text.events(report);
@@ -102,6 +107,17 @@ public final class ReportText {
         line(
                 "  node %s: %.2f cores, %,d to %,d MiB (peak %,d)%s",
                 name, node.cores(), node.firstResidentMib(), node.lastResidentMib(), node.peakResidentMib(), sent);
+        line(
+                "    CPU for a fill %s, for an epoch %s; stolen %s; clock %s%s",
+                figure("%,d ns", node.fillCpuNs()),
+                figure("%.2f ms", node.epochCpuMs()),
+                figure("%.1f%%", node.stolenShare() == null ? null : 100 * node.stolenShare()),
+                figure("%+.1f ms", node.clockOffsetMs()),
+                node.wasDisturbed() ? "; disturbed" : "");
+    }
+
+    private static String figure(String format, @Nullable Number value) {
+        return value == null ? "unknown" : String.format(Locale.ROOT, format, value);
     }
 
     private void events(BenchReport report) {
@@ -129,6 +145,10 @@ public final class ReportText {
         line(
                 "%,d fills acknowledged, %,d repeats answered as duplicates, %,d waits unfinished.",
                 report.acknowledgedFills(), report.duplicateAcks(), report.unfinishedWaits());
+        lines.add(
+                report.disturbed()
+                        ? "Disturbed: yes. A node lost over 5% of its CPU to its host, or its clock was over 10 ms out."
+                        : "Disturbed: no.");
         if (!report.everyPart()) {
             lines.add("These are not all of the run's load processes, so the rates are short.");
         }

@@ -41,11 +41,11 @@ public record StepFigures(
         RunSpan window = RunSpan.ofStep(results.run().schedule(), step);
         List<NodeReading> readings =
                 results.readings().stream().filter(window::holds).toList();
-        Map<String, NodeFigures> nodes = readings.stream()
-                .collect(Collectors.groupingBy(
-                        NodeReading::node,
-                        TreeMap::new,
-                        Collectors.collectingAndThen(Collectors.toList(), NodeFigures::of)));
+        Map<String, NodeFigures> nodes = new TreeMap<>();
+        readings.stream()
+                .collect(Collectors.groupingBy(NodeReading::node))
+                .forEach((node, own) -> nodes.put(
+                        node, NodeFigures.of(own, results.clockOffsetsNs().get(node))));
         String leaderSite = leaderAmong(sites.keySet(), readings);
         SiteFigures leading = leaderSite == null ? null : sites.get(leaderSite);
         return new StepFigures(

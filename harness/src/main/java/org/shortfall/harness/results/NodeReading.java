@@ -14,6 +14,9 @@ public record NodeReading(
         int shard,
         boolean leader,
         long term,
+        boolean serving,
+        long position,
+        long epoch,
         long residentBytes,
         Map<String, Long> farBytesSent,
         Map<String, Long> counters) {}

@@ -15,6 +15,7 @@ import org.shortfall.model.Limits;
 /**
  * What some or all of a run's load processes measured.
  *
+ * @param clockOffsetsNs how far each node's clock was ahead of the nodes' median
  * @param verdict null until the run has been checked
  */
 public record Results(
@@ -23,15 +24,18 @@ public record Results(
         List<TrafficShare> parts,
         SortedMap<String, Meter> sites,
         List<NodeReading> readings,
+        Map<String, Long> clockOffsetsNs,
         @Nullable FinalCheck verdict) {
-    public static final int VERSION = 2;
+    public static final int VERSION = 3;
 
     public Results {
         Limits.whole("the version of a result file", version, VERSION, VERSION);
     }
 
-    public static Results of(Run run, TrafficShare part, Meter meter, List<NodeReading> readings) {
-        return new Results(VERSION, run, List.of(part), new TreeMap<>(Map.of(part.site(), meter)), readings, null);
+    public static Results of(
+            Run run, TrafficShare part, Meter meter, List<NodeReading> readings, Map<String, Long> clockOffsetsNs) {
+        return new Results(
+                VERSION, run, List.of(part), new TreeMap<>(Map.of(part.site(), meter)), readings, clockOffsetsNs, null);
     }
 
     /** Refuses results of different runs, and a part that is there twice. */
@@ -40,6 +44,7 @@ public record Results(
         List<TrafficShare> parts = new ArrayList<>();
         SortedMap<String, Meter> sites = new TreeMap<>();
         List<NodeReading> readings = new ArrayList<>();
+        Map<String, Long> clockOffsetsNs = new TreeMap<>();
         FinalCheck verdict = null;
         for (Results results : all) {
             if (!results.run().equals(run)) {
@@ -53,10 +58,11 @@ public record Results(
                     .forEach((site, meter) -> sites.computeIfAbsent(site, _ -> Meter.of(run.schedule()))
                             .add(meter));
             readings.addAll(results.readings());
+            clockOffsetsNs.putAll(results.clockOffsetsNs());
             verdict = graver(verdict, results.verdict());
         }
         readings.sort(Comparator.comparingLong(NodeReading::atNs));
-        return new Results(VERSION, run, parts, sites, readings, verdict);
+        return new Results(VERSION, run, parts, sites, readings, clockOffsetsNs, verdict);
     }
 
     private static @Nullable FinalCheck graver(@Nullable FinalCheck one, @Nullable FinalCheck other) {
@@ -68,7 +74,7 @@ public record Results(
     }
 
     public Results with(FinalCheck newVerdict) {
-        return new Results(version, run, parts, sites, readings, newVerdict);
+        return new Results(version, run, parts, sites, readings, clockOffsetsNs, newVerdict);
     }
 
     public List<Sample> samples() {

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.shortfall.harness.results.Count;
@@ -48,8 +49,19 @@ class BenchReportTest {
                 .add(new Sample(
                         "ACC1", new Tag(1, 7, 2), new Margin(new BigDecimal(equity), BigDecimal.TEN, false, false)));
         NodeReading reading = new NodeReading(
-                2_000 * MS + leadingTerm, site + "1", site, 1, leadingTerm > 0, leadingTerm, 0, Map.of(), Map.of());
-        return Results.of(RUN, TrafficShare.parse(site, part), meter, List.of(reading));
+                2_000 * MS + leadingTerm,
+                site + "1",
+                site,
+                1,
+                leadingTerm > 0,
+                leadingTerm,
+                true,
+                0,
+                0,
+                0,
+                Map.of(),
+                Map.of());
+        return Results.of(RUN, TrafficShare.parse(site, part), meter, List.of(reading), Map.of());
     }
 
     private static List<Results> everyPart(String equityAtC) {
@@ -97,6 +109,48 @@ class BenchReportTest {
                 .contains("Site b led.");
     }
 
+    /** A second of 1,000 fills and 10 epochs on eight cores. */
+    private static BenchReport ofOneNode(long stolenMs, long clockOffsetMs) {
+        List<NodeReading> readings = LongStream.of(1, 2)
+                .mapToObj(second -> new NodeReading(
+                        second * 1_000 * MS,
+                        "a1",
+                        "a",
+                        1,
+                        true,
+                        1,
+                        true,
+                        second * 1_010,
+                        second * 10,
+                        0,
+                        Map.of(),
+                        Map.of(
+                                "ledger_cpu_ns",
+                                second * 52 * MS,
+                                "epoch_cpu_ns",
+                                second * 50 * MS,
+                                "host_cpu_ms",
+                                second * 8_000,
+                                "host_stolen_ms",
+                                second * stolenMs)))
+                .toList();
+        return BenchReport.of(Results.of(
+                RUN, new TrafficShare("a", 1, 1), Meter.of(SCHEDULE), readings, Map.of("a1", clockOffsetMs * MS)));
+    }
+
+    @Test
+    void givesEachNodesCostsAndWhatItsMachineDidToIt() {
+        assertThat(ResultFiles.text(ofOneNode(400, -10)))
+                .contains(
+                        "\"disturbed\":false",
+                        "\"stolen_share\":0.05",
+                        "\"clock_offset_ms\":-10.0",
+                        "\"fill_cpu_ns\":2000",
+                        "\"epoch_cpu_ms\":5.0");
+        assertThat(ofOneNode(410, 0).disturbed()).isTrue();
+        assertThat(ReportText.of(ofOneNode(0, -11))).contains("clock -11.0 ms; disturbed", "Disturbed: yes");
+    }
+
     @Test
     void sitesThatDifferAtOneTagAreWrong() {
         BenchReport report = BenchReport.of(Results.merge(everyPart("5.01")).with(CLEAN));
@@ -119,8 +173,8 @@ class BenchReportTest {
     @Test
     void refusesAPartTwiceAndPartsOfAnotherRun() {
         Results part = part("a", "1/1", 9, 0, "5.00");
-        Results other =
-                Results.of(new Run(SHAPE, SCHEDULE, 2_000), new TrafficShare("b", 1, 1), Meter.of(SCHEDULE), List.of());
+        Results other = Results.of(
+                new Run(SHAPE, SCHEDULE, 2_000), new TrafficShare("b", 1, 1), Meter.of(SCHEDULE), List.of(), Map.of());
         assertThatThrownBy(() -> Results.merge(List.of(part, part))).hasMessageContaining("twice");
         assertThatThrownBy(() -> Results.merge(List.of(part, other))).hasMessageContaining("different runs");
     }

@@ -1,0 +1,17 @@
+package org.shortfall.harness.results;
+
+/** How a run's fills are identified, and by which interface they come. */
+public enum FillRoute {
+    NUMBERED("Fills are numbered, and come by the Java client."),
+    TEXT("Fills have text ids, and come by the Java client.");
+
+    private final String description;
+
+    FillRoute(String description) {
+        this.description = description;
+    }
+
+    public String description() {
+        return description;
+    }
+}
