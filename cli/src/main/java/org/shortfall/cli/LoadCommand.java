@@ -108,7 +108,7 @@ final class LoadCommand extends Subcommand {
                 file = new InputFile(csv.open(source, kind, cluster), kind);
                 defined = instrumentsFor(file, source, cluster);
                 check = FileCheck.of(file, defined, progress);
-                if (check.badRows().count() == 0) {
+                if (check.badRows().isEmpty()) {
                     expected.check(check.totals());
                 }
             } catch (InvalidInputException e) {
@@ -236,9 +236,8 @@ final class LoadCommand extends Subcommand {
     }
 
     static void requireNone(BadRows rows, String introduction) {
-        if (rows.count() > 0) {
-            StringBuilder message = new StringBuilder(introduction)
-                    .append(rows.count() == 1 ? " 1 bad row:" : " " + rows.count() + " bad rows:");
+        if (!rows.isEmpty()) {
+            StringBuilder message = new StringBuilder(introduction + " " + rows.summary() + ":");
             rows.describe().forEach(row -> message.append("\n  ").append(TextTable.printable(row)));
             throw new InvalidInputException(message.toString());
         }

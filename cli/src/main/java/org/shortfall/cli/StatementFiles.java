@@ -1,7 +1,5 @@
 package org.shortfall.cli;
 
-import static org.shortfall.commands.TableWriter.withoutGuard;
-
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -26,12 +24,12 @@ import org.shortfall.model.rows.Fields;
 import org.shortfall.model.rows.Layout;
 import org.shortfall.model.rows.RowKind;
 
-/** Reads a statement's files whole, and says what it read. Names are read as {@code export} writes them. */
+/** Reads a statement's files whole, and says what it read. */
 record StatementFiles(CsvOptions csv, ShortfallClient cluster, PrintWriter notes) {
     /** @param check refuses totals that the user does not expect */
     record Source(Path path, Consumer<ControlTotals> check) {}
 
-    /** @param cutOff what the file of positions says of its own */
+    /** @param cutOff what the files say of their own */
     record Dated(Statement statement, Optional<Instant> cutOff) {}
 
     Dated read(Source positions, @Nullable Source cash) throws IOException {
@@ -40,10 +38,20 @@ record StatementFiles(CsvOptions csv, ShortfallClient cluster, PrintWriter notes
                 positions,
                 held,
                 held.hasColumn("book") ? Statement::withBooks : Statement::withoutBooks,
-                (into, row) -> into.add(position(row)));
+                (into, row) -> into.add((OpeningPosition) RowKind.POSITIONS.read(row)));
         if (cash != null) {
-            statement.addCashOf(
-                    read(cash, open(cash, Balances.LAYOUT), Statement::withoutBooks, StatementFiles::addCash));
+            CsvTable balances = open(cash, Balances.LAYOUT);
+            statement.addCashOf(read(cash, balances, Statement::withoutBooks, StatementFiles::addCash));
+            if (held.cutOff().isEmpty()) {
+                return new Dated(statement, balances.cutOff());
+            } else if (balances.cutOff().isPresent() && !balances.cutOff().equals(held.cutOff())) {
+                throw new InvalidInputException("%s is as of %s, but %s is as of %s: a statement has one cut-off"
+                        .formatted(
+                                cash.path,
+                                balances.cutOff().get(),
+                                positions.path,
+                                held.cutOff().get()));
+            }
         }
         return new Dated(statement, held.cutOff());
     }
@@ -80,21 +88,8 @@ record StatementFiles(CsvOptions csv, ShortfallClient cluster, PrintWriter notes
         }
     }
 
-    private static OpeningPosition position(Fields row) {
-        OpeningPosition read = (OpeningPosition) RowKind.POSITIONS.read(row);
-        return new OpeningPosition(
-                withoutGuard(read.account()),
-                withoutGuard(read.book()),
-                withoutGuard(read.instrument()),
-                read.exactQuantity(),
-                read.price());
-    }
-
     private static void addCash(Statement statement, Fields row) {
-        statement.addCash(
-                withoutGuard(row.name("account")),
-                withoutGuard(row.name("currency", Instrument.BASE_CURRENCY)),
-                row.amount("amount"));
+        statement.addCash(row.name("account"), row.name("currency", Instrument.BASE_CURRENCY), row.amount("amount"));
     }
 
     private static InvalidInputException refusal(Source source, InvalidInputException cause) {

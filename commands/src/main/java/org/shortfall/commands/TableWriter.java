@@ -12,8 +12,10 @@ import java.util.regex.Pattern;
 
 /** Writes CSV that is safe to open in a spreadsheet. */
 public final class TableWriter implements AutoCloseable {
-    private static final Pattern FORMULA_START = Pattern.compile("(^|[;\\t\\r\\n])(?=[\\s\"]*[-=+@])");
-    private static final Pattern GUARD = Pattern.compile("(^|[;\\t\\r\\n])'(?=[\\s\"]*[-=+@])");
+    /** Text that already looks guarded gets one more apostrophe, so that taking one off always gives it back. */
+    private static final Pattern FORMULA_START = Pattern.compile("(^|[;\\t\\r\\n])(?='*[\\s\"]*[-=+@])");
+
+    private static final Pattern GUARD = Pattern.compile("(^|[;\\t\\r\\n])'(?='*[\\s\"]*[-=+@])");
     private static final CsvFactory FACTORY = CsvFactory.builder()
             .enable(CsvGenerator.Feature.STRICT_CHECK_FOR_QUOTING)
             .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)

@@ -1,5 +1,6 @@
 package org.shortfall.model;
 
+import java.text.Normalizer;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 public final class Validator {
     private static final Set<String> SPREADSHEET_ERRORS =
             Set.of("#N/A", "#REF!", "#VALUE!", "#NAME?", "#DIV/0!", "#NULL!", "#NUM!");
+
+    /** These are only ever read by people, so two that look alike do no harm. */
+    private static final Set<String> FREE_TEXT = Set.of("operator", "reason", "cause");
 
     private Validator() {}
 
@@ -28,7 +32,36 @@ public final class Validator {
         if (name.startsWith("#") && SPREADSHEET_ERRORS.contains(name)) {
             throw new InvalidInputException(what + " '" + name + "' is a spreadsheet's error, not a name");
         }
+        for (int at = 0; at < name.length(); at++) {
+            if (name.charAt(at) > '~' && !FREE_TEXT.contains(what)) {
+                requireNoLookAlike(what, name);
+                break;
+            }
+        }
         return unicode(what, name);
+    }
+
+    /**
+     * Pasted text brings characters that make a second name which looks just like the first. They are refused, not
+     * replaced, because an old journal may hold both names.
+     */
+    private static void requireNoLookAlike(String what, String name) {
+        int previous = 0;
+        for (int c : name.codePoints().toArray()) {
+            boolean isUnseen = Character.getType(c) == Character.FORMAT || (c != ' ' && Character.isSpaceChar(c));
+            // The scripts from Arabic on are spelt with joiners, and those of East Asia with a wide space.
+            boolean isSpelling = previous >= '\u0600' && (c == '\u200C' || c == '\u200D' || c == '\u3000');
+            if ((isUnseen && !isSpelling) || c == '\u2010' || c == '\u2011') {
+                throw new InvalidInputException(
+                        "%s '%s' has U+%04X %s in it, so it would look like another name: retype it"
+                                .formatted(what, name, c, Character.getName(c)));
+            }
+            previous = c;
+        }
+        require(
+                Normalizer.isNormalized(name, Normalizer.Form.NFC),
+                what + " '" + name
+                        + "' is not in Unicode's composed form (NFC), so it would look like another name: retype it");
     }
 
     /** Takes off the spaces around a value, also the no-break ones that come with pasted text. */

@@ -40,10 +40,10 @@ record ContractColumns(Row row, Directory directory) {
         }
     }
 
-    /** Brokers' words are many, and one that is not known here settles nothing. */
+    /** A word that is not known here may be a warrant or a swap, under the symbol of its stock. */
     private Set<Kind> securityType() {
         return switch (word("security_type")) {
-            case "stk", "stock", "stocks", "cs", "commonstock", "etf" -> Set.of(Kind.STOCK);
+            case "stk", "stock", "stocks", "cs", "common", "commonstock", "etf", "adr", "reit" -> Set.of(Kind.STOCK);
             case "bond", "bonds", "corp", "bill" -> Set.of(Kind.BOND);
             case "fut", "future", "futures" -> Set.of(Kind.FUTURE);
             case "opt",
@@ -59,7 +59,12 @@ record ContractColumns(Row row, Directory directory) {
                     "equityandindexoptions" -> Description.OPTIONS;
             case "call" -> Set.of(Kind.CALL);
             case "put" -> Set.of(Kind.PUT);
-            default -> Description.ANY;
+            case "", "eq", "equity", "equities", "fund", "mutualfund", "fixedincome", "treasury", "index", "fx" ->
+                Description.ANY;
+            default ->
+                throw new InvalidInputException(
+                        "security type '%s' is not stock, bond, future or option. If the row's symbol names just that security, give --ignore-column for its type"
+                                .formatted(row.name("security_type")));
         };
     }
 

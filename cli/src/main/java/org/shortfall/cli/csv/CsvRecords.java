@@ -16,10 +16,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.commands.TableWriter;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Validator;
 
-/** A UTF-8 file's records, as trimmed cells. Records with nothing in them are passed over. */
+/** A UTF-8 file's records, as trimmed cells without the apostrophe that guards a formula. Records with nothing in them are passed over. */
 final class CsvRecords implements AutoCloseable {
     private static final int MAX_CELLS = 16_384;
     private static final CsvFactory FACTORY =
@@ -92,7 +93,7 @@ final class CsvRecords implements AutoCloseable {
         cells.clear();
         boolean filled = false;
         while (parser.nextToken() == JsonToken.VALUE_STRING) {
-            String cell = Validator.trimmed(parser.getText());
+            String cell = TableWriter.withoutGuard(Validator.trimmed(parser.getText()));
             filled |= !cell.isEmpty();
             cells.add(cell);
             if (cells.size() > MAX_CELLS) {

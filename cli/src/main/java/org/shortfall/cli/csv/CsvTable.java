@@ -36,6 +36,7 @@ public final class CsvTable {
     private final AtomicReference<@Nullable String> asOf = new AtomicReference<>();
     private Numbers numbers;
     private Dates dates;
+    private UnreadColumns unread;
 
     /**
      * Reads the header.
@@ -56,6 +57,7 @@ public final class CsvTable {
         this.layout = layout;
         this.modifiedMs = path.toFile().lastModified();
         this.header = new HeaderSearch(layout, columns).in(path);
+        this.unread = new UnreadColumns(header);
         this.spelling = spelling;
         this.nowNs = nowNs;
         this.isAccount = isAccount;
@@ -65,8 +67,8 @@ public final class CsvTable {
     /** What the passes so far have passed over, for the user. */
     public List<String> notes() {
         List<String> all = new ArrayList<>(notes);
-        if (!header.ignored().isEmpty()) {
-            all.add("Columns not used: " + String.join(", ", header.ignored()));
+        if (!unread.headings().isEmpty()) {
+            all.add("Columns not used: " + String.join(", ", unread.headings()));
         }
         return all;
     }
@@ -88,13 +90,16 @@ public final class CsvTable {
     /**
      * Passes on each row with its line. A row that can't be read, or that the consumer refuses, is a bad row.
      *
-     * @param totals gets the rows and trailers, unless it is null
+     * @param totals gets the rows and trailers. It is null in a pass over a file that has been checked
      * @return how many lines the part has
      */
     public int forEach(
             FileSlice part, ObjIntConsumer<Fields> consumer, BadRows badRows, @Nullable ControlTotals totals) {
         if (!part.equals(FileSlice.WHOLE) && path.toFile().lastModified() != modifiedMs) {
             throw new InvalidInputException(path + " changed while it was loaded");
+        }
+        if (part.equals(FileSlice.WHOLE) && totals != null) {
+            unread = new UnreadColumns(header);
         }
         int headerLines = part.start() == 0 ? header.line() : 0;
         LotRows lots = new LotRows(notes::add);
@@ -108,6 +113,9 @@ public final class CsvTable {
                 }
             } catch (CsvRecords.Malformed e) {
                 badRows.add(records.line(), String.valueOf(e.getMessage()));
+            }
+            if (totals != null) {
+                badRows.setColumns(unread.refusal());
             }
             return records.linesRead();
         }
@@ -127,7 +135,11 @@ public final class CsvTable {
                 if (lots.isLot(plain)) {
                     return;
                 }
-                Fields row = new QualifiedRow(plain, directory, notes::add).checked();
+                QualifiedRow row = new QualifiedRow(plain, directory, notes::add);
+                if (totals != null) {
+                    unread.see(row, line);
+                }
+                row.check();
                 noteCutOff(plain.cell(AS_OF));
                 consumer.accept(row, line);
                 if (totals != null) {
@@ -167,6 +179,11 @@ public final class CsvTable {
             return false;
         }
         return !row.isLabelledIn("account") || row.hasText("method") || isAccount.test(row.label());
+    }
+
+    /** Two parts may each show half of a column's fault. */
+    boolean hasBadColumns() {
+        return !unread.refusal().isEmpty();
     }
 
     Path path() {

@@ -133,14 +133,16 @@ public final class FileCheck {
                 .map(this::readIfClean)
                 .filter(Objects::nonNull)
                 .toList();
-        return readings.size() == parts.size() && !file.table().needsAnotherReading();
+        return readings.size() == parts.size()
+                && !file.table().hasBadColumns()
+                && !file.table().needsAnotherReading();
     }
 
     private @Nullable Reading readIfClean(FileSlice part) {
         Reading reading = new Reading(part);
         try {
             reading.read();
-            return reading.badRows.count() == 0 ? reading : null;
+            return reading.badRows.isEmpty() ? reading : null;
         } catch (InvalidInputException e) {
             return null;
         }

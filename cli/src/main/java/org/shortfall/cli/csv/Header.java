@@ -14,7 +14,7 @@ import org.shortfall.model.rows.RowKind;
  * @param columns the place of each column of this kind of file
  * @param qualifiers the place of each {@link Qualifier}, by our name for it
  * @param fixed the values of columns that the file lacks
- * @param ignored the names of the others
+ * @param unread the places of the others, but for those that the user said to pass over
  * @param headings the cells of the header
  * @param figure the column of a row's quantity or amount, or empty
  */
@@ -26,8 +26,7 @@ record Header(
         Map<String, Integer> qualifiers,
         Map<String, String> fixed,
         Set<String> fixedQualifiers,
-        List<Guard> guards,
-        List<String> ignored,
+        List<Integer> unread,
         List<String> headings,
         String figure,
         Layout layout) {

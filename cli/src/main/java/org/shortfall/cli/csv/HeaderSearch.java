@@ -1,7 +1,6 @@
 package org.shortfall.cli.csv;
 
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,9 +10,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.shortfall.model.InvalidInputException;
-import org.shortfall.model.rows.Directions;
 import org.shortfall.model.rows.Layout;
-import org.shortfall.model.rows.RowKind;
 
 /** Finds a file's header, and what each of its columns is for. */
 record HeaderSearch(Layout kind, Columns told) {
@@ -63,22 +60,19 @@ record HeaderSearch(Layout kind, Columns told) {
 
     private Header of(Candidate row) {
         Map<String, Integer> places = placesIn(row);
-        List<String> ignored = new ArrayList<>();
-        List<Guard> guards = new ArrayList<>();
-        int width = 0;
-        for (int i = 0; i < row.cells.size(); i++) {
-            String cell = row.cells.get(i);
-            if (!cell.isEmpty() && !places.containsValue(i) && !told.ignores(cell)) {
-                ignored.add(cell);
-                guards.addAll(Guard.of(i, cell, kind));
-            }
-            width = cell.isEmpty() ? width : i + 1;
+        int width = row.cells.size();
+        while (row.cells.get(width - 1).isEmpty()) {
+            width--;
         }
+        List<Integer> unread = IntStream.range(0, width)
+                .boxed()
+                .filter(i -> !places.containsValue(i) && !told.ignores(row.cells.get(i)))
+                .toList();
         String figure = Stream.of("quantity", "amount", "cash")
                 .filter(c -> Qualifier.has(kind, c))
                 .findFirst()
                 .orElse("");
-        requireComplete(row.line, places, figure, ignored);
+        requireComplete(row.line, places, figure);
         Map<String, Integer> qualifiers = new HashMap<>(places);
         own().forEach(qualifiers::remove);
         places.keySet().removeAll(qualifiers.keySet());
@@ -98,8 +92,7 @@ record HeaderSearch(Layout kind, Columns told) {
                 qualifiers,
                 fixed,
                 fixedQualifiers,
-                guards,
-                ignored,
+                unread,
                 row.cells,
                 figure,
                 kind);
@@ -125,7 +118,7 @@ record HeaderSearch(Layout kind, Columns told) {
         return places;
     }
 
-    private void requireComplete(int line, Map<String, Integer> places, String figure, List<String> ignored) {
+    private void requireComplete(int line, Map<String, Integer> places, String figure) {
         for (String column : readable()) {
             String theirs = told.renamed().get(column);
             if (theirs != null && !places.containsKey(column) && !told.isShared()) {
@@ -141,20 +134,6 @@ record HeaderSearch(Layout kind, Columns told) {
             throw new InvalidInputException(
                     "line %d: the header has no column %s; %s. If it has another name there, give --column %s=NAME"
                             .formatted(line, String.join(" or ", missing), describeColumns(), missing.getFirst()));
-        }
-        // A misspelt optional column would quietly give every row the default. A side is known by its values instead.
-        for (String column : kind.optional()) {
-            // A position's price has no default: a future's row without it is refused.
-            boolean hasDefault =
-                    !column.equals(Directions.COLUMN) && !(kind == RowKind.POSITIONS && column.equals("price"));
-            boolean absent = !places.containsKey(column) && !told.provides(column) && hasDefault;
-            for (String other : absent ? ignored : List.<String>of()) {
-                if (Misspellings.resembles(Columns.simplify(other), Columns.simplify(column))) {
-                    throw new InvalidInputException(
-                            "line %d: column '%s' is unknown. If it means %s, give --column %3$s='%2$s'; if not, --ignore-column '%2$s'"
-                                    .formatted(line, other, column));
-                }
-            }
         }
     }
 

@@ -20,6 +20,7 @@ final class Numbers {
 
     private final Convention<DecimalMark> mark;
     private final boolean commaSeparated;
+    private final Convention<Integer> signOfPurchases = new Convention<>("sign, so may have another side,", null);
 
     Numbers(@Nullable DecimalMark stated, char separator) {
         this.mark = new Convention<>("decimal mark", stated);
@@ -81,6 +82,11 @@ final class Numbers {
         }
         String percent = text.replaceFirst("\\h*%$", "");
         return Decimals.of(column, read(column, percent, false).movePointLeft(2));
+    }
+
+    /** A file may give a purchase the sign of the holding or that of the cash, but not both. */
+    void requireSignOfPurchases(String column, String text, int sign) {
+        var _ = signOfPurchases.require(sign, column, text);
     }
 
     boolean needAnotherReading() {

@@ -28,11 +28,8 @@ record QualifiedRow(Row row, Directory directory, Consumer<String> notes) implem
     private static final String PLUS = Qualifier.PLUS.column();
     private static final String MINUS = Qualifier.MINUS.column();
 
-    /** Refuses the row if a column that is not read would change it. */
-    QualifiedRow checked() {
-        for (Guard guard : row.header().guards()) {
-            guard.check(row.cell(guard.place()), this);
-        }
+    /** Refuses the row if its columns contradict each other. */
+    void check() {
         if (row.header().hasSide() && isPositiveByDefault()) {
             throw new InvalidInputException("side is empty, and " + row.header().figure() + " has no minus");
         }
@@ -42,15 +39,24 @@ record QualifiedRow(Row row, Directory directory, Consumer<String> notes) implem
                     "the row's currency is '%s', but a heading says %s".formatted(row.cell(CURRENCY), headed));
         }
         new StatedValue(this).check();
-        return this;
     }
 
     /** Whether the row adds to the account only because nothing says otherwise. */
     boolean isPositiveByDefault() {
+        return !row.has(Directions.COLUMN) && row.has(row.header().figure()) && sign() > 0;
+    }
+
+    /** That of the row's quantity or amount, with its side. */
+    int sign() {
         String figure = row.header().figure();
-        return !row.has(Directions.COLUMN)
-                && row.has(figure)
-                && (figure.equals("quantity") ? count(figure) : money(figure)).signum() > 0;
+        return figure.equals("quantity")
+                ? quantity(figure).signum()
+                : amount(figure).signum();
+    }
+
+    /** That which the word would give as this row's side, or 0 if it is no such word. */
+    int signOf(String word) {
+        return (row.header().figure().equals("quantity") ? Directions.QUANTITY : Directions.CASH).signOf(word);
     }
 
     /** Null if the row names none that is defined. */

@@ -3,6 +3,7 @@ package org.shortfall.cli.csv;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
+import org.shortfall.model.rows.Balances;
 import org.shortfall.model.rows.Layout;
 import org.shortfall.model.rows.RowKind;
 
@@ -12,7 +13,7 @@ enum Qualifier {
     SIDE(
             layout -> hasFigure(layout) && !isTrade(layout),
             "side longshort ls longorshort positionside drcr crdr debitcredit creditdebit dc cd buysell bs direction"),
-    TRADE_SIDE(Qualifier::isTrade, "side buysell bs buyorsell tradeside orderside boughtsold direction action"),
+    TRADE_SIDE(Qualifier::isTrade, "side buysell bs ps buyorsell tradeside orderside boughtsold direction action"),
     PLUS(Qualifier::hasFigure, "credit credits creditamount long longqty longquantity buyqty buyquantity bought"),
     MINUS(Qualifier::hasFigure, "debit debits debitamount short shortqty shortquantity sellqty sellquantity sold"),
     CURRENCY(
@@ -39,7 +40,7 @@ enum Qualifier {
     LEVEL(layout -> layout == RowKind.POSITIONS, "levelofdetail datadiscriminator"),
     DATE(layout -> has(layout, "time"), "date tradedate executiondate"),
     AS_OF(
-            layout -> layout == RowKind.POSITIONS || layout == RowKind.ACCOUNTS,
+            layout -> layout == RowKind.POSITIONS || layout == RowKind.ACCOUNTS || layout == Balances.LAYOUT,
             "asof asoftime asofdate statementdate reportdate businessdate positiondate cobdate valuationdate"),
     TIME_ZONE(layout -> has(layout, "time"), "timezone tz");
 
@@ -69,8 +70,9 @@ enum Qualifier {
         return layout.required().contains(column) || layout.optional().contains(column);
     }
 
+    /** Whether a row has a signed figure. A dividend's amount is a price. */
     static boolean hasFigure(Layout layout) {
-        return has(layout, "quantity") || has(layout, "amount") || has(layout, "cash");
+        return has(layout, "account") && (has(layout, "quantity") || has(layout, "amount") || has(layout, "cash"));
     }
 
     /** Beside a trade, long or short is said of the position that it leaves. */

@@ -10,6 +10,7 @@ import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
 import org.shortfall.model.naming.Denomination;
+import org.shortfall.model.rows.RowKind;
 
 /**
  * Holds a trade or a position to the value that its own row states. If they differ, the quantity, the price or the
@@ -21,12 +22,16 @@ record StatedValue(QualifiedRow row) {
     private static final MathContext SHOWN = new MathContext(4);
 
     void check() {
-        BigDecimal stated = stated();
-        Instrument defined = stated == null ? null : row.instrument();
+        BigDecimal signed = stated();
+        Instrument defined = signed == null ? null : row.instrument();
         // A future has no value of its own, so many files give it none.
-        if (stated == null || defined == null || (defined.kind() == Kind.FUTURE && stated.signum() == 0)) {
+        if (signed == null || defined == null || (defined.kind() == Kind.FUTURE && signed.signum() == 0)) {
             return;
         }
+        if (defined.kind() != Kind.FUTURE && signed.signum() != 0 && row.isPositiveByDefault()) {
+            requireNoHiddenSale(signed.signum());
+        }
+        BigDecimal stated = signed.abs();
         BigDecimal quantity = row.count("quantity").abs();
         BigDecimal units = quantity.multiply(defined.exactMultiplier().toBigDecimal());
         List<BigDecimal> prices = Stream.of("price", Qualifier.MARK.column())
@@ -54,7 +59,16 @@ record StatedValue(QualifiedRow row) {
                                         : ": a factor of " + plain(stated.divide(ours, SHOWN)) + " would fit"));
     }
 
-    /** Without its sign, as some files give the holding's and others the cash's. Null if the row states none. */
+    /** In a file with no side, the value's sign may be all that shows a sale or a short position. */
+    private void requireNoHiddenSale(int sign) {
+        Row plain = row.row();
+        if (sign < 0 && plain.header().layout() == RowKind.POSITIONS) {
+            throw new InvalidInputException("the row's value is negative, but its quantity has no minus or side");
+        }
+        plain.numbers().requireSignOfPurchases(VALUE, plain.cell(VALUE), sign);
+    }
+
+    /** Some files give it the holding's sign, and others the cash's. Null if the row states none. */
     private @Nullable BigDecimal stated() {
         Row plain = row.row();
         if (!plain.header().qualifies(VALUE)
@@ -62,9 +76,7 @@ record StatedValue(QualifiedRow row) {
             return null;
         }
         CurrencyMark mark = CurrencyMark.in(plain.cell(VALUE));
-        return plain.numbers()
-                .money(VALUE, mark == null ? plain.cell(VALUE) : mark.number())
-                .abs();
+        return plain.numbers().money(VALUE, mark == null ? plain.cell(VALUE) : mark.number());
     }
 
     /** Beside a price in pence, the value may be in pence or in pounds. */

@@ -56,23 +56,25 @@ class BrokerExportsTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             FILLS       | Date=2027-01-04; Settle Date=2027-01-06          | 10 OAK 80
-            FILLS       | Posted=Y                                         | 10 OAK 80
             POSITIONS   | instrument=UST; Current Face=10.00               | 10 UST
             POSITIONS   | Current Face=0                                   | 10 OAK
             FILLS       | Trade Date=2027-01-04; Order Date=2027-01-02     | 10 OAK 80
             POSITIONS   | instrument=UST; Market Value=800                 | 10 UST
+            FILLS       | P/S=P; Type=Limit; Trade ID=T-17; Venue=XNYS      | 10 OAK 80
+            FILLS       | P/S=S; Trans Code=SELL; Open/Close=C             | -10 OAK 80
+            FILLS       | Filled Qty=10; Avg Price=80.00; isBuyer=true     | 10 OAK 80
+            FILLS       | Fees & Comm=$0.00; Whatever=; Status=; Levy=N/A  | 10 OAK 80
+            FILLS       | ISIN=US0000000001; Security Name=OAK HOLDINGS    | 10 OAK 80
+            POSITIONS   | Description=OAK INC; Cost Basis=7; Gain/Loss %=3 | 10 OAK
+            POSITIONS   | Name=OAK 500; mark=80; Value=800; Status=Open    | 10 OAK
+            CASH        | side=WDL; Status=Posted; Account Name=Alder      | -100 USD
+            ACCOUNTS    | Name=Alder; equity=5; Base Currency=USD          | 100
             FILLS       | side=sell                                        | -10 OAK 80
             FILLS       | Buy/Sell=SLD; quantity=-10                       | -10 OAK 80
-            FILLS       | Action=Buy to Cover; Long/Short=Short            | 10 OAK 80
             FILLS       | B/S Indicator=S                                  | -10 OAK 80
             FILLS       | side=; quantity=-10                              | -10 OAK 80
-            FILLS       | Strategy=short; quantity=-10; Size=9; Desk=S     | -10 OAK 80
             FILLS       | Status=Filled; Cancelled=N; Commission=0.00      | 10 OAK 80
-            FILLS       | Note=YOU SOLD OAK; is_short=Y; quantity=-10      | -10 OAK 80
-            FILLS       | Name=NASDAQ 100 COVERED CALL ETF; isBuyer=true   | 10 OAK 80
             FILLS       | instrument=UST; Name=4% 2031 CALL 6/15/27        | 10 UST 80
-            POSITIONS   | Name=ULTRA SHORT 20 YR; LevelOfDetail=SUMMARY    | 10 OAK
-            ACCOUNTS    | Base Currency=EUR; cash=0                        | 0
             EXECUTIONS  | side=Sold; quantity=(10)                         | -10 OAK 80
             CORRECTIONS | side=sell                                        | -10 then -7
             POSITIONS   | Long/Short=S; Currency=EUR                       | -10 OAK
@@ -83,7 +85,7 @@ class BrokerExportsTest {
             POSITIONS   | Asset Class=STK; Strike=0; Expiry=-; Multiplier=1 | 10 OAK
             CASH        | Dr/Cr=DR                                         | -100 USD
             CASH        | amount; Debit=25.50; Credit=                     | -25.5 USD
-            CASH        | amount=$1,200.50 DR; Type=Reversal               | -1200.5 USD
+            CASH        | amount=$1,200.50 DR                              | -1200.5 USD
             CASH        | amount=£5CR; Ccy=GBP                             | 5 GBP
             ACCOUNTS    | side=debit; currency=USD                         | -100
             FILLS       | instrument=ZNH7; price=111'085                   | 10 ZNH7 111.265625
@@ -96,14 +98,14 @@ class BrokerExportsTest {
             FILLS       | instrument=VOD; price=7250p                      | 10 VOD 72.5
             FILLS       | instrument=VOD; price=7250; Ccy=GBp              | 10 VOD 72.5
             FILLS       | instrument=VOD; price=£72.50                     | 10 VOD 72.5
-            FILLS       | Buy/Sell=BUY (Ca.); quantity=-10; Code=Ca        | -10 OAK 80
-            FILLS       | Buy/Sell=SELL (Ca.); Type=TradeCancel            | 10 OAK 80
+            FILLS       | Buy/Sell=BUY (Ca.); quantity=-10                 | -10 OAK 80
+            FILLS       | Buy/Sell=SELL (Ca.)                              | 10 OAK 80
             FILLS       | Proceeds=($807.00)                               | 10 OAK 80
             FILLS       | quantity=1; price=0.4; Value=0                   | 1 OAK 0.4
             FILLS       | instrument=ESH7; Value=0.00                      | 10 ESH7 80
             FILLS       | instrument=VOD; price=7250; Ccy=GBp; Value=72500 | 10 VOD 72.5
             FILLS       | instrument=VOD; price=7250; Ccy=GBp; Value=725   | 10 VOD 72.5
-            POSITIONS   | Close Price=N/A; Value=5; Risk Factor=0.3        | 10 OAK
+            POSITIONS   | Close Price=N/A; Value=5                         | 10 OAK
             POSITIONS   | Strike=75; Right=P; Expiry=20270319; price=2; Value=2000 | 10 OAK   270319P00075000
             INSTRUMENTS | instrument=ZNH7; price=110-16; Point Value=1000  | 110.5 x1000
             """)
@@ -114,43 +116,13 @@ class BrokerExportsTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             FILLS       | side=buy; quantity=-10          | quantity -10 is negative, but side is 'buy'
-            FILLS       | Executed At=2027-01-02T10:00:00Z | may be the row's time
-            FILLS       | Settle Date=2027-01-06          | may be the row's time, or follow it
-            FILLS       | SettlDt=20270106                | may be the row's time, or follow it
-            CASH        | Payment Date=2027-01-02         | may be the row's time
-            POSITIONS   | instrument=UST; Current Face=4.5 | is not the quantity
-            FILLS       | instrument=UST; Remaining Par Value=0 | is not the quantity
-            CASH        | Value Date=02-Jan-27            | may be the row's time
-            SPLITS      | new_shares=2; Ex Date=20270102  | may be the row's time
-            PRICES      | As Of=1/2/2027                  | may be the row's time
-            POSITIONS   | instrument=UST; Inflation Index Ratio=1.2 | scales the bond's principal
             POSITIONS   | instrument=UST; MV=445.50       | a factor of 0.45 would fit
             FILLS       | side=                           | side is empty
+            FILLS       | side=V                          | side 'V' is not buy, sell, long or short
+            CASH        | side=UTTAK                      | side 'UTTAK' is not credit or debit
+            POSITIONS   | Sec Type=WAR                    | security type 'WAR' is not stock
+            POSITIONS   | Market Value=(800)              | value is negative, but its quantity has no minus
             FILLS       | Action=Dividend                 | side 'Dividend' is not buy, sell, long or short
-            FILLS       | Trans Code=SELL                 | give --column side='Trans Code'
-            FILLS       | Trans Code=STC                  | may be the row's side
-            FILLS       | Transaction=S                   | may be the row's side
-            FILLS       | Sign=-                          | may be the row's side
-            FILLS       | Art=Verkauf                     | may be the row's side
-            FILLS       | Description=YOU SOLD OAK        | may be the row's side
-            FILLS       | isBuyer=false                   | may be the row's side
-            POSITIONS   | is_short=true                   | may be the row's side
-            CASH        | Type=Wire Out                   | may be the row's side
-            CASH        | CdtDbtInd=DBIT                  | may be the row's side
-            CASH        | State=Pending                   | may not stand
-            FILLS       | Name=OAK MAR 19 2027 75 PUT     | describes an option
-            POSITIONS   | Name=OAK 03/19/2027 75.00 P     | describes an option
-            FILLS       | LevelOfDetail=ORDER             | sums up or repeats others
-            ACCOUNTS    | Base Currency=EUR               | is not USD
-            DIVIDENDS   | ex_time=2027-02-01T14:30Z; Type=Stock Dividend | is not paid in cash
-            FILLS       | Long/Short=Short                | may be the row's side
-            FILLS       | Status=Cancelled                | Status 'Cancelled' says that the row may not stand
-            FILLS       | Cancel Flag=Y                   | Cancel Flag 'Y' says that the row may not stand
-            FILLS       | Remarks=void                    | Remarks 'void' says that the row may not stand
-            FILLS       | Commission=-1.25                | Commission '-1.25' moves cash
-            FILLS       | Price Scale=100                 | scales the price
-            FILLS       | Price Type=Yield                | is not a price per unit
-            FILLS       | Qty Unit=lots                   | scales the quantity
             FILLS       | Currency=JPY                    | the price is in JPY, but OAK is priced in USD
             FILLS       | price=£80                       | the price is in GBP, but OAK is priced in USD
             FILLS       | price=80 EUR                    | the price is in EUR, but OAK is priced in USD
@@ -165,7 +137,6 @@ class BrokerExportsTest {
             POSITIONS   | Multiplier=100                  | multiplier 100 is not that of OAK, 1
             POSITIONS   | Sec Type=FUT                    | OAK is defined as a stock, not a future
             POSITIONS   | Short=4                         | is not the net of the row's other columns
-            CASH        | Type=Withdrawal                 | may be the row's side
             CASH        | amount=€100                     | is not in the row's currency, USD
             CASH        | amount=-100 DR                  | has two signs
             ACCOUNTS    | Currency=EUR                    | cash must be in USD, not EUR
@@ -174,8 +145,6 @@ class BrokerExportsTest {
             EXECUTIONS  | side=buy; Gross Amount=80000    | a factor of 100 would fit
             POSITIONS   | instrument=UST; MarkPrice=98; PositionValue=441 | a factor of 0.45 would fit
             POSITIONS   | instrument=ESH7; price=50; Market Value=2500000 | a factor of 100 would fit
-            POSITIONS   | instrument=UST; PrincipalAdjustFactor=0.45 | scales the bond's principal
-            FILLS       | instrument=UST; Index Ratio=1.2 | scales the bond's principal
             POSITIONS   | instrument=OAK   270319P00075000; price=3 | leave its price empty
             POSITIONS   | LevelOfDetail=LOT               | follows no row of its whole position
             INSTRUMENTS | price=7250p; currency=GBP       | is not in the row's currency, GBP
@@ -186,6 +155,136 @@ class BrokerExportsTest {
                 .asString()
                 .startsWith("line 2: ")
                 .contains(reason);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            FILLS       | Executed At=2027-01-02T10:00:00Z
+            FILLS       | Settle Date=2027-01-06
+            FILLS       | SettlDt=20270106
+            CASH        | Payment Date=2027-01-02
+            POSITIONS   | instrument=UST; Current Face=4.5
+            FILLS       | instrument=UST; Remaining Par Value=0
+            CASH        | Value Date=02-Jan-27
+            SPLITS      | new_shares=2; Ex Date=20270102
+            PRICES      | As Of=1/2/2027
+            POSITIONS   | instrument=UST; Inflation Index Ratio=1.2
+            FILLS       | Trans Code=SELL
+            FILLS       | Trans Code=STC
+            FILLS       | Transaction=S
+            FILLS       | Sign=-
+            FILLS       | Art=Verkauf
+            FILLS       | Description=YOU SOLD OAK
+            FILLS       | isBuyer=false
+            POSITIONS   | is_short=true
+            CASH        | Type=Wire Out
+            CASH        | CdtDbtInd=DBIT
+            CASH        | State=Pending
+            FILLS       | Name=OAK MAR 19 2027 75 PUT
+            POSITIONS   | Name=OAK 03/19/2027 75.00 P
+            FILLS       | LevelOfDetail=ORDER
+            ACCOUNTS    | Base Currency=EUR
+            DIVIDENDS   | ex_time=2027-02-01T14:30Z; Type=Stock Dividend
+            FILLS       | Long/Short=Short
+            FILLS       | Status=Cancelled
+            FILLS       | Cancel Flag=Y
+            FILLS       | Remarks=void
+            FILLS       | Commission=-1.25
+            FILLS       | Price Scale=100
+            FILLS       | Price Type=Yield
+            FILLS       | Qty Unit=lots
+            CASH        | Type=Withdrawal
+            POSITIONS   | instrument=UST; PrincipalAdjustFactor=0.45
+            FILLS       | instrument=UST; Index Ratio=1.2
+            FILLS       | Status=partially_filled
+            FILLS       | Status=confirmed
+            FILLS       | Status=New
+            FILLS       | OrdStatus=0
+            FILLS       | Status=Filled; cumulative_quantity=0
+            FILLS       | Filled Qty=4
+            FILLS       | Avg Price=81
+            FILLS       | Fees & Comm=$65.00
+            FILLS       | Sens=V
+            FILLS       | Transaksjonstype=SALG
+            FILLS       | is_buy=0
+            FILLS       | Order Type=Sell
+            FILLS       | Type=P
+            FILLS       | Open/Close=C
+            FILLS       | Reference=sold
+            FILLS       | Price Factor=0
+            FILLS       | =S
+            CASH        | Tran Code=WDL
+            CASH        | Status=Pending
+            ACCOUNTS    | cash; Balance=5
+            ACCOUNTS    | cash; equity=5
+            INSTRUMENTS | multipler=10
+            INSTRUMENTS | crncy=EUR
+            PRICES      | Unit=pence
+            SCENARIOS   | Currency=EUR
+            DIVIDENDS   | ex_time=2027-02-01T14:30Z; Dr/Cr=DR
+            BUSTS       | Cancelled Qty=4
+            EXERCISES   | Status=Requested
+            SYMBOL_CHANGES | new_symbol=ELM; Effective=2027-02-01
+            POSITIONS   | Date=2027-01-04
+            """)
+    void anyOtherColumnRefusesTheFileUntilItIsIgnored(RowKind kind, String cells) throws IOException {
+        String[] last = cells.substring(cells.lastIndexOf(';') + 1).strip().split("=", 2);
+        // A column with no heading counts only before the last that has one.
+        String text = row(kind, cells + "; Spare=");
+        String named = "column '%s' has '%s' in line 2".formatted(last[0], last[1]);
+        assertThat(read(kind, text)).contains(named).last().asString().endsWith("'" + last[0] + "'");
+
+        columns = new Columns(Map.of(), Map.of(), List.of(last[0]), false);
+        assertThat(FileCheck.of(file(kind, text), DEFINED, _ -> {}).badRows().describe())
+                .noneMatch(line -> line.startsWith("column"));
+    }
+
+    @Test
+    void aRefusalNamesEveryColumnAndTheOptionsThatLoadTheFile() throws IOException {
+        String text = """
+                source,sequence,account,instrument,quantity,price,Way,Today's Fee,@desk,Tax
+                x,1,A,OAK,5,80,Buy,0,,0
+                x,2,A,OAK,3,80,Sell,1.10,7,0.00
+                """;
+        assertThat(read(RowKind.FILLS, text))
+                .startsWith(
+                        "column 'Way' has 'Buy' in line 2",
+                        "column 'Today's Fee' has '1.10' in line 3",
+                        "column '@desk' has '7' in line 3")
+                .last()
+                .asString()
+                .endsWith(": --column side='Way' --ignore-column 'Today'\\''s Fee' --ignore-column='@desk'");
+        columns = new Columns(Map.of("side", "Way"), Map.of(), List.of("Today's Fee", "@desk"), false);
+        assertThat(read(RowKind.FILLS, text)).containsExactly("5 OAK 80", "-3 OAK 80");
+    }
+
+    @Test
+    void aColumnThatAnOptionDisplacesIsNotPassedOver() throws IOException {
+        columns = new Columns(Map.of(), Map.of("account", "B"), List.of(), false);
+        assertThat(read(RowKind.FILLS, row(RowKind.FILLS, "account=A; Account Name=Alder")))
+                .startsWith("column 'account' has 'A' in line 2", "column 'Account Name' has 'Alder' in line 2");
+    }
+
+    @Test
+    void anEmptyStatusAmongOthersIsNotFilledInAnyPartOfTheFile() throws IOException {
+        String text = "source,sequence,account,instrument,quantity,price,status\n"
+                + "x,1,A,OAK,1,80,\n".repeat(50)
+                + "x,2,A,OAK,1,80,Filled\n";
+        for (int parts : new int[] {1, 4}) {
+            assertThat(FileCheck.of(file(RowKind.FILLS, text), DEFINED, _ -> {}, 1, parts)
+                            .badRows()
+                            .describe())
+                    .startsWith("column 'status' has nothing in line 2");
+        }
+    }
+
+    @Test
+    void valuesOfBothSignsShowASaleInAFileWithNoSide() throws IOException {
+        assertThat(read(RowKind.FILLS, """
+                source,sequence,account,instrument,quantity,price,Proceeds
+                x,1,A,OAK,10,80,-800
+                x,2,A,OAK,10,70,700
+                """)).singleElement().asString().contains("line 3", "may have another side");
     }
 
     @ParameterizedTest
@@ -295,7 +394,7 @@ class BrokerExportsTest {
                 "Qty",
                 "price",
                 "T. Price");
-        columns = new Columns(renamed, Map.of("source", "broker"), List.of("comm"), false);
+        columns = new Columns(renamed, Map.of("source", "broker"), List.of("comm", "Price"), false);
         assertThat(read(RowKind.FILLS, text)).containsExactly("-5 OAK 80.25");
         assertThatThrownBy(() -> read(RowKind.FILLS, text.replace("Way", "How")))
                 .hasMessage("line 2: the header has no column 'Way' to read as side");

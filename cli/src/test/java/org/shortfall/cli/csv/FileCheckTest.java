@@ -59,7 +59,7 @@ class FileCheckTest {
     @Test
     void everyBadRowIsNamedByItsLine() throws IOException {
         assertThat(problems(FILLS, """
-            source,sequence,account,instrument,quantity,price,note
+            source,sequence,account,instrument,quantity,price,venue
             x,1,A,ALPHA,5,10,"two
             lines"
 
@@ -175,7 +175,7 @@ class FileCheckTest {
 
     private static String untidyPositions(Random random) {
         String lineEnd = random.nextBoolean() ? "\n" : "\r\n";
-        StringBuilder text = new StringBuilder("\uFEFFBook\naccount;instrument;quantity;note\n");
+        StringBuilder text = new StringBuilder("\uFEFFBook\naccount;instrument;quantity;venue\n");
         for (int row = random.nextInt(30); row > 0; row--) {
             String quantity = rarely(random, "" + row, "1.000", "1,000", "2,0", "2.0", "many");
             String note = rarely(random, "5\" nail", "\"two\nlines\"", "\"\nX;ALPHA;1;\nY;ALPHA;2;\n\"", "\"open");
@@ -197,13 +197,6 @@ class FileCheckTest {
             file.forEach(part, (input, line) -> rows.add(line + ": " + input), new BadRows());
         }
         return rows;
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"multipler", "Mltplr", "crncy", "long rate (%) 2027"})
-    void misspeltOptionalColumnIsNotPassedOver(String column) {
-        assertThatThrownBy(() -> file(INSTRUMENTS, "instrument,kind,price," + column + "\n"))
-                .hasMessageContaining("column '" + column + "' is unknown");
     }
 
     @Test
