@@ -45,7 +45,7 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
     /** Labels are stored and published, and the order decides which reasons an answer leaves out: only add at the end. */
     public enum Cause {
         LATE_FEED(Flag.STALE, false, "the feed is late or dead"),
-        NEVER_PRICED(Flag.STALE, false, "its feed has never mentioned the instrument"),
+        NEVER_PRICED(Flag.STALE, false, "its feed does not name the instrument"),
         LATE_TICK(Flag.STALE, false, "this site has an old tick that the journal lacks"),
         OUT_OF_TOUCH(Flag.STALE, false, "this node is out of touch with its shard's leader"),
         SHARD_BEHIND(Flag.STALE, false, "the shard is behind the firm-wide inputs"),
@@ -85,7 +85,9 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
         AWAITED_DELIVERY(
                 Flag.INCOMPLETE, false, "the option lapsed in the money, and its exercise or assignment has not come"),
         BUST_AFTER_STATEMENT(
-                Flag.INCOMPLETE, true, "a bust or correction was booked after a statement had adjusted the account");
+                Flag.INCOMPLETE, true, "a bust or correction was booked after a statement had adjusted the account"),
+        LAGGING_OPTION(
+                Flag.INCOMPLETE, false, "the option has not been quoted since its index moved far past its mark");
 
         private final Flag flag;
         private final boolean dismissible;

@@ -2,6 +2,7 @@ package org.shortfall.model;
 
 import static org.shortfall.model.Version.V2;
 import static org.shortfall.model.Version.V3;
+import static org.shortfall.model.Version.V4;
 
 /**
  * Every difference between one {@link Version} and the one before it, other than a new {@link InputKind}. Code asks
@@ -9,6 +10,12 @@ import static org.shortfall.model.Version.V3;
  */
 public enum RuleChange {
     // Version 4.
+    // Prices and marks.
+    OPTION_JUMPS(V4, "An option's mark or fill is suspect if it has moved far more than its underlying explains."),
+    LAGGING_INDEX_OPTIONS(V4, "An index option under the floor is doubted until it is quoted there."),
+    ONE_PRICE_AT_A_TIME(V4, "Outside a feed, a second price for the same time is refused."),
+    WHOLE_IMAGES(V4, "An instrument is unmentioned again once no site's latest image of its feed names it."),
+    EXERCISE_FROM_A_CENT(V4, "An option that lapses 0.01 or more in the money awaits a delivery."),
 
     // Version 3.
     // Names and identity.

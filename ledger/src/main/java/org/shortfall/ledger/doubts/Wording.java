@@ -35,6 +35,7 @@ public enum Wording {
     MOVE("from %s to %s"),
     ABOVE_CEILING("%s is more than the option could ever pay"),
     CARRIED_PRICE("the position in %s that is stated at %s"),
+    NOT_IN_IMAGE("it did until its latest image"),
     PRICED_AT("it is from %s"),
     NEEDS_MODEL_INPUT("it needs a mark above zero, a volatility or a vector"),
 
