@@ -11,12 +11,13 @@ import java.time.LocalDate;
 import java.util.*;
 import java.util.stream.IntStream;
 import org.shortfall.ledger.*;
+import org.shortfall.ledger.state.PriceChain;
 import org.shortfall.model.*;
 import org.shortfall.protocol.*;
 import org.shortfall.storage.StorageOptions;
 
 /**
- * Writes a data folder with a release's own classes: disorderly inputs across the upgrade from version 1, and then a
+ * Writes a data folder with a release's own classes: disorderly inputs across the upgrades from version 1, and then a
  * small firm's days. It prints which kinds of input were saved and which doubts were raised.
  */
 public class TradingDays {
@@ -64,6 +65,8 @@ public class TradingDays {
     static final List<String[]> holdings = new ArrayList<>();
     static final Set<InputKind> unsaved = EnumSet.allOf(InputKind.class);
     static final Set<Reason.Cause> raised = EnumSet.noneOf(Reason.Cause.class);
+    static final PriceChain chain = new PriceChain();
+    static int epochs;
     static NodeFiles files;
     static long nowNs = Times.toNs(Instant.parse("2026-03-02T15:00:00Z"));
     static long sequence;
@@ -82,6 +85,8 @@ public class TradingDays {
         corporateActions();
         trade(15, 0.001);
         statements();
+        dropCopies();
+        adjustments();
         files.snapshot();
         expiries();
         trade(15, 0.003);
@@ -101,6 +106,8 @@ public class TradingDays {
                 files.snapshot();
             } else if (at == 70) {
                 commit(new Activation(Version.V2));
+            } else if (at == 150) {
+                commit(new Activation(Version.V3));
             }
             commit(bodies.get(at));
         }
@@ -237,6 +244,50 @@ public class TradingDays {
                         List.of(new StatementAdjustment.OfPosition("", "OIL1", Quantity.of(1), price(68))), List.of(), "kim", "Monday's statement"));
     }
 
+    /** Enough executions to fill several blocks of their store, with second names, gaps and unknown times. */
+    static void dropCopies() {
+        for (int batch = 0; batch < 6; batch++) {
+            int first = 50 * batch;
+            send(IntStream.range(first, first + 50).mapToObj(at -> new Execution(execution("V" + at, at % 2 == 0 ? Side.BUY : Side.SELL),
+                    "", at % 5 == 0 ? "FUND" : "STK", Quantity.of(1 + at % 7), price(marks.get(at % 5 == 0 ? "FUND" : "STK")), nowNs)).toArray(Input[]::new));
+        }
+        send(new ExecutionAlias(execution("T2", Side.BUY), "V2"), new ExecutionAlias(execution("V4", Side.BUY), "V6"),
+                new SourceGap("venue", "venue:7-9", "they were skipped"), new SourceGap("copy", "copy:1-2", "they were skipped"));
+        send(new ExecutionBust(execution("B2", Side.BUY), "T2"), new GapDismissal("venue:7-9", "kim", "checked"),
+                new StatedTerms(execution("N1", Side.BUY), "NEWCO", "future"),
+                new Execution(execution("N1", Side.BUY), "", "NEWCO", Quantity.of(5), price(20), nowNs));
+        send(Instrument.stock("NEWCO", price(20)), new UnknownTime("trader", nowNs - 2 * HOUR, nowNs + SECOND),
+                new Account("late", Method.RULES, BigDecimal.valueOf(500)), CutOff.ofOpening("late", nowNs - HOUR));
+        send(new Fill("oms", ++sequence, "late", "", "STK", 4, price(100), nowNs - 2 * HOUR), fill("late", "STK", 2, marks.get("STK")));
+    }
+
+    /** Options with OSI symbols: a whole split renames them, and after another they are stated, at once or later. */
+    static void adjustments() {
+        LocalDate expiry = MONDAY.plusDays(46);
+        List<Input> inputs = new ArrayList<>(List.of(Instrument.stock("ABC", price(120)), Instrument.stock("XYZ", price(90)),
+                new Account("renamed", Method.RULES, BigDecimal.valueOf(70_000))));
+        List<String> names = List.of("ABC   260417C00120000", "ABC   260417C00060000", "XYZ   260417C00090000", "XYZ   260417C00080000");
+        for (String name : names) {
+            double strike = Long.parseLong(name.substring(13)) / 1000.0;
+            double mark = (name.startsWith("ABC") ? 124 : 94) - strike;
+            inputs.add(Instrument.option(name, Kind.CALL, price(mark), name.substring(0, 3), price(strike)).withExpiry(expiry));
+            inputs.add(fill("renamed", name, strike > 85 ? -3 : 2, mark));
+        }
+        send(inputs.toArray(Input[]::new));
+        long beforeNs = nowNs;
+        send(new Split("actions", 9100, "ABC", 2, 1, nowNs + SECOND, nowNs), new Split("actions", 9101, "XYZ", 3, 2, nowNs + SECOND, nowNs));
+        nowNs += 2 * SECOND;
+        epoch("STK");
+        send(new OptionAdjustment(names.get(2), "XYZ1  260417C00090000", null, null, Multiplier.of(150), OptionAdjustment.UNSTATED, nowNs),
+                new OptionAdjustment(names.get(3), "XYZ1  260417C00080000", null, null, Multiplier.of(150), nowNs + HOUR, nowNs),
+                new OptionAdjustment("STK-Y-C100", null, price(95), null, null, nowNs + 900 * 24 * HOUR, nowNs));
+        send(new Fill("oms", ++sequence, "renamed", "", names.get(0), 1, price(4), beforeNs), fill("renamed", names.get(1), 1, 2));
+    }
+
+    static ExecutionId execution(String execId, Side side) {
+        return new ExecutionId("venue", MONDAY, execId, "p-trader", side);
+    }
+
     static void expiries() {
         send(new FillBust("desk", 9003, new Fill("oms", sequence, "trader", "", "STK", 4, price(100), nowNs - HOUR)));
         nowNs += 25 * HOUR;
@@ -264,8 +315,8 @@ public class TradingDays {
         long stamp = commit(new StampRequest(nowNs)).number();
         commit(new Records(1, stamp + 1, true, List.of(InstrumentChange.ofRates("STK", RatesChange.of(price(0.4), null)))));
         commit(new Records(2, stamp, true, List.of(InstrumentChange.ofRates("STK", RatesChange.of(price(0.3), null)))));
-        commit(new Carried(2, 1, 0, Version.V2, List.of(new PriceOverride("NOTE", price(90), "kim", "no quotes", nowNs))));
-        commit(new Carried(2, 2, 1, Version.V2, List.of(new Split("actions", 9005, "ODD", 2, 1, SECOND, nowNs),
+        commit(new Carried(2, 1, 0, Version.V3, List.of(new PriceOverride("NOTE", price(90), "kim", "no quotes", nowNs))));
+        commit(new Carried(2, 2, 1, Version.V3, List.of(new Split("actions", 9005, "ODD", 2, 1, SECOND, nowNs),
                 new Split("actions", 9006, "LOW", 2, 1, SECOND, nowNs), new Dividend("actions", 9007, "LEV", price(0.1), SECOND))));
         commit(new Fork(2, 1, List.of(2), IntStream.range(0, Slots.COUNT).mapToObj(slot -> slot % 4 == 0 ? 2 : 1).toList()));
         trade(3, 0.002);
@@ -299,7 +350,7 @@ public class TradingDays {
     static void epoch(String... names) {
         Marks.Builder moved = new Marks.Builder(names.length + 1);
         Arrays.stream(names).sorted(Comparator.comparing(TradingDays::id)).forEach(name -> moved.add(id(name), price(marks.get(name)), nowNs));
-        commit(Epoch.of(nowNs, moved.build()));
+        commit(chain.encode(Epoch.of(nowNs, moved.build()), epochs++ % 50 == 0));
     }
 
     static Applied send(Input... inputs) {
@@ -312,6 +363,10 @@ public class TradingDays {
     static Applied commit(Body body) {
         files.commit(body);
         Applied applied = rig.apply(body);
+        if (!applied.heldDeliveries().isEmpty()) {
+            // A rig books these by itself, where a node journals them. No snapshot follows, as the files' rig now counts them twice.
+            files.commit(new HeldDeliveries(applied.heldDeliveries()));
+        }
         if ((body instanceof Timed timed ? timed.body() : body) instanceof Records records) {
             IntStream.range(0, records.inputCount()).filter(at -> applied.outcomes().get(at) == Outcome.SAVED)
                     .forEach(at -> unsaved.remove(InputKind.of(records.inputs().get(at))));

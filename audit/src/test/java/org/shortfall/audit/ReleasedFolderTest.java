@@ -26,7 +26,12 @@ import org.shortfall.storage.StorageOptions;
 
 /** Today's code makes of a released version's files what that version did. See the README beside them. */
 @ParameterizedClass
-@ValueSource(strings = {"src/test/resources/released/0.1.0", "src/test/resources/released/0.2.0"})
+@ValueSource(
+        strings = {
+            "src/test/resources/released/0.1.0",
+            "src/test/resources/released/0.2.0",
+            "src/test/resources/released/0.3.0"
+        })
 class ReleasedFolderTest {
     private static final int RECOMPUTED_TAGS = 150;
 

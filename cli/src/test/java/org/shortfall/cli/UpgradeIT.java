@@ -41,11 +41,14 @@ class UpgradeIT {
     private UpCluster cluster;
     private ClusterFolder folder;
     private DaySite site;
+    /** From 0.3.0, an account is flagged if a fill is dated before its load, as these are. */
+    private String undated;
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
     void aReleasedClusterOpensWholeGoesOnAndKeepsItsPast(String version, @TempDir Path scratch) throws Exception {
         Path release = RELEASES.resolve(version);
+        undated = version.equals("0.3.0") ? "undated_opening" : "";
         record = new ObjectMapper().readTree(release.resolve("record.json").toFile());
         try (UpCluster unpacked = new UpCluster(scratch, unpack(release, scratch.resolve("cluster")), 2)) {
             cluster = unpacked;
@@ -58,7 +61,7 @@ class UpgradeIT {
                 tokensAndCursorsHold();
                 repeatsChangeNothing(version);
                 oldTradesCanBeAmendedUnderNewRules();
-                theDropCopyGoesOnFromItsNumbers();
+                theDropCopyGoesOnFromItsNumbers(version);
                 oldTagsHaveTheirOldFigures();
             }
             List<String> exported = cluster.exported("a");
@@ -129,22 +132,22 @@ class UpgradeIT {
         // Its positions were sent again with no cut-off, and this fill is dated before that.
         assertFigures("FUND", "81931.75", "94848.87", "undated_opening");
         // A currency's default rate is now 0.025: 100 x 50 x 1.0837 + 0.025 x 10,891.185.
-        assertFigures("EURO", "15891.18", "5690.78", "");
+        assertFigures("EURO", "15891.18", "5690.78", undated);
         assertThat(answer("OIL").findValuesAsText("reason")).contains("unsettled_expiry");
 
         cluster.load("busts", """
                 source,sequence,fill_source,fill_sequence,account,instrument,quantity,price,fill_time
                 desk,4,oms,6,DESK,PLAIN,100,9,%s""".formatted(MONDAY));
         // 10,000 - 10 x 8 - 20 x 7 - 0.5 x 8 + 30.5 x 10.
-        assertFigures("DESK", "10081.00", "76.25", "");
+        assertFigures("DESK", "10081.00", "76.25", undated);
 
         cluster.load("instruments", "instrument,kind,price\nNEW,stock,21");
-        assertFigures("WAITING", "1010.00", "52.50", "suspense");
+        assertFigures("WAITING", "1010.00", "52.50", ("suspense " + undated).strip());
         cluster.load("fills", FILLS + "oms,99,WAITING,PLAIN,7,10," + MONDAY);
-        assertFigures("WAITING", "1010.00", "52.50", "");
+        assertFigures("WAITING", "1010.00", "52.50", undated);
     }
 
-    private void theDropCopyGoesOnFromItsNumbers() throws Exception {
+    private void theDropCopyGoesOnFromItsNumbers(String version) throws Exception {
         List<String> sent =
                 record.get("fix_sent").valueStream().map(JsonNode::asText).toList();
         Messages desk = Messages.buying("4.4", "DESK", "PLAIN").at(Instant.parse(MONDAY));
@@ -161,15 +164,19 @@ class UpgradeIT {
             assertThat(venue.rejects()).isEmpty();
             assertThat(venue.disconnects()).isZero();
             // The two repeats change nothing: 10,000 - 10 x 8 - 0.5 x 8 - 5 x 9 + 15.5 x 10.
-            assertFigures("DESK", "10026.00", "38.75", "");
+            assertFigures("DESK", "10026.00", "38.75", undated);
             assertThat(cluster.output("doubts")).doesNotContain("venue");
 
-            // The release kept no capture's ExecID, so it may have booked this trade.
             Message capture = Messages.with(desk.fill("X7", 10, "8"), "571=R7");
             capture.getHeader().setString(MsgType.FIELD, MsgType.TRADE_CAPTURE_REPORT);
             venue.send(capture);
             venue.awaitSaved();
-            assertFigures("DESK", "10026.00", "38.75", "rejected_report");
+            if (version.equals("0.3.0")) {
+                assertFigures("DESK", "10046.00", "63.75", undated);
+            } else {
+                // These releases kept no capture's ExecID, so they may have booked this trade.
+                assertFigures("DESK", "10026.00", "38.75", "rejected_report");
+            }
         }
     }
 
