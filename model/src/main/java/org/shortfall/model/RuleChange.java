@@ -10,6 +10,7 @@ import static org.shortfall.model.Version.V4;
  */
 public enum RuleChange {
     // Version 4.
+    NAMES_HAVE_SPANS(V4, "An option has a new name only from its renaming on, and keeps every adjustment that waits."),
     // Prices and marks.
     OPTION_JUMPS(V4, "An option's mark or fill is suspect if it has moved far more than its underlying explains."),
     LAGGING_INDEX_OPTIONS(V4, "An index option under the floor is doubted until it is quoted there."),

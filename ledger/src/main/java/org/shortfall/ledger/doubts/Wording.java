@@ -55,6 +55,7 @@ public enum Wording {
     OLD_SYMBOL("its symbol has the strike from before a split"),
     SYMBOL_TAKEN("%s has its new symbol, and must be adjusted or renamed first"),
     ADJUSTMENT_OVERTAKEN("its adjustment and a split came in the wrong order"),
+    ADJUSTED_AS("an adjustment was sent for %s, which was no longer its name by then: send it under the new name"),
     TRADED_AS("%s was by then another contract's symbol: reconcile the account, and dismiss this"),
     QUOTED_AS("its mark came under %s, which was by then another contract's symbol: price it, then confirm it"),
     DELIVERED_ON_OLD_TERMS("it was exercised or assigned on its old terms: reconcile the account, and dismiss this"),
