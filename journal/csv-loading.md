@@ -63,8 +63,7 @@ Five sample files were saved again in 56 to 75 ways each. Two variants were sile
 required column is the name. A spreadsheet's `Total` row became an account holding everyone's cash; it is now refused when
 its cash is the sum of the rows above. A Markdown fence became an empty account, and is refused too.
 
-After the change to parts, six kinds of file gave no new misreading. Names are compared as they are written, so the same
-accent typed in two ways makes two names, as it does through every other interface.
+After the change to parts, six kinds of file gave no new misreading.
 
 ## Brokers' exports
 
@@ -73,12 +72,19 @@ buys, and the command exited with 0. `111'085`, a Treasury price in 32nds, was r
 
 ### Columns
 
-Refusing every unknown column, as HTTP does, is safe, but an export has dozens, and users would learn to strip or ignore
-them all unread. A list of dangerous headings alone misses `Trans Code`. So there are three layers:
+| Option | Result |
+|---|---|
+| List dangerous headings and words, and pass over the rest (0.3.0) | Five new exports were booked wrongly with no flag: unfilled orders, a limit for the average price, `SALG` and `P/S` sales as purchases, a `WDL` as a deposit, and `Fees & Comm` dropped |
+| Refuse every column that is not read, as HTTP does | Safe, but an export has dozens, and users would learn to ignore them all unread. Not built |
+| List the harmless columns, and refuse the rest (kept) | All five are refused or read. A gap in the list costs an option, not a wrong book |
 
-1. `Qualifier`: headings that are read, under the names that brokers use.
-2. `Guard`: headings that can't be read, and the values under them that change nothing. A status of `Filled` loads.
-3. Any other column is watched for a few unmistakable words, such as `SELL` and `Cancelled`.
+`Qualifier` has the headings that are read, and `Harmless` those that need not be, each with the values that change nothing.
+
+The guess that a column of zeros is always harmless was wrong: 0 is FIX's status for a new order, a filled quantity of 0 is an unfilled order, and `is_buy` of 0
+is a sale. So some listed headings are held to their test even then. Free text is not harmless beside a figure, because it may be all that says `YOU SOLD`.
+
+The first refusal offered `--ignore-column` for every column. Pasted back, that booked the limit price again. It now offers `--column` for a side, a filled quantity and an
+average price.
 
 A commission is refused, not booked. Its sign differs by broker, it has no number of its own to be a cash movement, and
 a bust would not return it.
@@ -101,6 +107,14 @@ cash, always counts.
 Files of fills with a side and a currency, of cash, and of positions by root and terms were saved again in 69 to 76 ways
 each, and loaded over the originals, where a misread row is no duplicate. No number, date or side was misread. A name in
 another case or script was taken as another name, and so waits in suspense.
+
+## Names that look alike
+
+A no-break space inside a name made a second account. Replacing such characters in files, as is done for the spaces around a value, was turned down unbuilt. An old journal may hold
+the odd name, whose fills would then go to another account or to suspense while it stayed unflagged, and a name sent by HTTP could not be read back as it was sent. So every
+interface refuses them, and reads still take any name. Letters of two scripts that look alike are not caught.
+
+An export guards `=D` as `'=D`, so the name `'=D` came back as another. The guard now adds an apostrophe to that too, and every file's cells lose one.
 
 ## One validator
 

@@ -57,13 +57,9 @@ final class UnreadColumns {
         }
         lines.add("To read a column, give --column OURS=THEIRS."
                 + (lacking.isEmpty() ? "" : " The file has no " + String.join(", ", lacking) + "."));
-        List<Column> sides = refused.stream().filter(column -> column.isSide).toList();
         lines.add("If they change nothing else, these options load it: "
                 + refused.stream()
-                        .map(column -> sides.equals(List.of(column))
-                                ? "--column side=" + column.quoted()
-                                : "--ignore-column" + (column.heading.matches("(?s)[-@].*") ? "=" : " ")
-                                        + column.quoted())
+                        .map(column -> column.options(refused))
                         .distinct()
                         .collect(Collectors.joining(" ")));
         return lines;
@@ -75,8 +71,8 @@ final class UnreadColumns {
         final List<Harmless> excuses;
         final boolean mindsZero;
         volatile boolean isUsed;
-        /** Whether it has a word for a side, in a file that has no side. */
-        volatile boolean isSide;
+        /** Our column that this one seems to hold, or empty. */
+        volatile String holds = "";
 
         volatile @Nullable String fault;
 
@@ -98,9 +94,14 @@ final class UnreadColumns {
             }
             if (fault == null && !isHarmless(value, row)) {
                 fault = (value.isEmpty() ? "nothing" : "'" + Row.shortened(value) + "'") + " in line " + line;
-                isSide = Qualifier.has(header.layout(), Directions.COLUMN)
-                        && !header.hasSide()
-                        && row.signOf(value) != 0;
+                boolean lacksSide = Qualifier.has(header.layout(), Directions.COLUMN) && !header.hasSide();
+                // Beside a trade, long or short is said of the position that it leaves.
+                boolean isSide = row.signOf(value) != 0 && !(row.has("source") && value.matches("(?i)long|short|l"));
+                holds = excuses.contains(Harmless.WHOLE_QUANTITY)
+                        ? "quantity"
+                        : excuses.contains(Harmless.SAME_PRICE)
+                                ? "price"
+                                : lacksSide && isSide ? Directions.COLUMN : "";
             }
         }
 
@@ -116,9 +117,24 @@ final class UnreadColumns {
             }
         }
 
-        /** For a shell. Headings are matched whatever their spacing. */
-        String quoted() {
-            return "'" + heading.replaceAll("\\p{Cc}+", " ").replace("'", "'\\''") + "'";
+        /** To ignore an order's filled quantity or average price would book what was only asked for. */
+        String options(List<Column> refused) {
+            if (holds.isEmpty()
+                    || refused.stream().anyMatch(other -> other.place != place && other.holds.equals(holds))) {
+                return ignoring(heading);
+            }
+            Integer displaced = header.columns().get(holds);
+            return "--column " + holds + "=" + quoted(heading)
+                    + (displaced == null ? "" : " " + ignoring(header.headings().get(displaced)));
         }
+    }
+
+    private static String ignoring(String heading) {
+        return "--ignore-column" + (heading.matches("(?s)[-@].*") ? "=" : " ") + quoted(heading);
+    }
+
+    /** For a shell. Headings are matched whatever their spacing. */
+    private static String quoted(String heading) {
+        return "'" + heading.replaceAll("\\p{Cc}+", " ").replace("'", "'\\''") + "'";
     }
 }

@@ -232,7 +232,7 @@ class BrokerExportsTest {
         // A column with no heading counts only before the last that has one.
         String text = row(kind, cells + "; Spare=");
         String named = "column '%s' has '%s' in line 2".formatted(last[0], last[1]);
-        assertThat(read(kind, text)).contains(named).last().asString().endsWith("'" + last[0] + "'");
+        assertThat(read(kind, text)).contains(named).last().asString().contains("'" + last[0] + "'");
 
         columns = new Columns(Map.of(), Map.of(), List.of(last[0]), false);
         assertThat(FileCheck.of(file(kind, text), DEFINED, _ -> {}).badRows().describe())
@@ -256,6 +256,19 @@ class BrokerExportsTest {
                 .endsWith(": --column side='Way' --ignore-column 'Today'\\''s Fee' --ignore-column='@desk'");
         columns = new Columns(Map.of("side", "Way"), Map.of(), List.of("Today's Fee", "@desk"), false);
         assertThat(read(RowKind.FILLS, text)).containsExactly("5 OAK 80", "-3 OAK 80");
+    }
+
+    @Test
+    void theOptionsForAnOrderBookWhatWasFilled() throws IOException {
+        String text = row(RowKind.FILLS, "Filled Qty=4; Avg Price=79.5");
+        assertThat(read(RowKind.FILLS, text))
+                .last()
+                .asString()
+                .endsWith(
+                        ": --column quantity='Filled Qty' --ignore-column 'quantity' --column price='Avg Price' --ignore-column 'price'");
+        columns = new Columns(
+                Map.of("quantity", "Filled Qty", "price", "Avg Price"), Map.of(), List.of("quantity", "price"), false);
+        assertThat(read(RowKind.FILLS, text)).containsExactly("4 OAK 79.5");
     }
 
     @Test
