@@ -3,10 +3,16 @@ package org.shortfall.audit;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.reports.Spill;
 import org.shortfall.ledger.state.ShardState;
+import org.shortfall.ledger.state.TagCounter;
+import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Tag;
 import org.shortfall.model.Times;
 import org.shortfall.protocol.SnapshotChunks;
@@ -15,28 +21,98 @@ import org.shortfall.storage.Replay;
 import org.shortfall.storage.SnapshotId;
 import org.shortfall.storage.StorageException;
 
-/** Finds positions by the times at which they were journaled, in replays that keep no accounts. */
+/**
+ * Finds positions by the times at which they were journaled, in replays that keep no accounts. A journal that a wrong
+ * clock has dated jumps one way and later back, so it may pass one time more than once.
+ */
 record JournalTimes(History history, Spill spill, Recording recording) {
+    /** Two neighbouring positions, of which the first is no later than the time that is sought, and the second is later. */
+    private record Crossing(Tag last, Tag next) {
+        /** The shard was idle, or its leader's clock was stepped. */
+        boolean isJump() {
+            return next.timeNs() - last.timeNs() > TagCounter.MOST_HELD_BACK_NS;
+        }
+    }
+
+    /** The journal between two snapshots, or before the first or after the last. */
+    private record Stretch(long from, long fromNs, long to, long toNs) {
+        boolean mayCross(long timeNs) {
+            return toNs < fromNs || (fromNs <= timeNs && timeNs < toNs);
+        }
+    }
+
     Tag positionAt(long timeNs) {
+        List<Stretch> stretches = stretches();
+        Set<Crossing> crossings = new LinkedHashSet<>();
+        RuntimeException brokenOff = null;
+        for (int i = 0; i < stretches.size(); i++) {
+            if (stretches.get(i).mayCross(timeNs)) {
+                RuntimeException failure = findCrossings(timeNs, stretches.get(i), crossings);
+                brokenOff = failure == null ? brokenOff : failure;
+                if (i > 0 && failure == null && crossings.stream().allMatch(Crossing::isJump)) {
+                    // The jump may have ended a slow clock's run, which began before this stretch's snapshot.
+                    var _ = findCrossings(timeNs, stretches.get(i - 1), crossings);
+                }
+            }
+        }
+        List<Crossing> steady =
+                crossings.stream().filter(each -> !each.isJump()).toList();
+        if (steady.size() == 1) {
+            return steady.getFirst().last;
+        } else if (brokenOff != null) {
+            throw brokenOff;
+        } else if (crossings.isEmpty()) {
+            throw new StorageException("%s is no longer kept: the history of %s starts at %s"
+                    .formatted(Times.format(timeNs), history.identity().node(), Times.format(earliestNs())));
+        } else if (crossings.size() > 1) {
+            throw new InvalidInputException(
+                    "a clock was stepped, so %s may mean any of the positions %s: ask by position"
+                            .formatted(
+                                    Times.format(timeNs),
+                                    crossings.stream()
+                                            .map(each -> each.last.position())
+                                            .toList()));
+        }
+        return crossings.iterator().next().last;
+    }
+
+    private List<Stretch> stretches() {
+        List<Stretch> stretches = new ArrayList<>();
+        long from = 0;
+        long fromNs = Long.MIN_VALUE;
+        for (SnapshotId snapshot : history.snapshots()) {
+            long toNs = timeOf(snapshot);
+            stretches.add(new Stretch(from, fromNs, snapshot.position(), toNs));
+            from = snapshot.position();
+            fromNs = toNs;
+        }
+        stretches.add(new Stretch(from, fromNs, Long.MAX_VALUE, Long.MAX_VALUE));
+        return history.hasFirstEntry() ? stretches : stretches.subList(1, stretches.size());
+    }
+
+    /** Adds those of one stretch. Returns a failure if the journal breaks off while it is short of the time. */
+    private @Nullable RuntimeException findCrossings(long timeNs, Stretch stretch, Set<Crossing> crossings) {
         Reconstruction reconstruction = empty();
         ShardState state = reconstruction.state();
-        try (Replay replay = history.from(startFor(timeNs))) {
+        try (Replay replay = history.from(stretch.from)) {
             recording.restore(replay, state);
             Tag[] last = {state.tag()};
-            boolean[] passed = {false};
             LongConsumer note = _ -> {
-                passed[0] |= state.tag().timeNs() > timeNs;
-                last[0] = passed[0] ? last[0] : state.tag();
+                Tag next = state.tag();
+                if (last[0].timeNs() <= timeNs && next.timeNs() > timeNs) {
+                    crossings.add(new Crossing(last[0], next));
+                }
+                last[0] = next;
             };
             reconstruction.observe(note);
-            recording.playWhile(replay, state, tag -> !passed[0] && tag.timeNs() <= timeNs);
+            recording.playOn(replay, state, stretch.to);
             note.accept(state.tag().position());
-            if (passed[0]) {
-                return last[0];
+            if (last[0].timeNs() > timeNs || last[0].position() >= stretch.to) {
+                return null;
             }
             String ended = "the journal of %s breaks off at %s"
                     .formatted(history.identity().node(), Times.format(last[0].timeNs()));
-            throw replay.endedAtGap()
+            return replay.endedAtGap()
                     ? new StorageException(ended + ", where it caught up from a peer's snapshot: ask another site")
                     : new NotRecordedException(ended);
         }
@@ -53,25 +129,6 @@ record JournalTimes(History history, Spill spill, Recording recording) {
             recording.playWhile(replay, state, tag -> tag.timeNs() == 0);
             return state.tag().timeNs();
         }
-    }
-
-    /** The position of the newest snapshot that is no later than the time. */
-    private long startFor(long timeNs) {
-        List<SnapshotId> snapshots = history.snapshots();
-        int after = snapshots.size();
-        for (int from = 0; from < after; ) {
-            int middle = (from + after) >>> 1;
-            if (timeOf(snapshots.get(middle)) <= timeNs) {
-                from = middle + 1;
-            } else {
-                after = middle;
-            }
-        }
-        if (after == 0 && !history.hasFirstEntry()) {
-            throw new StorageException("%s is no longer kept: the history of %s starts at %s"
-                    .formatted(Times.format(timeNs), history.identity().node(), Times.format(earliestNs())));
-        }
-        return after == 0 ? 0 : snapshots.get(after - 1).position();
     }
 
     /** It is in the first chunk, or under version 1 just after the instruments. */

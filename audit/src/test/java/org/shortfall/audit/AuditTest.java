@@ -1,5 +1,6 @@
 package org.shortfall.audit;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.shortfall.ledger.Inputs.account;
@@ -17,11 +18,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.ledger.Census;
 import org.shortfall.ledger.Executions;
@@ -151,6 +154,41 @@ class AuditTest {
         assertThat(recent.earliestTimeNs()).isEqualTo(60 * second);
         assertThatThrownBy(() -> recent.positionAt(59 * second))
                 .hasMessageContaining("starts at 1970-01-01T00:01:00.000000Z");
+    }
+
+    /** The wrong stretch lies between two snapshots, or holds one. */
+    @ParameterizedTest
+    @CsvSource({"28800,25,27", "28800,38,43", "-28800,25,27", "-28800,38,43", "200,5,6", "-200,78,78", "-200,79,81"})
+    void aTimeFindsItsPositionOnEitherSideOfAWrongClock(long errorS, int firstWrong, int lastWrong) {
+        Audit audit = journalDated(i -> 100_000 + i + (i >= firstWrong && i <= lastWrong ? errorS : 0));
+        for (int i = 1; i < 90; i++) {
+            if (i < firstWrong - 1 || i > lastWrong) {
+                assertThat(audit.positionAt(SECONDS.toNanos(100_000 + i)).position())
+                        .isEqualTo(i);
+            }
+        }
+    }
+
+    @Test
+    void aTimeThatTheJournalPassesTwiceIsRefused() {
+        Audit audit = journalDated(i -> 10L * i - (i > 50 ? 300 : 0));
+        assertThat(audit.positionAt(SECONDS.toNanos(100)).position()).isEqualTo(10);
+        assertThat(audit.positionAt(SECONDS.toNanos(550)).position()).isEqualTo(85);
+        assertThatThrownBy(() -> audit.positionAt(SECONDS.toNanos(450))).hasMessageContaining("positions [45, 75]");
+    }
+
+    private Audit journalDated(IntToLongFunction secondsAtPosition) {
+        try (NodeFiles files =
+                new NodeFiles(data, StorageOptions.DEFAULTS.withHistoryBytes(0).withArchive(FileDisk.open(archive)))) {
+            for (int i = 1; i <= 90; i++) {
+                files.commit(new EntryTime(SECONDS.toNanos(secondsAtPosition.applyAsLong(i))));
+                files.commit(records(cash(i, "A", 1, "USD")));
+                if (i % 20 == 0) {
+                    files.snapshot();
+                }
+            }
+        }
+        return Audit.of(data, archive);
     }
 
     @Test

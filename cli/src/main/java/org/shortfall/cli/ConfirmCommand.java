@@ -1,8 +1,6 @@
 package org.shortfall.cli;
 
-import java.time.Instant;
 import org.shortfall.model.PriceConfirmation;
-import org.shortfall.model.Times;
 import picocli.CommandLine.Command;
 
 @Command(
@@ -12,9 +10,6 @@ final class ConfirmCommand extends MarkCommand {
     @Override
     protected void run() {
         String done = "'s mark is confirmed.";
-        submit(
-                new PriceConfirmation(instrument, signature.operator(), signature.reason(), Times.toNs(Instant.now())),
-                done,
-                done);
+        submit(nowNs -> new PriceConfirmation(instrument, signature.operator(), signature.reason(), nowNs), done, done);
     }
 }

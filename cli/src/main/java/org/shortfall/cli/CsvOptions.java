@@ -94,7 +94,7 @@ final class CsvOptions {
                 layout,
                 spelling(),
                 columns,
-                Times.toNs(Instant.now()),
+                ClusterTime.nowNs(cluster),
                 name -> known.computeIfAbsent(name, _ -> mayBeAccount(name, cluster)),
                 new LazyDirectory(() -> cluster.query(1, new Query.Instruments(), Consistency.CONFIRMED)
                         .join()

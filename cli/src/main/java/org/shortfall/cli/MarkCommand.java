@@ -1,5 +1,6 @@
 package org.shortfall.cli;
 
+import java.util.function.LongFunction;
 import org.shortfall.client.Ack;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.commands.Subcommand;
@@ -19,9 +20,10 @@ abstract class MarkCommand extends Subcommand {
     @Mixin
     private ClientOption client;
 
-    final void submit(Input input, String ifSaved, String ifDuplicate) {
+    /** Sends the input that is made for the present time. */
+    final void submit(LongFunction<Input> input, String ifSaved, String ifDuplicate) {
         try (ShortfallClient cluster = client.connect()) {
-            Ack ack = cluster.submit(input).join();
+            Ack ack = cluster.submit(input.apply(ClusterTime.nowNs(cluster))).join();
             ack.requireNotRefused();
             out().println(TextTable.printable(instrument + (ack.outcome() == Outcome.SAVED ? ifSaved : ifDuplicate)));
         }

@@ -53,7 +53,7 @@ final class NodeCommand extends Subcommand {
     private boolean serve(Node node) throws InterruptedException {
         ClusterFolder folder = node.cluster();
         try (FixGateway fix = FixGateway.start(folder, folder.config().node(name), node.access());
-                Gateway http = Gateway.start(folder, folder.config().node(name), node.access())) {
+                Gateway http = Gateway.start(folder, folder.config().node(name), node.access(), node::agreedTimeNs)) {
             http.includeMetrics(fix.metrics());
             http.includeFixHealth(fix::health);
             http.refuseInputsBy(node::lackOfRoom);

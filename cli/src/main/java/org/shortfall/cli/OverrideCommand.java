@@ -1,9 +1,7 @@
 package org.shortfall.cli;
 
-import java.time.Instant;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.PriceOverride;
-import org.shortfall.model.Times;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -16,8 +14,7 @@ final class OverrideCommand extends MarkCommand {
     protected void run() {
         long mark = Decimals.parse("price", price);
         submit(
-                new PriceOverride(
-                        instrument, mark, signature.operator(), signature.reason(), Times.toNs(Instant.now())),
+                nowNs -> new PriceOverride(instrument, mark, signature.operator(), signature.reason(), nowNs),
                 " is marked at " + Decimals.format(mark) + " until it is released.",
                 " already has this override.");
     }

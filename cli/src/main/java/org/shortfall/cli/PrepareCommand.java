@@ -45,7 +45,7 @@ final class PrepareCommand extends Subcommand {
         }
         Node.initialise(cluster, nodes.getFirst());
         try (Node node = Node.start(cluster, nodes.getFirst().name());
-                Gateway _ = Gateway.start(cluster, nodes.getFirst(), node.access())) {
+                Gateway _ = Gateway.start(cluster, nodes.getFirst(), node.access(), node::agreedTimeNs)) {
             withNodes(cluster, nodes.subList(1, nodes.size()), work);
         }
     }

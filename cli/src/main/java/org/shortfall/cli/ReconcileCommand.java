@@ -19,6 +19,7 @@ import org.shortfall.commands.TableWriter;
 import org.shortfall.gateway.StatementViews;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Limits;
+import org.shortfall.model.Times;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -75,7 +76,6 @@ final class ReconcileCommand extends Subcommand {
 
     @Override
     protected void run() throws IOException {
-        Instant startedAt = Instant.now();
         Optional<Instant> given = Optional.ofNullable(asOf).map(csv::cutOff);
         if (apply && cash == null && !positionsOnly) {
             throw new InvalidInputException("--apply needs --cash, or a missed purchase would be booked for nothing."
@@ -85,6 +85,7 @@ final class ReconcileCommand extends Subcommand {
             throw new InvalidInputException("--expect-cash needs --cash");
         }
         try (ShortfallClient cluster = client.connect()) {
+            Instant startedAt = Times.toInstant(ClusterTime.nowNs(cluster));
             StatementFiles.Dated read = new StatementFiles(csv, cluster, err())
                     .read(
                             new Source(positions, expected::check),

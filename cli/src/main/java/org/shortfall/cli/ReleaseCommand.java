@@ -8,7 +8,7 @@ final class ReleaseCommand extends MarkCommand {
     @Override
     protected void run() {
         submit(
-                new PriceRelease(instrument, signature.operator(), signature.reason()),
+                _ -> new PriceRelease(instrument, signature.operator(), signature.reason()),
                 " follows its ticks again.",
                 " has no override.");
     }

@@ -78,7 +78,7 @@ class RefusalsTest {
             Node node = Node.start(folder, config.name());
             RUNNING.add(node);
             if (config.name().equals("a1")) {
-                RUNNING.add(Gateway.start(folder, config, node.access()));
+                RUNNING.add(Gateway.start(folder, config, node.access(), node::agreedTimeNs));
             }
         }
         client = ShortfallClient.open(

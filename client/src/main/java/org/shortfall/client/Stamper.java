@@ -23,11 +23,13 @@ final class Stamper {
     /** The stamps that one request was given. */
     private static final class Run implements LongSupplier {
         final long first;
+        final long askedNs;
         final long givenNs;
         private int used;
 
-        Run(long first, long givenNs) {
+        Run(long first, long askedNs, long givenNs) {
             this.first = first;
+            this.askedNs = askedNs;
             this.givenNs = givenNs;
         }
 
@@ -99,11 +101,10 @@ final class Stamper {
                 .distinct()
                 .toList();
         long sinceNs = held.element().sinceNs;
-        long askedNs = System.nanoTime();
         var _ = request(sinceNs)
                 // Slow stamps may date from any moment of the wait, so dating them back
                 // could put them long before the call.
-                .thenCompose(run -> run.givenNs - askedNs > Sending.HELD_UP_NS
+                .thenCompose(run -> run.givenNs - run.askedNs > Sending.HELD_UP_NS
                         ? request(sinceNs)
                         : CompletableFuture.completedFuture(run))
                 .thenCompose(run -> Gathered.all(sendings.stream()
@@ -121,8 +122,9 @@ final class Stamper {
 
     private CompletableFuture<Run> request(long sinceNs) {
         CompletableFuture<Receipt> given = new CompletableFuture<>();
+        long askedNs = System.nanoTime();
         router.start(new BodyCall(new StampRequest(0), Gathered.into(given)), sinceNs);
-        return given.thenApply(receipt -> new Run(receipt.number(), System.nanoTime()));
+        return given.thenApply(receipt -> new Run(receipt.number(), askedNs, System.nanoTime()));
     }
 
     private void share(Run run, List<Sending> sendings, List<Boolean> waiting) {
@@ -146,10 +148,14 @@ final class Stamper {
             return run;
         }
         long sinceNs = sending.caller.sinceNs();
-        long backdated = Math.max(1, run.first - (run.givenNs - sinceNs));
+        // The node read its clock at some moment of the round trip. Counting back from the earliest such moment keeps
+        // the
+        // stamps from falling before the call's start. They must not fall after its caller may have given up, either.
+        long readNs = run.givenNs - Math.min(run.givenNs - run.askedNs, Sending.HELD_UP_NS);
+        long backdated = Math.max(1, run.first - (readNs - sinceNs));
         return latest != null && latest.givenNs - sinceNs < 0 && latest.first >= backdated - StampRequest.STAMPS
                 ? latest
-                : new Run(backdated, run.givenNs);
+                : new Run(backdated, run.askedNs, run.givenNs);
     }
 
     private static LongSupplier failing(Throwable thrown) {

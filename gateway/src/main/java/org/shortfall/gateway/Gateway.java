@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
@@ -69,7 +70,7 @@ public final class Gateway implements AutoCloseable {
     private volatile Function<List<Input>, Optional<String>> lackOfRoom = _ -> Optional.empty();
     private final Pauses pauses;
 
-    private Gateway(ClusterFolder folder, NodeConfig node, Access access) {
+    private Gateway(ClusterFolder folder, NodeConfig node, Access access, Supplier<OptionalLong> agreedNs) {
         ClusterConfig cluster = folder.config();
         tls = cluster.tls() ? Tls.forGateway(folder, node) : null;
         ClientOptions options = ClientOptions.ofNode(folder, node).failingWhenFull();
@@ -81,6 +82,7 @@ public final class Gateway implements AutoCloseable {
                 routes(node, folder.adminToken()),
                 access,
                 new Revocations(anySite),
+                agreedNs,
                 Token.empty(cluster.id().toString(), cluster.shardCount()));
         loops = IntStream.range(0, Math.clamp(Runtime.getRuntime().availableProcessors() * 3 / 8, 1, MOST_LOOPS))
                 .mapToObj(index -> new NetworkLoop(node.name() + "-http-" + index))
@@ -88,9 +90,13 @@ public final class Gateway implements AutoCloseable {
         pauses = Pauses.watching(loops.getFirst());
     }
 
-    /** Returns once the port listens. */
-    public static Gateway start(ClusterFolder folder, NodeConfig node, Access access) {
-        Gateway gateway = new Gateway(folder, node, access);
+    /**
+     * Returns once the port listens.
+     *
+     * @param agreedNs the wall time that the cluster agrees on, if this node knows it
+     */
+    public static Gateway start(ClusterFolder folder, NodeConfig node, Access access, Supplier<OptionalLong> agreedNs) {
+        Gateway gateway = new Gateway(folder, node, access, agreedNs);
         try {
             Sockets.listen(
                     node.listenAddress(node.httpPort()).resolve(),

@@ -5,19 +5,22 @@ import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.math.BigDecimal;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.client.Consistency;
+import org.shortfall.model.Clock;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Moment;
+import org.shortfall.model.Times;
 import org.shortfall.model.Token;
 
 /** One admitted request. */
@@ -30,6 +33,7 @@ final class HttpCall {
     private final List<String> path;
     private final Map<String, List<String>> parameters;
     private final @Nullable Bearer bearer;
+    private final Supplier<OptionalLong> agreedNs;
     private final Token emptyToken;
     private final List<InputStream> body = new ArrayList<>(0);
 
@@ -41,6 +45,7 @@ final class HttpCall {
             List<String> path,
             Map<String, List<String>> parameters,
             @Nullable Bearer bearer,
+            Supplier<OptionalLong> agreedNs,
             Token emptyToken) {
         this.route = route;
         this.caller = caller;
@@ -49,6 +54,7 @@ final class HttpCall {
         this.path = path;
         this.parameters = parameters;
         this.bearer = bearer;
+        this.agreedNs = agreedNs;
         this.emptyToken = emptyToken;
     }
 
@@ -112,8 +118,14 @@ final class HttpCall {
         return parameter(name) == null ? otherwise : (int) whole(name, most);
     }
 
+    /** The wall time that the cluster agrees on, if this node knows it. */
+    OptionalLong agreedNs() {
+        return agreedNs.get();
+    }
+
+    /** A node that is cut off still answers about the past, and the answer says which time it is of. */
     Moment moment(String name) {
-        return Moment.parse(name, required(name), Instant.now());
+        return Moment.parse(name, required(name), Times.toInstant(agreedNs().orElseGet(Clock.SYSTEM::wallNs)));
     }
 
     Moment momentOrNow(String name) {

@@ -9,8 +9,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Function;
-import org.shortfall.model.Clock;
 import org.shortfall.model.InvalidInputException;
 
 /** Reads a request's JSON a row at a time. It refuses unknown fields, since a misspelt one would take its default. */
@@ -28,9 +28,10 @@ final class JsonBody {
 
     private final JsonParser parser;
     private final BodyRoom.Share room;
-    private final long nowNs = Clock.SYSTEM.wallNs();
+    private final OptionalLong agreedNs;
 
-    private JsonBody(JsonParser parser, BodyRoom.Share room) {
+    private JsonBody(JsonParser parser, BodyRoom.Share room, OptionalLong agreedNs) {
+        this.agreedNs = agreedNs;
         this.room = room;
         this.parser = parser;
     }
@@ -38,7 +39,7 @@ final class JsonBody {
     static <T> T read(HttpCall call, Reading<T> reading) {
         try (JsonParser parser = Json.MAPPER.createParser(call.body())) {
             parser.nextToken();
-            T value = reading.from(new JsonBody(parser, call.room));
+            T value = reading.from(new JsonBody(parser, call.room, call.agreedNs()));
             if (parser.nextToken() != null) {
                 throw new InvalidInputException("the body has more after its JSON value");
             }
@@ -103,7 +104,7 @@ final class JsonBody {
                 throw new InvalidInputException(name + " must be a string or a number");
             }
         }
-        return new JsonRow(texts, nowNs);
+        return new JsonRow(texts, agreedNs);
     }
 
     private void expect(JsonToken token, String what) {

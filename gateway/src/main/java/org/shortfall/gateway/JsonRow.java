@@ -6,6 +6,7 @@ import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.InvalidInputException;
@@ -15,7 +16,7 @@ import org.shortfall.model.Validator;
 import org.shortfall.model.rows.Fields;
 
 /** A JSON object's fields, as the text that was sent, so that no number passes through a double. */
-record JsonRow(Map<String, String> texts, long nowNs) implements Fields {
+record JsonRow(Map<String, String> texts, OptionalLong agreedNs) implements Fields {
     static long parseWhole(String what, String text) {
         try {
             return Decimals.parseNumber(what, text).longValueExact();
@@ -70,7 +71,13 @@ record JsonRow(Map<String, String> texts, long nowNs) implements Fields {
 
     @Override
     public long timeNsOrNow(String column) {
-        return has(column) ? timeNs(column) : nowNs;
+        return has(column) ? timeNs(column) : nowNs();
+    }
+
+    @Override
+    public long nowNs() {
+        return agreedNs.orElseThrow(() -> HttpFailure.busy(
+                "this input needs the present time, and no peer's clock has confirmed this node's: use another site"));
     }
 
     long timeNs(String column) {

@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -17,7 +18,12 @@ import org.shortfall.model.Role;
 import org.shortfall.model.Token;
 
 /** Turns a request's head into a call, or refuses it before any of its body is kept. */
-record Router(List<HttpRoute> routes, Access access, Revocations revocations, Token emptyToken) {
+record Router(
+        List<HttpRoute> routes,
+        Access access,
+        Revocations revocations,
+        Supplier<OptionalLong> agreedNs,
+        Token emptyToken) {
     private static final String BEARER = "Bearer ";
     private static final Pattern SCHEME_AND_HOST = Pattern.compile("(?i)^https?://[^/?#]*/?");
 
@@ -37,6 +43,7 @@ record Router(List<HttpRoute> routes, Access access, Revocations revocations, To
                 uri.rawPath().indexOf('%') < 0 ? path : decode(path),
                 parametersOf(uri),
                 bearer,
+                agreedNs,
                 emptyToken);
         if (bearer != null) {
             var _ = bearer.requireRole();

@@ -12,9 +12,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.shortfall.cluster.Access;
 import org.shortfall.cluster.ClusterFolder;
@@ -108,7 +110,11 @@ final class HttpCluster implements AutoCloseable {
         Access access = token -> tokens.containsKey(token)
                 ? () -> Grant.of(tokens.getOrDefault(token, Set.of()))
                 : issued.grantOf(token);
-        gateways.put(name, Gateway.start(folder, folder.config().node(name), access));
+        startGateway(name, access, nodes.get(name)::agreedTimeNs);
+    }
+
+    void startGateway(String name, Access access, Supplier<OptionalLong> agreedNs) {
+        gateways.put(name, Gateway.start(folder, folder.config().node(name), access, agreedNs));
     }
 
     void stopNode(String name) {

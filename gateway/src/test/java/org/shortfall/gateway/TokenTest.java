@@ -23,7 +23,6 @@ import org.shortfall.client.ShortfallClient;
 import org.shortfall.client.ShortfallException;
 import org.shortfall.client.StreamEvent;
 import org.shortfall.cluster.Access;
-import org.shortfall.cluster.NodeConfig;
 import org.shortfall.model.CloseSource;
 import org.shortfall.model.Grant;
 import org.shortfall.model.IssueToken;
@@ -168,10 +167,9 @@ class TokenTest {
         String secret = issue(cluster, "leaver", "read");
         String kept = issue(cluster, "stayer", "read");
         revoke(cluster, "leaver").ok();
-        NodeConfig node = cluster.folder.config().node("c1");
         cluster.gateways.remove("c1").close();
         Access cutOff = _ -> () -> new Grant(Set.of(Role.READ), Grant.Knowledge.BEHIND);
-        cluster.gateways.put("c1", Gateway.start(cluster.folder, node, cutOff));
+        cluster.startGateway("c1", cutOff, cluster.nodes.get("c1")::agreedTimeNs);
         try {
             HttpCluster.await(
                     () -> cluster.send(cluster.request("c1", READ, kept)).status() == 200);

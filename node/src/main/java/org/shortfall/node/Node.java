@@ -3,6 +3,7 @@ package org.shortfall.node;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -60,6 +61,11 @@ public final class Node implements AutoCloseable {
     /** Admits the cluster's admin token, and those in this node's journal. */
     public Access access() {
         return Access.of(cluster.adminToken(), hash -> running.grantOf(hash));
+    }
+
+    /** The wall time that this node's shard agrees on, unless the node can't tell. */
+    public OptionalLong agreedTimeNs() {
+        return running.agreedTimeNs();
     }
 
     /** Why this process has no room for these inputs, if it has none. */

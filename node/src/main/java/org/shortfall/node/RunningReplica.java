@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -97,6 +98,10 @@ final class RunningReplica implements AutoCloseable {
 
     Optional<String> lackOfRoom(List<Input> inputs) {
         return replica.room().lackOfOwnRoom(inputs, replica.service().names());
+    }
+
+    OptionalLong agreedTimeNs() {
+        return replica.agreedClock().settledNs();
     }
 
     Grant grantOf(String tokenHash) {

@@ -91,6 +91,10 @@ public final class PriceDesk {
         return state.monotonicNs();
     }
 
+    public AgreedClock agreedClock() {
+        return state.time.agreed();
+    }
+
     public Freshness freshness() {
         return state.freshness;
     }

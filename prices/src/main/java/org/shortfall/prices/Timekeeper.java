@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Clock;
+import org.shortfall.model.Timing;
 import org.shortfall.prices.PeerMessage.Ping;
 import org.shortfall.prices.PeerMessage.Pong;
 import org.shortfall.protocol.Watermark;
@@ -21,6 +22,7 @@ final class Timekeeper {
     private final PriceDesk.Options options;
     private final PriceDesk.Output output;
     private final AnchoredClock own;
+    private final AgreedClock agreed;
     private final @Nullable PeerClock[] peers;
     private long pingedAtNs;
     private long busyAtNs;
@@ -36,6 +38,11 @@ final class Timekeeper {
         pingedAtNs = busyAtNs - PING_EVERY_NS;
         checked = options.members() == 1;
         bounds = new TimeBounds(own.anchorNs(), own.anchorNs(), options.feedClockErrorNs(), checked);
+        agreed = new AgreedClock(clock, own.anchorNs(), checked);
+    }
+
+    AgreedClock agreed() {
+        return agreed;
     }
 
     /** Any thread may call this. */
@@ -149,5 +156,29 @@ final class Timekeeper {
         long earlyNs = Math.max(earliestNs, early[(votes - 1) / 2]);
         long lateNs = Math.max(own.anchorNs(), Math.min(latestNs, late[votes / 2]));
         bounds = new TimeBounds(earlyNs, lateNs, options.feedClockErrorNs(), checked);
+        agreeOnTime();
+    }
+
+    /**
+     * A date has no safe side to err on, so this median allows for no drift. It is of the late offsets, which follow at
+     * once when every clock steps forward, as after a machine's sleep. Two votes can only confirm each other.
+     */
+    private void agreeOnTime() {
+        long[] offsets = new long[peers.length];
+        offsets[0] = own.lateOffsetNs();
+        int votes = 1;
+        long apartNs = 0;
+        for (PeerClock peer : peers) {
+            if (peer != null) {
+                offsets[votes++] = peer.vote(own.lateOffsetNs(), peer.latest().lateOffsetNs());
+                apartNs = Math.abs(peer.vote(own.anchorNs(), peer.latest().anchorNs()) - own.anchorNs());
+            }
+        }
+        if (votes > 2) {
+            Arrays.sort(offsets, 0, votes);
+            agreed.set(offsets[votes / 2], true);
+        } else {
+            agreed.set(own.anchorNs(), checked && apartNs <= Timing.FRESH_NS);
+        }
     }
 }

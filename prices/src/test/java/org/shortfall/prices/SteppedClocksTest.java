@@ -52,6 +52,26 @@ class SteppedClocksTest {
         assertAllFresh();
     }
 
+    @ParameterizedTest
+    @CsvSource({"0,-3600,true", "2,-3600,true", "1,28800,true", "0,28800,false", "2,-2,false", "1,30,false"})
+    void oneWrongClockDatesNothing(int wrong, long errorS, boolean fromTheStart) {
+        shard.time.runMs(300);
+        shard.site(wrong).wallErrorNs = errorS * SECOND;
+        if (fromTheStart) {
+            shard.restart(shard.site(wrong));
+            assertThat(shard.site(wrong).desk.agreedClock().settledNs()).isEmpty();
+            shard.elect(A, 0);
+        }
+        for (int ms : new int[] {300, 15_000}) {
+            shard.time.runMs(ms);
+            long trueNs = shard.site((wrong + 1) % 3).wallNs();
+            for (FakeSite site : shard.sites) {
+                assertThat(site.desk.agreedClock().settledNs().orElseThrow() - trueNs)
+                        .isBetween(-MS, 25 * MS);
+            }
+        }
+    }
+
     @Test
     void oneFastClockIsStaleItselfAndAdmitsNoFutureTick() {
         shard.site(A).wallErrorNs = HOUR;

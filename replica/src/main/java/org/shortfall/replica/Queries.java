@@ -96,6 +96,7 @@ final class Queries {
     void answer(Query<?> query, Gate gate, Reply<Object> reply) {
         switch (query) {
             case Query.Status _ -> stages.sequencer().execute(() -> report.status(reply::succeed));
+            case Query.Time _ -> reply.succeed(desk.agreedClock().settledNs().orElse(0));
             case Query.Attest attest -> stages.sequencer().execute(() -> commands.attest(attest, reply));
             case Query.ForkFiles files -> forks.list(files, reply);
             case Query.ForkFile file -> forks.read(file, reply);
@@ -164,7 +165,7 @@ final class Queries {
                 call.finish(() -> past.export(position, stages.lentThreads(), ledger.applied()));
             case Query.ActivityOf activity -> call.finish(() -> past.activity(activity, ledger.applied()));
             case Query.Why why -> call.finish(() -> past.why(why, ledger.applied()));
-            case Query.Status _, Query.Attest _, Query.ForkFiles _, Query.ForkFile _ ->
+            case Query.Status _, Query.Time _, Query.Attest _, Query.ForkFiles _, Query.ForkFile _ ->
                 throw new IllegalArgumentException(query + " reads no ledger");
         }
     }

@@ -23,6 +23,7 @@ import org.shortfall.model.Grant;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.PriceStatus;
 import org.shortfall.model.Version;
+import org.shortfall.prices.AgreedClock;
 import org.shortfall.prices.PriceDesk;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.Epoch;
@@ -129,17 +130,18 @@ public final class Replica {
         long boot = random.nextLong() | 1;
         admission = new Admission(environment::roundTripNs, clock.monotonicNs());
         versions = new MemberVersions(self, Version.CURRENT, MemberVersions.LEAST);
-        intake = new Intake(sequencer, admission, versions, clock, environment::after);
-        submissions = new Submissions(boot, self, intake, clock, environment);
         desk = new PriceDesk(
                 new PriceDesk.Options(self, Settings.VOTERS, boot, settings.feedClockErrorNs()),
                 stages.prices(),
                 clock,
                 this::unsweptEpochs,
                 new PriceEffects());
+        Clock agreed = desk.agreedClock();
+        intake = new Intake(sequencer, admission, versions, agreed, environment::after);
+        submissions = new Submissions(boot, self, intake, clock, environment);
         Answers answers = new Answers(desk.freshness(), lateTicks, progress, clock);
         stream = new ShortfallStream(answers, stages.applyThread());
-        warmUp = new WarmUp(desk.freshness(), progress, clock);
+        warmUp = new WarmUp(desk.freshness(), progress, agreed);
         index = new FillIndex(
                 folder.fillIndex(), stages.index(), new IndexLinks(self, stages, environment, progress), boot);
         Ledgers ledgers =
@@ -163,7 +165,7 @@ public final class Replica {
                 index,
                 desk,
                 room,
-                new HistoryReach(files, stages.history(), clock),
+                new HistoryReach(files, stages.history(), agreed),
                 environment,
                 clock);
         backPressure = new BackPressure(sequencer, admission, progress, environment, report, clock.monotonicNs());
@@ -174,7 +176,7 @@ public final class Replica {
                 gates,
                 answers,
                 desk,
-                clock,
+                agreed,
                 new PastQueries(files, room),
                 room.heap(),
                 report,
@@ -187,7 +189,7 @@ public final class Replica {
         service = new Service(
                 settings.shard(),
                 stages,
-                clock,
+                agreed,
                 progress,
                 new RepeatFilter(submissions, gates, index, stages.sequencer(), clock),
                 comparer,
@@ -199,6 +201,11 @@ public final class Replica {
                 vetting,
                 room);
         applier.restore(recovered.snapshot());
+    }
+
+    /** Safe on any thread. */
+    public AgreedClock agreedClock() {
+        return desk.agreedClock();
     }
 
     public ShardService service() {

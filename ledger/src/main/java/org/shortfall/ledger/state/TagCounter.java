@@ -11,7 +11,7 @@ import org.shortfall.protocol.ByteReader;
 /** Counts the journal's inputs and epochs. While an input is being applied, it is counted already. */
 public final class TagCounter implements Section {
     /** Leaders' clocks differ by less than this. A longer step back is a wrong clock that has been put right. */
-    private static final long MOST_HELD_BACK_NS = TimeUnit.MINUTES.toNanos(1);
+    public static final long MOST_HELD_BACK_NS = TimeUnit.MINUTES.toNanos(1);
 
     private final Effects effects;
     private final int shard;

@@ -53,6 +53,7 @@ record Permissions(Supplier<Grant> grant) {
         return switch (request) {
             case Request.Submit submit -> neededFor(submit.body(), submit.withAnswers());
             case Request.Publish _ -> Set.of(Role.PRICES);
+            case Request.Ask ask when ask.query() instanceof Query.Time -> Set.of();
             case Request.Ask ask -> Set.of(ask.query() instanceof Query.Command ? Role.ADMIN : Role.READ);
             default -> Set.of(Role.READ);
         };

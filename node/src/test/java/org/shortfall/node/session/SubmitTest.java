@@ -52,6 +52,27 @@ class SubmitTest extends WithCluster {
     }
 
     @Test
+    void aChangeThatWasHeldUpIsNotDatedBeforeItsStartByItsStampsSlowReturn() throws Exception {
+        FakeNode home = cluster.node("a" + FirmOrder.DECIDING_SHARD);
+        ShortfallClient second = cluster.pinned();
+        second.submit(Instrument.stock("OTHER", 1)).join();
+        cluster.pinned().submit(Instrument.stock("X", 1)).join();
+        long earlierStamp = home.state.lastStamp;
+        long sinceNs = System.nanoTime();
+        Thread.sleep(600);
+
+        home.holding = true;
+        CompletableFuture<List<Ack>> change = second.submitAll(List.of(Instrument.stock("X", 2)), () -> sinceNs);
+        Runnable stamps = home.heldReplies.take();
+        home.holding = false;
+        Thread.sleep(200);
+        stamps.run();
+
+        assertThat(change.join()).extracting(Ack::outcome).containsExactly(Outcome.SAVED);
+        assertThat(home.state.lastStamp - earlierStamp).isBetween(1L, 600_000_000L);
+    }
+
+    @Test
     void mixedInputsReachTheirShardsIntactAndInOrder() {
         SplittableRandom random = new SplittableRandom(1);
         List<Input> inputs = new ArrayList<>();

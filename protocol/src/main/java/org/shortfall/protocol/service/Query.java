@@ -34,6 +34,9 @@ public sealed interface Query<R> {
     /** The node's own state. */
     record Status() implements Query<NodeStatus> {}
 
+    /** The wall time that the shard's clocks agree on, or zero while they don't. It needs no role. */
+    record Time() implements Query<Long> {}
+
     /** Every account of the shard, at one position. */
     record Export() implements Heavy<Listing> {}
 
