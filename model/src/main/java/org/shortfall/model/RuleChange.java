@@ -10,6 +10,10 @@ import static org.shortfall.model.Version.V4;
  */
 public enum RuleChange {
     // Version 4.
+    DIVIDENDS_PAID_ONCE(V4, "A dividend with the instrument, ex date and amount of another is refused."),
+    ACCRUED_DIVIDENDS(V4, "An account keeps what each recent dividend paid it, until a statement includes that."),
+    EVERY_UNDATED_INPUT(V4, "Cash or a split with no time flags an account whose cut-off may cover it."),
+    BREAKS_BY_SIZE(V4, "A bust or correction is flagged only by a break that is large enough to include it."),
     NAMES_HAVE_SPANS(V4, "An option has a new name only from its renaming on, and keeps every adjustment that waits."),
     // Prices and marks.
     OPTION_JUMPS(V4, "An option's mark or fill is suspect if it has moved far more than its underlying explains."),
