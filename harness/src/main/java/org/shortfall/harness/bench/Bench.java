@@ -1,6 +1,7 @@
 package org.shortfall.harness.bench;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +9,7 @@ import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.harness.drive.RunClock;
 import org.shortfall.harness.floor.LocalFloor;
+import org.shortfall.harness.gateways.Gateways;
 import org.shortfall.harness.local.LocalCluster;
 import org.shortfall.harness.results.FillRoute;
 import org.shortfall.harness.results.Results;
@@ -26,7 +28,8 @@ public record Bench(Workload workload, Schedule schedule, FillRoute route, Consu
     /** On a cluster of its own. With an outage, the leader's site is away for the middle third of the measured time. */
     public Results onLocalCluster(LocalCluster.Options options, @Nullable Outage outage) throws IOException {
         progress.accept("Starting " + ClusterConfig.REPLICAS * options.shards() + " nodes");
-        try (LocalCluster cluster = LocalCluster.start(options);
+        try (LocalCluster cluster =
+                        LocalCluster.start(options, route == FillRoute.FIX ? Gateways.FIX_SESSIONS : List.of());
                 LocalFloor floor = new LocalFloor(cluster.scratch().resolve("floor"), options.wan())) {
             return cluster.supervise(() -> run(cluster.folder(), floor.folder(), clock -> {
                 if (outage != null) {

@@ -91,7 +91,7 @@ public final class BookLoader {
         try (ShortfallClient client = ShortfallClient.open(options)) {
             if (!isLoaded(client)) {
                 throw new InvalidInputException(
-                        "the cluster does not hold this book: run `bench load` first, with the same --scale, --seed, --wide and --tidy");
+                        "the cluster does not hold this book: run `bench load` first, with the same --scale, --share, --seed, --wide and --tidy");
             }
         }
     }
@@ -99,7 +99,7 @@ public final class BookLoader {
     private String marker() {
         BookShape shape = workload.shape();
         return "bench-scale-" + shape.scale() + "-seed-" + shape.seed() + (shape.wide() ? "-wide" : "")
-                + (shape.untidy() ? "-untidy" : "");
+                + (shape.untidy() ? "-untidy" : "") + (shape.share() > 1 ? "-share-" + shape.share() : "");
     }
 
     private boolean isLoaded(ShortfallClient client) {

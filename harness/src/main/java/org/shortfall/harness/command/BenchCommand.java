@@ -15,7 +15,9 @@ import org.shortfall.harness.bench.BookLoader;
 import org.shortfall.harness.bench.Outage;
 import org.shortfall.harness.bench.Running;
 import org.shortfall.harness.floor.FloorCluster;
+import org.shortfall.harness.gateways.Gateways;
 import org.shortfall.harness.local.LocalCluster;
+import org.shortfall.harness.results.FillRoute;
 import org.shortfall.harness.results.Results;
 import org.shortfall.harness.results.Run;
 import org.shortfall.harness.results.TrafficShare;
@@ -106,6 +108,9 @@ final class BenchCommand extends Subcommand {
         report.requireWritable();
         keepToTouchedHeap();
         Schedule schedule = traffic.schedule(book.shape());
+        if (traffic.route() == FillRoute.HTTP) {
+            Gateways.requireImagesFit(book.shape());
+        }
         Workload workload = new Workload(book.shape());
         Results results = given == null
                 ? onOwnCluster(workload, schedule, Objects.requireNonNullElse(own, new OwnCluster()))
@@ -122,6 +127,11 @@ final class BenchCommand extends Subcommand {
         ClusterFolder folder = ClusterFolder.open(given.path);
         ClusterFolder floor = given.floor ? FloorCluster.beside(folder) : null;
         OnePart one = given.part;
+        if (traffic.route() == FillRoute.FIX) {
+            Gateways.requireFixSessions(
+                    folder.config(),
+                    one == null ? 1 : TrafficShare.parse(one.site, one.part).parts());
+        }
         if (one == null) {
             return new Bench(workload, schedule, traffic.route(), this::tell).on(folder, floor);
         }

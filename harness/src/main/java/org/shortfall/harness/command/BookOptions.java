@@ -2,6 +2,7 @@ package org.shortfall.harness.command;
 
 import org.shortfall.harness.local.LocalCluster;
 import org.shortfall.harness.workload.BookShape;
+import org.shortfall.model.Limits;
 import picocli.CommandLine.Option;
 
 /** The options that choose the benchmark's book. */
@@ -29,7 +30,14 @@ final class BookOptions {
             description = "The well-behaved book and traffic of release 0.1, to compare with older commits.")
     private boolean tidy;
 
+    @Option(
+            names = "--share",
+            paramLabel = "N",
+            description =
+                    "One shard's share of --scale, as one of N: its accounts and fills, and all of the instruments and ticks.")
+    private int share = 1;
+
     BookShape shape() {
-        return new BookShape(scale, seed, wide, !tidy);
+        return new BookShape(scale, seed, wide, !tidy, (int) Limits.whole("--share", share, 1, Integer.MAX_VALUE));
     }
 }

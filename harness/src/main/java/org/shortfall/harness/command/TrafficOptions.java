@@ -3,6 +3,7 @@ package org.shortfall.harness.command;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.harness.results.FillRoute;
 import org.shortfall.harness.workload.BookShape;
 import org.shortfall.harness.workload.Day;
@@ -60,7 +61,20 @@ final class TrafficOptions {
             names = "--ids",
             paramLabel = "KIND",
             description = "numbered (the default), or text: every fill is an execution with an id of 20 characters.")
-    private Ids ids = Ids.NUMBERED;
+    private @Nullable Ids ids;
+
+    @Option(
+            names = "--via",
+            paramLabel = "HOW",
+            description =
+                    "java (the default), http or fix. The last two send fills with text ids, and http the ticks too.")
+    private Via via = Via.JAVA;
+
+    private enum Via {
+        JAVA,
+        HTTP,
+        FIX
+    }
 
     private enum Ids {
         NUMBERED,
@@ -68,7 +82,14 @@ final class TrafficOptions {
     }
 
     FillRoute route() {
-        return ids == Ids.TEXT ? FillRoute.TEXT : FillRoute.NUMBERED;
+        if (ids == Ids.NUMBERED && via != Via.JAVA) {
+            throw new InvalidInputException("--via http and --via fix send text ids, and don't go with --ids numbered");
+        }
+        return switch (via) {
+            case JAVA -> ids == Ids.TEXT ? FillRoute.TEXT : FillRoute.NUMBERED;
+            case HTTP -> FillRoute.HTTP;
+            case FIX -> FillRoute.FIX;
+        };
     }
 
     Schedule schedule(BookShape book) {

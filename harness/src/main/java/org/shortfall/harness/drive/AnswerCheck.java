@@ -4,6 +4,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.client.Ack;
 import org.shortfall.harness.results.Count;
+import org.shortfall.harness.results.FillRoute;
 import org.shortfall.harness.results.Meter;
 import org.shortfall.harness.results.Sample;
 import org.shortfall.harness.workload.Day;
@@ -26,6 +27,7 @@ final class AnswerCheck {
     private final Stage stage;
     private final PatchyDay patchy;
     private final Predicate<Reason> isExpected;
+    private final boolean hasSessions;
     private final Meter meter;
     private final long samplePeriodNs;
     private long nextSampleNs;
@@ -34,6 +36,7 @@ final class AnswerCheck {
         this.stage = stage;
         patchy = new PatchyDay(stage.workload(), stage.schedule());
         isExpected = stage.schedule().day() == Day.DOUBTS ? new DoubtsDay(stage.workload())::explains : _ -> false;
+        hasSessions = stage.run().route() == FillRoute.FIX;
         meter = Meter.of(stage.schedule());
         samplePeriodNs = stage.schedule().endNs() / SAMPLES;
     }
@@ -59,6 +62,8 @@ final class AnswerCheck {
         meter.count(Count.ANSWERS, nowNs);
         if (answer != null && answer.stale()) {
             meter.countStale(answer.staleReasons().getFirst().cause(), nowNs);
+        } else if (answer != null && awaitsASession(answer.margin())) {
+            meter.countStale(Reason.Cause.REJECTED_REPORT, nowNs);
         }
     }
 
@@ -78,12 +83,25 @@ final class AnswerCheck {
             meter.samples().add(Sample.of(answer));
             nextSampleNs = nowNs + samplePeriodNs;
         }
-        return answer.stale();
+        return answer.stale() || awaitsASession(answer.margin());
     }
 
     private boolean isWronglyFlagged(Margin margin) {
         return margin.incomplete()
-                && (margin.reasons().isEmpty() || !margin.reasons().stream().allMatch(isExpected));
+                && (margin.reasons().isEmpty()
+                        || !margin.reasons().stream().allMatch(isExpected.or(this::isOfASession)));
+    }
+
+    /**
+     * A FIX session that is silent or has a gap flags its accounts until it has caught up. Such an answer is treated as a stale
+     * one. A report that was really rejected is wrong where its session hears of it, and in the final check.
+     */
+    private boolean awaitsASession(Margin margin) {
+        return margin.incomplete() && margin.reasons().stream().anyMatch(this::isOfASession);
+    }
+
+    private boolean isOfASession(Reason reason) {
+        return hasSessions && reason.cause() == Reason.Cause.REJECTED_REPORT;
     }
 
     /** A probe's shortfall tells which step of its stock an answer has, whichever site that tick reached. */

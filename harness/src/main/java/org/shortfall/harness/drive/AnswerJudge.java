@@ -11,7 +11,6 @@ import org.shortfall.client.Handler;
 import org.shortfall.client.ShortfallException;
 import org.shortfall.harness.drive.Batch.Purpose;
 import org.shortfall.harness.results.Count;
-import org.shortfall.harness.results.Gap;
 import org.shortfall.harness.results.Measure;
 import org.shortfall.harness.results.Meter;
 import org.shortfall.harness.workload.WorkloadAccounts;
@@ -31,14 +30,14 @@ final class AnswerJudge {
     private final Queue<Reread> rereads = new ConcurrentLinkedQueue<>();
     private final AtomicLong queuedRereads = new AtomicLong();
     private final AtomicLong endedWaits = new AtomicLong();
-    private final long[] lastAcksNs;
+    private final AckJudge acks;
     private volatile boolean failed;
 
     AnswerJudge(Stage stage) {
         this.stage = stage;
         check = new AnswerCheck(stage);
         meter = check.meter();
-        lastAcksNs = new long[stage.folder().config().shardCount() + 1];
+        acks = new AckJudge(stage, meter);
     }
 
     Meter meter() {
@@ -56,6 +55,11 @@ final class AnswerJudge {
     /** Whether the client has given up on a call, which spoils the run. */
     boolean hasFailed() {
         return failed;
+    }
+
+    void giveUp(Throwable failure) {
+        check.failed(failure);
+        failed = true;
     }
 
     Batch takeRereads(int most) {
@@ -92,32 +96,20 @@ final class AnswerJudge {
 
             @Override
             public void onFailure(int index, ShortfallException failure) {
-                check.failed(failure);
-                failed = true;
+                giveUp(failure);
             }
         };
     }
 
     private void acknowledged(Batch batch, int index, Ack ack) {
         long nowNs = stage.clock().nowNs();
-        meter.time(Measure.FILL_TO_ACK, batch.scheduledNs(index), nowNs);
-        if (batch.purpose(index) == Purpose.FILL) {
-            meter.count(Count.FILLS, nowNs);
-        }
+        acks.acknowledged(batch, index, nowNs);
         check.acknowledged(ack, nowNs);
         Answer answer = ack.answer();
         if (answer != null) {
-            noteGap(answer.tag().shard(), batch.scheduledNs(index), nowNs);
+            acks.noteGap(answer.tag().shard(), batch.scheduledNs(index), nowNs);
         }
         firstAnswer(batch, index, answer, nowNs);
-    }
-
-    private void noteGap(int shard, long scheduledNs, long nowNs) {
-        long quietSinceNs = Math.max(lastAcksNs[shard], scheduledNs);
-        if (nowNs - quietSinceNs >= Gap.LEAST_NS) {
-            meter.gaps().add(new Gap(shard, quietSinceNs, nowNs));
-        }
-        lastAcksNs[shard] = nowNs;
     }
 
     private void firstAnswer(Batch batch, int index, @Nullable Answer answer, long nowNs) {

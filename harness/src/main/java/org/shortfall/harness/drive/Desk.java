@@ -2,7 +2,9 @@ package org.shortfall.harness.drive;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.client.ShortfallClient;
+import org.shortfall.harness.gateways.FillGateway;
 import org.shortfall.harness.results.Measure;
 import org.shortfall.harness.results.Meter;
 import org.shortfall.harness.workload.Source;
@@ -20,25 +22,34 @@ final class Desk extends Actor {
     private static final int MOST_REREADS = 16_384;
     private static final long REREAD_PAUSE_NS = Math.max(Stage.PACE_NS, 2_000_000);
 
+    /** A request to a gateway costs as much as dozens of fills, so a sender gathers them for this long. */
+    private static final long GATEWAY_PACE_NS = Math.max(Stage.PACE_NS, 1_000_000);
+
     private final ShortfallClient client;
     private final List<Venue> venues;
     private final AnswerJudge judge;
+    private final @Nullable GatewayFills gateway;
+    private final long paceNs;
     private RereadRound round = new RereadRound(0);
     private long nextRereadNs;
     private long begunWaits;
     private int lastFills;
     private int lastReads;
 
-    Desk(Stage stage, ShortfallClient client, List<Source> sources) {
+    /** With a gateway, all of the sources go by that of the first. */
+    Desk(Stage stage, ShortfallClient client, Interfaces interfaces, List<Source> sources) {
         super(stage);
         this.client = client;
         venues = sources.stream().map(source -> new Venue(stage, source)).toList();
         judge = new AnswerJudge(stage);
+        FillGateway via = interfaces.gatewayFor(sources.getFirst()).orElse(null);
+        gateway = via == null ? null : new GatewayFills(stage, via, client, judge);
+        paceNs = via == null ? Stage.PACE_NS : GATEWAY_PACE_NS;
     }
 
     @Override
     List<Meter> meters() {
-        return List.of(judge.meter(), meter);
+        return gateway == null ? List.of(judge.meter(), meter) : List.of(judge.meter(), meter, gateway.meter());
     }
 
     @Override
@@ -53,8 +64,24 @@ final class Desk extends Actor {
             }
             reread(nowNs);
             if (!hasRoom || nextDueNs() > nowNs) {
-                long wakeNs = Math.clamp(nextDueNs(), nowNs + Stage.PACE_NS, nowNs + REREAD_PAUSE_NS);
+                long wakeNs = Math.clamp(nextDueNs(), nowNs + paceNs, nowNs + REREAD_PAUSE_NS);
+                makeAheadUntil(wakeNs);
                 stage.clock().sleepUntil(wakeNs);
+            }
+        }
+        if (gateway != null) {
+            gateway.close();
+        }
+    }
+
+    private void makeAheadUntil(long wakeNs) {
+        boolean madeAny = true;
+        for (long nowNs = stage.clock().nowNs();
+                madeAny && nowNs < wakeNs;
+                nowNs = stage.clock().nowNs()) {
+            madeAny = false;
+            for (Venue venue : venues) {
+                madeAny |= venue.makeAhead(nowNs);
             }
         }
     }
@@ -78,7 +105,11 @@ final class Desk extends Actor {
             for (int index = 0; index < batch.size(); index++) {
                 meter.time(Measure.SEND_DELAY, batch.scheduledNs(index), sentNs);
             }
-            client.submitAll(fills, true, judge.forFills(batch));
+            if (gateway == null) {
+                client.submitAll(fills, true, judge.forFills(batch));
+            } else {
+                gateway.send(batch, fills);
+            }
         }
     }
 

@@ -7,8 +7,11 @@ import org.shortfall.client.Ack;
 import org.shortfall.client.Handler;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.client.ShortfallException;
+import org.shortfall.harness.gateways.FillGateway;
+import org.shortfall.harness.results.Count;
 import org.shortfall.harness.workload.FillStream;
 import org.shortfall.harness.workload.Schedule;
+import org.shortfall.harness.workload.Source;
 import org.shortfall.harness.workload.TrafficShape.Resend;
 import org.shortfall.model.Trade;
 
@@ -17,11 +20,13 @@ final class Resender extends Actor implements Handler<Ack> {
     private static final int MOST_AT_ONCE = 512;
     private static final long PACE_NS = Math.max(Stage.PACE_NS, 1_000_000);
 
+    private final Interfaces interfaces;
     private final List<Resend> resends;
     private final Semaphore replies = new Semaphore(0);
 
-    Resender(Stage stage, List<Resend> resends) {
+    Resender(Stage stage, Interfaces interfaces, List<Resend> resends) {
         super(stage);
+        this.interfaces = interfaces;
         this.resends = resends;
     }
 
@@ -51,13 +56,27 @@ final class Resender extends Actor implements Handler<Ack> {
             for (; more && fills.timeNs() < dueNs && batch.size() < MOST_AT_ONCE; more = fills.next()) {
                 batch.add(maker.make(fills));
             }
-            client.submitAll(batch, false, this);
+            submit(client, resend.source(), batch);
             sent += batch.size();
             if (batch.size() < MOST_AT_ONCE) {
                 stage.clock().sleepUntil(nowNs + PACE_NS);
             }
         }
         return sent;
+    }
+
+    private void submit(ShortfallClient client, Source source, List<Trade> fills) {
+        FillGateway gateway = interfaces.gatewayFor(source).orElse(null);
+        if (gateway == null) {
+            client.submitAll(fills, false, this);
+        } else if (!fills.isEmpty()) {
+            gateway.send(GatewayFills.executions(fills), (duplicates, _) -> onSaved(fills.size(), duplicates));
+        }
+    }
+
+    private synchronized void onSaved(int fills, int duplicates) {
+        meter.timeline().count(Count.DUPLICATES, stage.clock().nowNs(), duplicates);
+        replies.release(fills);
     }
 
     @Override

@@ -30,14 +30,14 @@ final class Ticker extends Actor {
     private final boolean isAtMetroSite;
     private final List<Feed> feeds;
 
-    Ticker(Stage stage, List<Integer> feedIndexes, BooleanSupplier desksAreDone) {
+    Ticker(Stage stage, Interfaces interfaces, List<Integer> feedIndexes, BooleanSupplier desksAreDone) {
         super(stage);
         this.desksAreDone = desksAreDone;
         client = stage.openClient();
         instruments = stage.workload().instruments();
         patchy = new PatchyDay(stage.workload(), stage.schedule());
         isAtMetroSite = stage.isAtMetroSite();
-        feeds = feedIndexes.stream().map(Feed::new).toList();
+        feeds = feedIndexes.stream().map(index -> new Feed(index, interfaces)).toList();
     }
 
     @Override
@@ -76,10 +76,9 @@ final class Ticker extends Actor {
         private final long delayNs;
         private boolean more;
 
-        Feed(int index) {
+        Feed(int index, Interfaces interfaces) {
             this.index = index;
-            publisher = client.feed(
-                    WorkloadInstruments.feedName(index), FeedPublisher.DEFAULT_FLUSH_INTERVAL, stage.clock());
+            publisher = interfaces.feed(client, WorkloadInstruments.feedName(index));
             ticks = stage.workload().ticks(stage.schedule(), index);
             batch = new TickBatch(stage, publisher, index);
             delayNs = TickStream.delayNs(index, stage.siteIndex());

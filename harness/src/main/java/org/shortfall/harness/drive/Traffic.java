@@ -9,7 +9,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.harness.gateways.Gateways;
 import org.shortfall.harness.results.Count;
+import org.shortfall.harness.results.FillRoute;
 import org.shortfall.harness.results.Meter;
 import org.shortfall.harness.results.Results;
 import org.shortfall.harness.results.Timeline;
@@ -33,6 +35,7 @@ public final class Traffic {
     private static final int SHARP_BURST_HEADROOM = 3;
 
     private final Stage stage;
+    private final Interfaces interfaces;
     private final NodeWatcher nodeWatcher;
     private final List<Actor> actors = new ArrayList<>();
     private final List<CompletableFuture<Void>> jobs = new ArrayList<>();
@@ -44,12 +47,16 @@ public final class Traffic {
      */
     public Traffic(Stage stage, @Nullable ClusterFolder floor) {
         this.stage = stage;
+        interfaces = new Interfaces(stage);
         TrafficShare part = stage.part();
         int headroom = stage.shape().burstsPerS() > 0 ? SHARP_BURST_HEADROOM : 1;
         double fillCost = READS_PER_FILL * headroom * stage.atSite().fillShare();
         long askedPerS = stage.highest(load -> (long) (fillCost * load.fillsPerS()) + load.readsPerS() / Source.SITES)
                 / part.parts();
-        List<List<Source>> hands = deal(sources(), Math.ceilDiv(askedPerS, READS_PER_DESK_S));
+        long wantedDesks = stage.run().route() == FillRoute.FIX
+                ? Gateways.FIX_SESSIONS_PER_SITE / part.parts()
+                : Math.ceilDiv(askedPerS, READS_PER_DESK_S);
+        List<List<Source>> hands = deal(sources(), wantedDesks);
         deal(hands, Math.ceilDiv(hands.size(), DESKS_PER_CLIENT)).forEach(this::startDesks);
         CompletableFuture<Void> desks = CompletableFuture.allOf(jobs.toArray(CompletableFuture<?>[]::new));
 
@@ -58,14 +65,14 @@ public final class Traffic {
                 .boxed()
                 .toList();
         long tickers = Math.ceilDiv(headroom * stage.highest(Load::ticksPerS) / part.parts(), TICKS_PER_TICKER_S);
-        deal(feeds, tickers).forEach(hand -> jobs.add(start(new Ticker(stage, hand, desks::isDone))));
+        deal(feeds, tickers).forEach(hand -> jobs.add(start(new Ticker(stage, interfaces, hand, desks::isDone))));
 
         List<Resend> resends = stage.shape().resends().stream()
                 .filter(resend -> resend.source().site() == stage.siteIndex()
                         && part.takes(resend.source().venue()))
                 .toList();
         if (!resends.isEmpty()) {
-            jobs.add(start(new Resender(stage, resends)));
+            jobs.add(start(new Resender(stage, interfaces, resends)));
         }
 
         if (stage.terms().changesTerms() && part.leads(stage.folder().config())) {
@@ -106,8 +113,9 @@ public final class Traffic {
 
     private void startDesks(List<List<Source>> hands) {
         ShortfallClient client = stage.openClient();
-        CompletableFuture<?>[] desks =
-                hands.stream().map(hand -> start(new Desk(stage, client, hand))).toArray(CompletableFuture<?>[]::new);
+        CompletableFuture<?>[] desks = hands.stream()
+                .map(hand -> start(new Desk(stage, client, interfaces, hand)))
+                .toArray(CompletableFuture<?>[]::new);
         jobs.add(CompletableFuture.allOf(desks).whenComplete((_, _) -> client.close()));
     }
 
@@ -138,7 +146,9 @@ public final class Traffic {
     /** Waits until every fill has been acknowledged. */
     public Results finish() {
         jobs.forEach(CompletableFuture::join);
+        interfaces.close();
         Meter sum = Meter.of(stage.schedule());
+        sum.add(interfaces.meter());
         actors.forEach(actor -> actor.meters().forEach(sum::add));
         return Results.of(stage.run(), stage.part(), sum, nodeWatcher.readings(), nodeWatcher.clockOffsetsNs());
     }

@@ -15,6 +15,7 @@ import org.shortfall.client.NodeReport;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.cluster.FixSession;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.commands.Scratch;
 import org.shortfall.harness.wan.WanProfile;
@@ -54,8 +55,11 @@ public final class LocalCluster implements AutoCloseable {
     private final List<NodeProcess> nodes;
     private boolean closed;
 
-    private LocalCluster(Options options) {
+    private LocalCluster(Options options, List<FixSession> sessions) {
         ClusterConfig config = Topologies.local(options.shards(), options.basePort(), options.tls());
+        for (FixSession session : sessions) {
+            config = config.withFixSession(session);
+        }
         scratch = Scratch.in(options.parent());
         wan = WanProxy.start(Provisioner.create(scratch.path().resolve("cluster"), config), options.wan());
         nodes = config.nodes().stream()
@@ -72,7 +76,12 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Returns once every node is serving. */
     public static LocalCluster start(Options options) {
-        LocalCluster cluster = new LocalCluster(options);
+        return start(options, List.of());
+    }
+
+    /** The same, for a cluster that accepts these drop copies. */
+    public static LocalCluster start(Options options, List<FixSession> sessions) {
+        LocalCluster cluster = new LocalCluster(options, sessions);
         try {
             cluster.nodes.forEach(process -> Node.initialise(cluster.folder(), process.node()));
             cluster.startNodes(_ -> true);

@@ -27,7 +27,7 @@ public final class ReportText {
         Schedule schedule = report.run().schedule();
         text.line(
                 "Scale %s, seed %d, %s day: %,d accounts, %,d positions, %,d instruments. %d s a step, after %d s of warm-up.",
-                book.scale(),
+                book.scale() + (book.share() > 1 ? ", one shard's share of " + book.share() : ""),
                 book.seed(),
                 schedule.day().name().toLowerCase(Locale.ROOT),
                 book.accounts(),

@@ -1,6 +1,7 @@
 package org.shortfall.harness.workload;
 
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Limits;
 
 /**
  * Everything that the opening book depends on. Scale 1 is 120,000 accounts with 9 million positions in 60,000
@@ -10,12 +11,23 @@ import org.shortfall.model.InvalidInputException;
  * @param wide twenty times the instruments, and the largest account holds each of its instruments only once
  * @param untidy like a real broker's book, with {@link TrafficShape traffic} to match. The tidy one stays as it is from
  *     release to release, so that they can be compared
+ * @param share 1 for the whole book. Otherwise it is the part of one shard among so many, the one with the largest account:
+ *     its own accounts, fills and reads, and all of the instruments and ticks
  */
-public record BookShape(double scale, long seed, boolean wide, boolean untidy) {
+public record BookShape(double scale, long seed, boolean wide, boolean untidy, int share) {
     public BookShape {
         if (!(scale >= 0.001 && scale <= 10)) {
             throw new InvalidInputException("scale " + scale + " is outside 0.001 to 10");
         }
+        // The notes of runs by release 0.3 have none.
+        share = Math.max(1, share);
+        // A smaller share would be over half the largest account, or smaller than the smallest book.
+        Limits.whole("--share at this scale", share, 1, (long) Math.min(15 * Math.max(1, scale), scale / 0.001));
+    }
+
+    /** The whole book. */
+    public BookShape(double scale, long seed, boolean wide, boolean untidy) {
+        this(scale, seed, wide, untidy, 1);
     }
 
     /** The tidy book. */
@@ -24,11 +36,11 @@ public record BookShape(double scale, long seed, boolean wide, boolean untidy) {
     }
 
     public int accounts() {
-        return (int) Math.round(120_000 * scale);
+        return (int) Math.round(120_000 * scale / share);
     }
 
     public long positions() {
-        return Math.round(9_000_000 * scale);
+        return Math.round(9_000_000 * scale / share);
     }
 
     public int largestAccountPositions() {
@@ -53,7 +65,8 @@ public record BookShape(double scale, long seed, boolean wide, boolean untidy) {
     }
 
     public Load peak() {
-        return new Load(Math.round(400_000 * scale), grown(1_500_000, 10 / 1.5), Math.round(50_000 * scale));
+        return new Load(
+                Math.round(400_000 * scale / share), grown(1_500_000, 10 / 1.5), Math.round(50_000 * scale / share));
     }
 
     private long grown(double atScaleOne, double factorAtScaleTen) {

@@ -40,7 +40,8 @@ public final class WorkloadAccounts {
         int largest = shape.largestAccountPositions();
         double[] logRanks = new double[count];
         double[] noises = new double[count];
-        Arrays.parallelSetAll(logRanks, i -> StrictMath.log(1 + i / Math.max(1, shape.scale())));
+        Arrays.parallelSetAll(
+                logRanks, i -> StrictMath.log(1 + (double) i * shape.share() / Math.max(1, shape.scale())));
         Arrays.parallelSetAll(noises, i -> Math.min(0.6, 0.1 * logRanks[i]) * dice.bell(i));
         int[] sizes = new int[count];
         double flattest = 0;

@@ -1,0 +1,62 @@
+package org.shortfall.harness.drive;
+
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.shortfall.client.FeedPublisher;
+import org.shortfall.client.ShortfallClient;
+import org.shortfall.harness.gateways.FillGateway;
+import org.shortfall.harness.gateways.Gateways;
+import org.shortfall.harness.results.FillRoute;
+import org.shortfall.harness.results.Meter;
+import org.shortfall.harness.workload.Source;
+
+/** The interfaces by which one load process sends its fills and ticks, as its run's {@link FillRoute} chooses them. */
+final class Interfaces implements AutoCloseable {
+    private final Stage stage;
+    private final FillRoute route;
+    private final Meter meter;
+    private final Gateways gateways;
+    private final Map<Integer, FillGateway> opened = new ConcurrentHashMap<>();
+
+    Interfaces(Stage stage) {
+        this.stage = stage;
+        route = stage.run().route();
+        Meter refusals = Meter.of(stage.schedule());
+        meter = refusals;
+        gateways = new Gateways(stage.folder(), stage.part().site(), wrong -> {
+            synchronized (refusals) {
+                refusals.wrongs().add(wrong);
+            }
+        });
+    }
+
+    /** It has only what the gateways refused. */
+    Meter meter() {
+        return meter;
+    }
+
+    /** Empty if the source's fills go by the Java client. Venues take a site's two FIX sessions in turn. */
+    Optional<FillGateway> gatewayFor(Source source) {
+        return switch (route) {
+            case NUMBERED, TEXT -> Optional.empty();
+            case HTTP -> Optional.of(opened.computeIfAbsent(source.venue(), _ -> gateways.httpFills()));
+            case FIX ->
+                Optional.of(opened.computeIfAbsent(
+                        source.venue() % Gateways.FIX_SESSIONS_PER_SITE,
+                        session -> gateways.fixSession(
+                                session, stage.workload(), stage.terms().changesTerms())));
+        };
+    }
+
+    FeedPublisher feed(ShortfallClient client, String name) {
+        return route == FillRoute.HTTP
+                ? gateways.httpFeed(name)
+                : client.feed(name, FeedPublisher.DEFAULT_FLUSH_INTERVAL, stage.clock());
+    }
+
+    @Override
+    public void close() {
+        opened.values().forEach(FillGateway::close);
+    }
+}

@@ -1,0 +1,162 @@
+package org.shortfall.harness.gateways;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.shortfall.client.FeedPublisher;
+import org.shortfall.harness.gateways.HttpPoster.Reply;
+
+/**
+ * Publishes a feed by HTTP, one message at a time. Like the Java client's publisher, it keeps each instrument's latest tick
+ * and sends those that changed, so a slow node gets fewer ticks and holds up nobody.
+ */
+final class HttpFeed implements FeedPublisher {
+    private static final int NEEDS_IMAGE = 409;
+
+    private final String name;
+    private final HttpPoster poster;
+    private final Consumer<String> onWrong;
+    private final WireText text = new WireText(HttpPoster.TIME_PATTERN);
+    private volatile Optional<String> problem = Optional.empty();
+    private volatile boolean closed;
+
+    // Guarded by this object's lock.
+    private final Map<String, Integer> handles = new HashMap<>();
+    private final List<String> names = new ArrayList<>();
+    private final BitSet known = new BitSet();
+    private final BitSet changed = new BitSet();
+    private long[] prices = {};
+    private long[] timesNs = {};
+    private long watermarkNs;
+
+    /** A copy of some ticks, so that they are written out with the lock free. */
+    private static final class Message {
+        String[] names = {};
+        long[] prices = {};
+        long[] timesNs = {};
+        long watermarkNs;
+    }
+
+    HttpFeed(String name, HttpPoster poster, Consumer<String> onWrong) {
+        this.name = name;
+        this.poster = poster;
+        this.onWrong = onWrong;
+    }
+
+    HttpFeed start() {
+        var _ = Sender.start("http-" + name, this::publishAll);
+        return this;
+    }
+
+    @Override
+    public synchronized int handle(String instrument) {
+        if (names.size() == prices.length) {
+            prices = Arrays.copyOf(prices, 2 * names.size() + 1);
+            timesNs = Arrays.copyOf(timesNs, prices.length);
+        }
+        return handles.computeIfAbsent(instrument, _ -> {
+            names.add(instrument);
+            return names.size() - 1;
+        });
+    }
+
+    @Override
+    public synchronized void tick(String instrument, long price, long timeNs) {
+        put(handle(instrument), price, timeNs);
+    }
+
+    @Override
+    public void ticks(String[] instruments, long[] newPrices, long[] newTimesNs, int count) {
+        ticks(Arrays.stream(instruments, 0, count).mapToInt(this::handle).toArray(), newPrices, newTimesNs, count);
+    }
+
+    @Override
+    public synchronized void ticks(int[] ticked, long[] newPrices, long[] newTimesNs, int count) {
+        for (int row = 0; row < count; row++) {
+            put(ticked[row], newPrices[row], newTimesNs[row]);
+        }
+    }
+
+    private void put(int handle, long price, long timeNs) {
+        if (timeNs > timesNs[handle] || (timeNs == timesNs[handle] && price > prices[handle])) {
+            prices[handle] = price;
+            timesNs[handle] = timeNs;
+            changed.set(handle);
+        }
+    }
+
+    @Override
+    public synchronized void completeTo(long timeNs) {
+        watermarkNs = Math.max(watermarkNs, timeNs);
+    }
+
+    @Override
+    public Optional<String> problem() {
+        return problem;
+    }
+
+    /** Over HTTP a bad tick refuses its whole message, which is a {@link #problem}. */
+    @Override
+    public Optional<String> lastRefusedTick() {
+        return Optional.empty();
+    }
+
+    /** A run's last ticks come over a second before this, so there is nothing left to send. */
+    @Override
+    public void close() {
+        closed = true;
+    }
+
+    private void publishAll() throws InterruptedException {
+        StringBuilder body = new StringBuilder();
+        boolean image = true;
+        try (poster) {
+            for (long sequence = 1; !closed; sequence++) {
+                long startNs = System.nanoTime();
+                Message message = take(image);
+                if (message.watermarkNs > 0) {
+                    Reply reply = poster.post(write(message, sequence, image, body));
+                    image = reply.status() != HttpPoster.OK;
+                    problem = image ? Optional.of(reply.toString()) : Optional.empty();
+                    if (image && reply.status() != NEEDS_IMAGE && reply.status() != HttpPoster.TRY_AGAIN) {
+                        onWrong.accept("a message of " + name + " was answered " + reply);
+                    }
+                }
+                Duration pause = problem.isPresent() ? Sender.RETRY_PAUSE : DEFAULT_FLUSH_INTERVAL;
+                Thread.sleep(pause.minusNanos(System.nanoTime() - startNs));
+            }
+        }
+    }
+
+    private synchronized Message take(boolean image) {
+        known.or(changed);
+        int[] sent = (image ? known : changed).stream().toArray();
+        changed.clear();
+        Message message = new Message();
+        message.names = Arrays.stream(sent).mapToObj(names::get).toArray(String[]::new);
+        message.prices = Arrays.stream(sent).mapToLong(handle -> prices[handle]).toArray();
+        message.timesNs =
+                Arrays.stream(sent).mapToLong(handle -> timesNs[handle]).toArray();
+        message.watermarkNs = watermarkNs;
+        return message;
+    }
+
+    private StringBuilder write(Message message, long sequence, boolean image, StringBuilder out) {
+        out.setLength(0);
+        out.append("{\"feed\":\"").append(name).append("\",\"sequence\":").append(sequence);
+        text.time(out.append(",\"image\":").append(image).append(",\"time\":\""), message.watermarkNs);
+        out.append("Z\",\"ticks\":[");
+        for (int row = 0; row < message.names.length; row++) {
+            out.append(row == 0 ? "" : ",").append("{\"instrument\":\"").append(message.names[row]);
+            WireText.price(out.append("\",\"price\":\""), message.prices[row]);
+            text.time(out.append("\",\"time\":\""), message.timesNs[row]).append("Z\"}");
+        }
+        return out.append("]}");
+    }
+}
