@@ -54,7 +54,7 @@ public final class AccountCodec {
                 | (account.houseMultiplier == Decimals.ONE ? 0 : HOUSE)
                 | (fractions ? FRACTIONS : 0)
                 | (account.provenance.isEmpty() ? 0 : PROVENANCE)
-                | (account.pastLots.all().isEmpty() ? 0 : PAST));
+                | (account.pastLots.isEmpty() ? 0 : PAST));
         if (account.houseMultiplier != Decimals.ONE) {
             put(account.houseMultiplier);
         }

@@ -40,7 +40,7 @@ public final class AccountState {
         copy.houseMultiplier = houseMultiplier;
         copy.usd.set(usd);
         foreign.forEach((currency, balance) -> copy.cash(currency).set(balance));
-        pastLots.all().forEach(copy.pastLots::put);
+        pastLots.copyTo(copy.pastLots);
         copy.provenance.copyFrom(provenance);
         return copy;
     }

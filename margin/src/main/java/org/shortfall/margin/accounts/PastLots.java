@@ -1,39 +1,143 @@
 package org.shortfall.margin.accounts;
 
 import java.math.BigDecimal;
-import java.util.Collection;
-import java.util.Comparator;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 
-/** An account's {@link PastLot}s that are not zero. */
+/**
+ * An account's {@link PastLot}s that are not zero, by instrument, book and split. A shard takes splits when its heap is
+ * full and keeps these for good, so each is packed into a few bytes.
+ */
 final class PastLots {
-    private static final Comparator<PastLot> ORDER = Comparator.comparingInt(PastLot::instrument)
-            .thenComparingInt(PastLot::book)
-            .thenComparingInt(PastLot::split);
+    /** A record is the split, the quantity's scale, the length of its digits, and then those. */
+    private static final int HEADER_BYTES = Short.BYTES + Byte.BYTES + Character.BYTES;
 
-    private final NavigableSet<PastLot> lots = new TreeSet<>(ORDER);
+    private static final long[] NO_KEYS = {};
+    private static final byte[][] NO_RECORDS = {};
 
-    Collection<PastLot> all() {
-        return lots;
+    /** Each lot's instrument and book, in order. */
+    private long[] keys = NO_KEYS;
+
+    /** Each lot's records. A change replaces them, so that copies can share them. */
+    private byte[][] records = NO_RECORDS;
+
+    private int size;
+
+    boolean isEmpty() {
+        return size == 0;
+    }
+
+    void copyTo(PastLots other) {
+        if (size > 0) {
+            other.keys = Arrays.copyOf(keys, size);
+            other.records = Arrays.copyOf(records, size);
+            other.size = size;
+        }
+    }
+
+    List<PastLot> all() {
+        return isEmpty() ? List.of() : between(0, size);
     }
 
     List<PastLot> of(int instrument) {
-        return List.copyOf(lots.subSet(
-                new PastLot(instrument, 0, 0, BigDecimal.ZERO), new PastLot(instrument + 1, 0, 0, BigDecimal.ZERO)));
+        return between(placeOf(key(instrument, 0)), placeOf(key(instrument + 1, 0)));
     }
 
     BigDecimal quantity(int instrument, int book, int split) {
-        PastLot none = new PastLot(instrument, book, split, BigDecimal.ZERO);
-        PastLot found = lots.ceiling(none);
-        return found != null && ORDER.compare(found, none) == 0 ? found.quantity() : BigDecimal.ZERO;
+        ByteBuffer in = ByteBuffer.wrap(recordsOf(key(instrument, book)));
+        skipBefore(in, split);
+        return in.hasRemaining() && in.getShort() == split ? readQuantity(in) : BigDecimal.ZERO;
     }
 
     void put(PastLot lot) {
-        lots.remove(lot);
-        if (lot.quantity().signum() != 0) {
-            lots.add(lot);
+        long key = key(lot.instrument(), lot.book());
+        byte[] old = recordsOf(key);
+        ByteBuffer in = ByteBuffer.wrap(old);
+        int from = skipBefore(in, lot.split());
+        int to = skipBefore(in, lot.split() + 1);
+        byte[] record = encode(lot);
+        ByteBuffer out = ByteBuffer.allocate(from + record.length + in.remaining());
+        set(key, out.put(old, 0, from).put(record).put(old, to, in.remaining()).array());
+    }
+
+    private void set(long key, byte[] packed) {
+        int place = placeOf(key);
+        if (place == size || keys[place] != key) {
+            if (size == keys.length) {
+                keys = Arrays.copyOf(keys, size + size / 4 + 2);
+                records = Arrays.copyOf(records, keys.length);
+            }
+            move(place, place + 1);
+            keys[place] = key;
         }
+        records[place] = packed;
+        if (packed.length == 0) {
+            move(place + 1, place);
+        }
+    }
+
+    /** Moves every lot from one place on, to start at another. */
+    private void move(int from, int to) {
+        System.arraycopy(keys, from, keys, to, size - from);
+        System.arraycopy(records, from, records, to, size - from);
+        size += to - from;
+    }
+
+    private List<PastLot> between(int fromPlace, int toPlace) {
+        List<PastLot> lots = new ArrayList<>();
+        for (int place = fromPlace; place < toPlace; place++) {
+            long key = keys[place];
+            for (ByteBuffer in = ByteBuffer.wrap(records[place]); in.hasRemaining(); ) {
+                lots.add(new PastLot((int) (key >> Integer.SIZE), (int) key, in.getShort(), readQuantity(in)));
+            }
+        }
+        return lots;
+    }
+
+    private byte[] recordsOf(long key) {
+        int place = Arrays.binarySearch(keys, 0, size, key);
+        return place < 0 ? new byte[0] : records[place];
+    }
+
+    /** Where the key is, or would go. */
+    private int placeOf(long key) {
+        int place = Arrays.binarySearch(keys, 0, size, key);
+        return place < 0 ? ~place : place;
+    }
+
+    private static long key(int instrument, int book) {
+        return (long) instrument << Integer.SIZE | book;
+    }
+
+    /** Passes the records of earlier splits, and returns the position that it reaches. */
+    private static int skipBefore(ByteBuffer in, int split) {
+        while (in.hasRemaining() && in.getShort(in.position()) < split) {
+            int digitsAt = in.position() + HEADER_BYTES;
+            in.position(digitsAt + in.getChar(digitsAt - Character.BYTES));
+        }
+        return in.position();
+    }
+
+    private static byte[] encode(PastLot lot) {
+        if (lot.quantity().signum() == 0) {
+            return new byte[0];
+        }
+        byte[] digits = lot.quantity().unscaledValue().toByteArray();
+        return ByteBuffer.allocate(HEADER_BYTES + digits.length)
+                .putShort((short) lot.split())
+                .put((byte) lot.quantity().scale())
+                .putChar((char) digits.length)
+                .put(digits)
+                .array();
+    }
+
+    private static BigDecimal readQuantity(ByteBuffer in) {
+        int scale = in.get();
+        byte[] digits = new byte[in.getChar()];
+        in.get(digits);
+        return new BigDecimal(new BigInteger(digits), scale);
     }
 }

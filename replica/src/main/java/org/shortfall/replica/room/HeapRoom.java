@@ -12,7 +12,9 @@ public final class HeapRoom {
         ENOUGH,
         /** Some of it seems gone, and a collection will tell. Inputs wait for that. */
         IN_DOUBT,
-        FULL
+        FULL,
+        /** So little is left that even a split, which keeps a record for each holder, could stop the node. */
+        SPENT
     }
 
     private static final long SMALL_HEAP_BYTES = 1L << 30;
@@ -27,6 +29,7 @@ public final class HeapRoom {
     private final IntSupplier accounts;
 
     private volatile boolean full;
+    private volatile boolean spent;
 
     public HeapRoom(Heap heap, IntSupplier accounts) {
         this.accounts = accounts;
@@ -45,6 +48,8 @@ public final class HeapRoom {
         } else if (!heap.canFree(reserveBytes())) {
             full = !heap.canFree(reserveBytes());
         }
+        // A query may borrow half of the reserve, so this line is well under that.
+        spent = full && !heap.canFree(reserveBytes() / 3);
     }
 
     public boolean isFull() {
@@ -65,7 +70,10 @@ public final class HeapRoom {
         // Measuring a large heap takes seconds, so inputs may use a little of the reserve meanwhile. A small heap could
         // run out in that time, so it gets no such grace.
         long graceBytes = Math.max(0, heap.sizeBytes() / 12 - OVERSHOOT_BYTES);
-        return full ? Level.FULL : heap.freeBytes() < reserveBytes() - graceBytes ? Level.IN_DOUBT : Level.ENOUGH;
+        if (full) {
+            return spent ? Level.SPENT : Level.FULL;
+        }
+        return heap.freeBytes() < reserveBytes() - graceBytes ? Level.IN_DOUBT : Level.ENOUGH;
     }
 
     /** A lower bound on the bytes that inputs may still take. */

@@ -12,9 +12,13 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.state.NameTables;
 import org.shortfall.model.Input;
+import org.shortfall.model.OptionAdjustment;
+import org.shortfall.model.Split;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
+import org.shortfall.protocol.Carried;
+import org.shortfall.protocol.Records;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.NameIds;
 
@@ -43,6 +47,7 @@ public final class ShardRoom {
     private final Runnable onShortage;
     private final @Nullable Member[] members;
     private volatile @Nullable Failure refusal;
+    private volatile boolean takesSplits = true;
     private String logged = "";
 
     /** {@code onShortage} runs each time that the shard begins to turn inputs away. */
@@ -69,10 +74,20 @@ public final class ShardRoom {
     public @Nullable Failure refusalOf(Body body, NameTables known) {
         Failure lackOfRoom = refusal;
         if (lackOfRoom != null
-                && !Essentials.include(body, (space, name) -> known.of(space).id(name))) {
+                && (!Essentials.include(body, (space, name) -> known.of(space).id(name))
+                        || (!takesSplits && convertsHoldings(body)))) {
             return lackOfRoom;
         }
         return NameLimits.STATED.refusalOf(body, known);
+    }
+
+    private static boolean convertsHoldings(Body body) {
+        List<Input> inputs = switch (body) {
+            case Records records -> records.inputs();
+            case Carried carried -> carried.inputs();
+            default -> List.of();
+        };
+        return inputs.stream().anyMatch(input -> input instanceof Split || input instanceof OptionAdjustment);
     }
 
     /** Why these inputs should go no further in this process, whichever shard they are for. Safe on any thread. */
@@ -132,6 +147,7 @@ public final class ShardRoom {
             }
         }
         boolean hadRoom = refusal == null;
+        takesSplits = live.stream().noneMatch(member -> member.heap == HeapRoom.Level.SPENT);
         refusal = refusalAmong(live);
         if (hadRoom && refusal != null) {
             onShortage.run();
@@ -143,6 +159,13 @@ public final class ShardRoom {
     }
 
     private static @Nullable Failure refusalAmong(List<Member> live) {
+        String spentHeaps = namesOf(live, member -> member.heap == HeapRoom.Level.SPENT);
+        if (!spentHeaps.isEmpty()) {
+            return new Failure(
+                    Failure.Cause.FULL,
+                    "the heap is full at %s, so the shard takes only prices and inputs that free room, and no more splits or adjustments"
+                            .formatted(spentHeaps));
+        }
         String fullHeaps = namesOf(live, member -> member.heap == HeapRoom.Level.FULL);
         if (!fullHeaps.isEmpty()) {
             return full("heap", fullHeaps);

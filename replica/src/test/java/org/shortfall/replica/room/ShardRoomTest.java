@@ -123,6 +123,22 @@ class ShardRoomTest {
     }
 
     @Test
+    void splitsAreTakenUntilMostOfTheReserveIsGone() {
+        Body split = records(new Split("actions", 1, "ACME", 2, 1, 1, 1));
+        members.get(2).liveBytes = 3600 * MIB;
+        review(members);
+        assertThat(members.getFirst().room.refusalOf(split, ledger.names())).isNull();
+
+        members.get(2).liveBytes = 3800 * MIB;
+        review(members);
+        assertThat(members).allSatisfy(member -> {
+            assertThat(refusal(member, split).message()).contains("full at c1", "no more splits");
+            assertThat(member.room.refusalOf(records(new Tick("ACME", 1, 1)), ledger.names()))
+                    .isNull();
+        });
+    }
+
+    @Test
     void garbageOnlyDelaysInputsAndAQuerysPeakRefusesNone() {
         Member first = members.getFirst();
         first.garbageBytes = 3600 * MIB;
@@ -163,7 +179,7 @@ class ShardRoomTest {
     @Test
     void aFullShardStillTakesPricesAndWhatFreesRoom() {
         Member first = members.getFirst();
-        first.liveBytes = 4000 * MIB;
+        first.liveBytes = 3600 * MIB;
         review(members);
         Body essential = records(
                 new Tick("ACME", 1, 1),
