@@ -136,7 +136,7 @@ public final class FrozenHoldings {
                         .mapToObj(id -> article(id, later))
                         .toList(),
                 IntStream.range(0, bookCount).mapToObj(names.books()::name).toList(),
-                names.instruments().aliases(),
+                names.instruments().aliasesAt(cutOffNs),
                 packed);
     }
 

@@ -36,6 +36,11 @@ public record OptionAdjustment(
         return new OptionAdjustment(instrument, newSymbol, strike, multiplier, deliverable, timeNs, sentNs);
     }
 
+    /** The same row, naming its option by another of its names. */
+    public OptionAdjustment of(String name) {
+        return new OptionAdjustment(name, newSymbol, strike, multiplier, deliverable, effectiveNs, sentNs);
+    }
+
     /** Whether this says the same as an earlier adjustment. */
     public boolean repeats(OptionAdjustment earlier) {
         return Objects.equals(newSymbol, earlier.newSymbol)

@@ -10,6 +10,7 @@ import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.ActionList;
 import org.shortfall.model.Expiry;
 import org.shortfall.model.Instrument;
+import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.PriceOverride;
 import org.shortfall.model.PriceRelease;
 import org.shortfall.model.RuleChange;
@@ -18,7 +19,7 @@ import org.shortfall.model.Validator;
 /** Takes expiries, overrides and releases. */
 public final class Actions {
     private final Sections state;
-    private final Names names;
+    private final InstrumentNames names;
     private final InstrumentTable instruments;
     private final Adjustments adjustments;
     private final Effects effects;
@@ -71,7 +72,7 @@ public final class Actions {
     }
 
     Verdict override(PriceOverride override) {
-        int id = instruments.listedId(override.instrument());
+        int id = overridden(override);
         if (adjustments.isSettled(id)) {
             return Verdict.refused(override.instrument() + " has expired");
         } else if (instruments.refusesPrice(id, override.price())) {
@@ -92,6 +93,18 @@ public final class Actions {
         }
         adjustments.set(id, next);
         return Verdict.SAVED;
+    }
+
+    private int overridden(PriceOverride override) {
+        String name = override.instrument();
+        if (!state.versions.has(RuleChange.NAMES_HAVE_SPANS) || names.isOfBoughtStock(name)) {
+            return instruments.listedId(name);
+        }
+        int id = new Trades(state, effects).instrumentAt(names.spellings().id(name), override.timeNs());
+        if (!instruments.isListed(id) || !names.survives(id)) {
+            throw new InvalidInputException(names.undefined(name, id));
+        }
+        return id;
     }
 
     Verdict release(PriceRelease release) {

@@ -27,6 +27,7 @@ public final class Adjustments implements Section {
     private final Effects effects;
     private final SortedMap<Integer, Adjustment> byInstrument = new TreeMap<>();
     private final BitSet adjusted = new BitSet();
+    private long latestConversionNs;
     private ObjIntConsumer<Adjustment> onChanged = (_, _) -> {};
 
     Adjustments(InstrumentTable instruments, Effects effects) {
@@ -53,6 +54,11 @@ public final class Adjustments implements Section {
     /** The mark that values the instrument. */
     long markInForce(int id) {
         return of(id).mark(instruments.latestPrice(id));
+    }
+
+    /** No instrument has been converted at a later time, so a live fill stops at one comparison. */
+    long latestConversionNs() {
+        return latestConversionNs;
     }
 
     boolean has(int id) {
@@ -102,6 +108,7 @@ public final class Adjustments implements Section {
     private void put(int id, Adjustment adjustment) {
         boolean isPlain = adjustment.equals(Adjustment.NONE);
         adjusted.set(id, !isPlain);
+        adjustment.conversions().forEach(each -> latestConversionNs = Math.max(latestConversionNs, each.effectiveNs()));
         byInstrument.compute(id, (_, _) -> isPlain ? null : adjustment);
         instruments.setStandIn(id, isPlain ? null : standInOf(id, adjustment));
     }

@@ -18,7 +18,7 @@ import org.shortfall.model.Version;
 /** Definitions and changes of terms. Those that name something undefined wait in suspense, so any order will do. */
 final class Definitions {
     private final Sections state;
-    private final Names names;
+    private final InstrumentNames names;
     private final InstrumentTable instruments;
     private final Suspense suspense;
     private final Consumer<Need> met;
@@ -166,7 +166,7 @@ final class Definitions {
     }
 
     void place(long position, Scenarios scenarios) {
-        int id = names.id(scenarios.instrument());
+        int id = names.meaningAtPosition(names.spellings().id(scenarios.instrument()), position);
         Definition old = instruments.find(id);
         if (old == null) {
             suspense.add(position, scenarios, Need.instrument(id));

@@ -11,16 +11,22 @@ import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.protocol.ByteReader;
 
 /**
- * Names that passed from one instrument to another at a known time. After a split of 2 for 1 the old 300 call has the
- * symbol of the old 150 call, so only a trade's time says which it means. Any thread may read it.
+ * The spans of time that have ended, in each of which a name meant one instrument. After a split of 2 for 1 the old 300
+ * call has the symbol of the old 150 call, so only an input's time says which it means. Any thread may read it.
  */
 final class FormerNames implements Section {
     /**
-     * Before {@code untilNs}, the spelling meant this instrument.
+     * From the end of its previous span until {@code untilNs}, the spelling meant this instrument, defined or not.
      *
      * @param buyer the stock that it was merged into, or {@link Names#UNKNOWN} for an option
+     * @param position where the journal ended the span, or zero if an input with no time is not to go by that
      */
-    record Former(int spelling, int instrument, long untilNs, int buyer) {}
+    record Former(int spelling, int instrument, long untilNs, int buyer, long position) {
+        /** Whether the names that followed it began only then. Before version 4 they held for all time. */
+        boolean isWholeSpan() {
+            return position != 0;
+        }
+    }
 
     private final List<Former> all = new ArrayList<>();
     private final Map<Integer, List<Former>> bySpelling = new ConcurrentHashMap<>();
@@ -72,16 +78,21 @@ final class FormerNames implements Section {
 
     @Override
     public Items freeze() {
-        return Items.of(
-                List.copyOf(all),
-                (name, out) -> out.varint(name.spelling)
-                        .varint(name.instrument)
-                        .i64(name.untilNs)
-                        .signed(name.buyer));
+        return Items.of(List.copyOf(all), (name, out) -> {
+            out.varint(name.spelling).varint(name.instrument).i64(name.untilNs).signed(name.buyer);
+            if (name.position != 0) {
+                out.varint(name.position);
+            }
+        });
     }
 
     @Override
     public void restore(ByteReader item) {
-        add(new Former((int) item.varint(), (int) item.varint(), item.i64(), (int) item.signed()));
+        add(new Former(
+                (int) item.varint(),
+                (int) item.varint(),
+                item.i64(),
+                (int) item.signed(),
+                item.remaining() == 0 ? 0 : item.varint()));
     }
 }

@@ -49,7 +49,7 @@ record HoldingChecks(Sections state, Effects effects) {
     }
 
     private Claim claimOf(long position, Delivery delivery) {
-        int option = state.names.instruments().id(delivery.option());
+        int option = state.names.instruments().idAt(delivery.option(), delivery.timeNs());
         SplitHistory splits = state.adjustments.of(option).splits();
         boolean isPresent = splits == null || splits.eraAt(delivery.timeNs()) == splits.presentEra();
         return new Claim(

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.model.Trade;
+import org.shortfall.model.Validator;
 import org.shortfall.protocol.ByteReader;
 
 /**
@@ -161,6 +162,29 @@ public final class InstrumentNames extends Names {
         return name == null ? meaning(spelling) : name.instrument();
     }
 
+    /** The instrument that a spelling meant at this position of the journal, for an input that has no time. */
+    int meaningAtPosition(int spelling, long position) {
+        for (FormerNames.Former name : formerOwners.of(spelling)) {
+            if (position < name.position()) {
+                return name.instrument();
+            }
+        }
+        return meaning(spelling);
+    }
+
+    /** Ends the span in which the spelling has had its present meaning. */
+    void endSpan(int spelling, long timeNs, long position) {
+        formerOwners.add(new FormerNames.Former(spelling, meaning(spelling), timeNs, UNKNOWN, position));
+    }
+
+    /** The spelling has its present meaning only from this time. Until then it keeps the one that it had before. */
+    void beginSpan(int spelling, long timeNs, long position) {
+        List<Integer> former = formerMeanings.get(spelling);
+        if (former != null && formerOwners.ofSpelling(spelling, timeNs - 1) == null) {
+            formerOwners.add(new FormerNames.Former(spelling, former.getLast(), timeNs, UNKNOWN, position));
+        }
+    }
+
     /** What a price or a row of terms under this spelling is about. A merged stock's are not its buyer's. */
     int described(int spelling) {
         List<FormerNames.Former> owners = formerOwners.of(spelling);
@@ -196,13 +220,22 @@ public final class InstrumentNames extends Names {
     /** A name that meant the instrument at this time. It is the present symbol, unless one was lost since. */
     public String nameAt(int instrument, long timeNs) {
         FormerNames.Former name = formerOwners.ofInstrument(instrument, timeNs);
-        return name == null ? name(survivor(instrument)) : spellings.name(name.spelling());
+        if (name != null) {
+            return spellings.name(name.spelling());
+        }
+        int survivor = survivor(instrument);
+        FormerNames.Former lost = formerOwners.ofInstrument(survivor, timeNs);
+        return lost != null && lost.isWholeSpan() ? spellings.name(lost.spelling()) : name(survivor);
     }
 
-    /** Whether the instrument's symbol meant another instrument at this time. */
+    /**
+     * Whether a feed's quote of this time may have been about another contract. A feed's names are read as they are now,
+     * and an epoch does not say which of them a quote came under.
+     */
     boolean hadAnotherOwner(int instrument, long timeNs) {
         FormerNames.Former name = formerOwners.ofSpelling(at(symbols, instrument), timeNs);
-        return name != null && name.instrument() != instrument;
+        FormerNames.Former own = formerOwners.ofInstrument(instrument, timeNs);
+        return (name != null && name.instrument() != instrument) || (own != null && own.isWholeSpan());
     }
 
     /** Every name that means the instrument now, in the same order at every replica. */
@@ -297,6 +330,13 @@ public final class InstrumentNames extends Names {
         return meaning(spellings.intern(name));
     }
 
+    /** The refusal of an input whose name, at the input's time, meant this id, which is not defined. */
+    String undefined(String name, int meant) {
+        return meant == id(name)
+                ? Validator.undefined(name)
+                : "at that time %s was the name of another contract, which is not defined".formatted(name);
+    }
+
     /** The present symbol of whatever the name means. */
     String symbol(String name) {
         int id = id(name);
@@ -305,8 +345,18 @@ public final class InstrumentNames extends Names {
 
     /** Each name that is not its instrument's symbol, with that symbol. */
     public Map<String, String> aliases() {
+        return aliasesAt(Long.MAX_VALUE);
+    }
+
+    /** The same at this time, with each instrument's {@link #nameAt name then}. A merged stock counts as its buyer. */
+    public Map<String, String> aliasesAt(long timeNs) {
         Map<String, String> aliases = new TreeMap<>();
-        changed(meanings, symbols).forEach(spelling -> aliases.put(spellings.name(spelling), name(meaning(spelling))));
+        changed(meanings, symbols)
+                .flatMap(id -> IntStream.of(id, at(symbols, meaningAt(id, timeNs))))
+                .forEach(spelling -> {
+                    int id = described(spelling) == meaning(spelling) ? meaningAt(spelling, timeNs) : meaning(spelling);
+                    aliases.put(spellings.name(spelling), nameAt(id, timeNs));
+                });
         aliases.entrySet()
                 .removeIf(alias -> alias.getKey().equals(alias.getValue())
                         || alias.getKey().startsWith(PLACEHOLDER));

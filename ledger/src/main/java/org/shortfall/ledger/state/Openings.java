@@ -1,6 +1,7 @@
 package org.shortfall.ledger.state;
 
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.margin.engine.Book;
@@ -38,7 +39,7 @@ public final class Openings {
 
     /** One that is saved here may still turn out to be a repeat or a conflict. */
     Verdict take(int account, int book, int spelling, long millionths, @Nullable Long price) {
-        int instrument = instrumentOf(account, spelling);
+        int instrument = instrumentOf(account, spelling, state.progress.position());
         if (state.instruments.isIndex(instrument)) {
             return state.instruments.tradeRefusal(instrument);
         }
@@ -72,9 +73,9 @@ public final class Openings {
                 || (cutOffNs(account) != 0 && latestActionNs != 0)) {
             ObjIntConsumer<Book> add =
                     addition(state.progress.position(), account, book, instrument, millionths, price);
-            List<FormerNames.Former> owners = names.instruments().formerOwners.of(spelling);
+            BiPredicate<Book, Integer> wasOpened = wasOpened(spelling, book, millionths);
             effects.judged(account, (target, id) -> {
-                Outcome outcome = wasOpened(owners, target, id, book, millionths)
+                Outcome outcome = wasOpened.test(target, id)
                         ? Outcome.DUPLICATE
                         : target.judgeOpening(id, book, instrument, millionths);
                 if (outcome == Outcome.SAVED) {
@@ -103,7 +104,7 @@ public final class Openings {
         int account = names.accounts().id(opening.account());
         int book = names.books().id(opening.book());
         int spelling = names.instruments().spellings().id(opening.instrument());
-        int instrument = instrumentOf(account, spelling);
+        int instrument = instrumentOf(account, spelling, position);
         long millionths = opening.exactQuantity().millionths();
         Need need = need(account, instrument);
         if (need != null
@@ -114,9 +115,9 @@ public final class Openings {
             changedPast(account, instrument);
             compare(account, instrument, millionths, opening.price());
             ObjIntConsumer<Book> add = addition(position, account, book, instrument, millionths, opening.price());
-            List<FormerNames.Former> owners = names.instruments().formerOwners.of(spelling);
+            BiPredicate<Book, Integer> wasOpened = wasOpened(spelling, book, millionths);
             effects.toAccount(account, (target, id) -> {
-                if (!wasOpened(owners, target, id, book, millionths)) {
+                if (!wasOpened.test(target, id)) {
                     add.accept(target, id);
                 }
             });
@@ -132,23 +133,32 @@ public final class Openings {
         }
     }
 
-    private int instrumentOf(int account, int spelling) {
-        return names.instruments().meaningAt(spelling, namesNs(account));
+    /** An opening uses the names of its cut-off, or else those of its own position. */
+    private int instrumentOf(int account, int spelling, long position) {
+        return cutOffNs(account) == 0
+                ? names.instruments().meaningAtPosition(spelling, position)
+                : names.instruments().meaningAt(spelling, cutOffNs(account));
     }
 
-    /** An opening uses the names of its cut-off, or else the present ones. */
     private long namesNs(int account) {
         return names.instruments().formerOwners.isEmpty() || cutOffNs(account) == 0
                 ? Long.MAX_VALUE
                 : cutOffNs(account);
     }
 
-    /** A file that is loaded again must not open a name's next owner too. */
-    private static boolean wasOpened(
-            List<FormerNames.Former> owners, Book target, int account, int book, long millionths) {
-        return owners.stream()
-                .anyMatch(owner ->
-                        target.judgeOpening(account, book, owner.instrument(), millionths) == Outcome.DUPLICATE);
+    /**
+     * A file that is loaded again must not open a name's next owner too. But a lot that is just as it was opened, and
+     * has not been through the renaming, came from another row.
+     */
+    private BiPredicate<Book, Integer> wasOpened(int spelling, int book, long millionths) {
+        List<FormerNames.Former> owners = names.instruments().formerOwners.of(spelling);
+        boolean hasSpans = state.versions.has(RuleChange.NAMES_HAVE_SPANS);
+        return (target, account) -> owners.stream()
+                .mapToInt(FormerNames.Former::instrument)
+                .filter(owner -> target.judgeOpening(account, book, owner, millionths) == Outcome.DUPLICATE)
+                .anyMatch(owner -> !hasSpans
+                        || target.history().hasBeenConverted(account, owner)
+                        || target.quantity(account, book, owner).compareTo(Quantity.toBigDecimal(millionths)) != 0);
     }
 
     public static Verdict verdict(Outcome outcome) {

@@ -3,6 +3,8 @@ package org.shortfall.ledger.state;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.actions.RecentFills;
@@ -13,6 +15,7 @@ import org.shortfall.ledger.state.UnadjustedOptions.Waiting;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.OptionAdjustment;
 import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.Times;
 import org.shortfall.model.Validator;
 import org.shortfall.model.naming.OsiSymbol;
@@ -37,25 +40,27 @@ final class OptionAdjuster {
 
     Verdict take(OptionAdjustment sent) {
         String name = sent.instrument();
-        if (names.everyMeaning(name).anyMatch(id -> hasHad(id, sent))) {
-            return Verdict.DUPLICATE;
-        }
         boolean isDated = sent.effectiveNs() != OptionAdjustment.UNSTATED;
-        int option = isDated ? names.idAt(name, sent.effectiveNs() - 1) : names.id(name);
-        if (!instruments.isListed(option)) {
-            return Verdict.refused(Validator.undefined(name));
+        int option = isDated ? foreseen(sent) : names.id(name);
+        if (isDated && hasSpans()
+                ? hasHad(option, sent)
+                : names.everyMeaning(name).anyMatch(id -> hasHad(id, sent))) {
+            return Verdict.DUPLICATE;
+        } else if (!isDefined(option)) {
+            return Verdict.refused(names.undefined(name, option));
         }
         Validator.adjustment(name, instruments.get(option).terms().kind());
-        Waiting earlier = state.unadjusted.of(option);
-        if (earlier != null && earlier.rival() == Names.UNKNOWN && isDated && sent.repeats(earlier.adjustment())) {
+        OptionAdjustment adjustment = isDated ? sent : dated(option, sent);
+        List<Waiting> replaced = replacedBy(option, adjustment, isDated);
+        if (isDated && replaced.stream().anyMatch(it -> it.rival() == Names.UNKNOWN && sent.repeats(it.adjustment()))) {
             return Verdict.DUPLICATE;
         }
-        OptionAdjustment adjustment = isDated ? sent : sent.effectiveAt(usualTimeNs(option, sent.sentNs()));
         String refusal = state.propagation.isTaking() ? null : refusal(option, adjustment, isDated);
         if (refusal != null) {
             return Verdict.refused(refusal);
         }
-        state.unadjusted.put(new Waiting(option, Names.UNKNOWN, adjustment));
+        replaced.forEach(state.unadjusted::remove);
+        state.unadjusted.add(new Waiting(option, Names.UNKNOWN, adjustment));
         if (!isDated || adjustment.effectiveNs() <= Math.max(state.calendar.bodyNs(), sent.sentNs())) {
             reach(Math.max(state.calendar.bodyNs(), Math.max(sent.sentNs(), adjustment.effectiveNs())));
         }
@@ -65,8 +70,55 @@ final class OptionAdjuster {
     /** This time has come. */
     void reach(long timeNs) {
         for (Waiting due; (due = state.unadjusted.takeDue(timeNs)) != null; ) {
-            takeEffect(due.option(), due.adjustment());
+            state.splits.reach(due.option(), due.effectiveNs());
+            if (hasSpans()) {
+                takeEffectInTurn(due);
+            } else {
+                takeEffect(due.option(), due.adjustment());
+            }
         }
+    }
+
+    private boolean hasSpans() {
+        return state.versions.has(RuleChange.NAMES_HAVE_SPANS);
+    }
+
+    private boolean isDefined(int option) {
+        return instruments.isListed(option) && (names.survives(option) || !hasSpans());
+    }
+
+    /** A row names its option as it was just before the row's time. */
+    private int namedBy(OptionAdjustment row) {
+        return names.idAt(row.instrument(), row.effectiveNs() - 1);
+    }
+
+    /** The same, allowing for the adjustments that wait, which may give the name to an option or take it away. */
+    private int foreseen(OptionAdjustment row) {
+        if (!hasSpans()) {
+            return namedBy(row);
+        }
+        String name = row.instrument();
+        int option = state.unadjusted.naming(row).map(Waiting::option).orElse(namedBy(row));
+        boolean losesIt = OsiSymbol.parse(name) != null
+                && state.unadjusted.before(option, row).stream()
+                        .anyMatch(it -> it.adjustment().instrument().equals(name)
+                                && !it.newName().equals(name));
+        return losesIt ? Names.UNKNOWN : option;
+    }
+
+    /** Gives a row its usual time, and the name that its option had until then. */
+    private OptionAdjustment dated(int option, OptionAdjustment row) {
+        OptionAdjustment dated = row.effectiveAt(usualTimeNs(option, row.sentNs()));
+        return hasSpans() && namedBy(dated) != option ? dated.of(names.nameAt(option, dated.effectiveNs() - 1)) : dated;
+    }
+
+    /** A row with no time has no key of its own, so it stands for those of its option that are held up. */
+    private List<Waiting> replacedBy(int option, OptionAdjustment row, boolean isDated) {
+        return Stream.concat(
+                        state.unadjusted.like(row).filter(_ -> hasSpans()).stream(),
+                        state.unadjusted.of(option).stream()
+                                .filter(it -> !hasSpans() || (!isDated && it.rival() != Names.UNKNOWN)))
+                .toList();
     }
 
     private boolean hasHad(int option, OptionAdjustment sent) {
@@ -92,21 +144,58 @@ final class OptionAdjuster {
         } else if (isOvertaken(option, adjustment)) {
             return "a later split or adjustment of %s, at %s, has taken effect"
                     .formatted(name, Times.toInstant(earlier.getLast().effectiveNs()));
-        } else if (earlier.size() >= SplitCalendar.MAX_OF_STOCK) {
+        } else if (earlier.size() + (hasSpans() ? state.unadjusted.of(option).size() : 0)
+                >= SplitCalendar.MAX_OF_STOCK) {
             return "%s has reached the limit of %d splits and adjustments".formatted(name, SplitCalendar.MAX_OF_STOCK);
         } else if (!isDated && !state.calendar.of(stockOf(option)).toCome().isEmpty()) {
             return "a split of %s is still to come, so state the adjustment's effective time"
                     .formatted(names.name(stockOf(option)));
+        } else if (!isDated && hasSpans() && mayMeanAnother(option, name)) {
+            return "%s was another contract's name until this option was adjusted, so state the row's effective time"
+                    .formatted(name);
         }
-        Instrument after = conversion(option, adjustment).terms(instruments.given(option));
+        Instrument after = termsAfter(option, adjustment);
         OsiSymbol symbol = adjustment.newSymbol() == null ? null : OsiSymbol.parse(adjustment.newSymbol());
         if (symbol != null && !symbol.suits(after)) {
             return "the new_symbol %s contradicts the option's kind or strike".formatted(symbol);
         }
-        int rival = symbols.rival(option, symbols.changes(option, after.strike(), adjustment.newSymbol()));
+        Map<String, String> changes = symbols.changes(option, after.strike(), adjustment.newSymbol());
+        for (String successor : changes.values()) {
+            int owner = names.idAt(successor, adjustment.effectiveNs());
+            if (hasSpans() && isDated && isDefined(owner) && owner != option && owner != names.id(successor)) {
+                return "%s still meant the present %s at that time".formatted(successor, names.name(owner));
+            }
+        }
+        int rival = symbols.rival(option, changes);
         return rival == Names.UNKNOWN || stockOf(rival) == stockOf(option)
                 ? null
                 : "the new symbol of %s is a name of the instrument %s".formatted(name, names.name(rival));
+    }
+
+    /** Whether the option has this name from an adjustment, and no action since shows that another one is due. */
+    private boolean mayMeanAnother(int option, String name) {
+        Conversion latest = state.adjustments.of(option).latestConversion();
+        return latest != null
+                && latest.stated() != null
+                && names.idAt(name, latest.effectiveNs() - 1) != option
+                && !state.doubts.isOnInstrument(option, Reason.Cause.UNADJUSTED_OPTION);
+    }
+
+    /** It allows for the adjustments that are to give the option this row's name. */
+    private Instrument termsAfter(int option, OptionAdjustment row) {
+        Instrument terms = instruments.given(option);
+        if (hasSpans() && namedBy(row) != option) {
+            for (Waiting earlier : state.unadjusted.before(option, row)) {
+                terms = restated(terms, earlier.adjustment());
+            }
+        }
+        return restated(terms, row);
+    }
+
+    private static Instrument restated(Instrument terms, OptionAdjustment row) {
+        return Conversion.unchanged(row.effectiveNs(), 0, terms, List.of(), null)
+                .asStated(row)
+                .terms(terms);
     }
 
     private boolean isOvertaken(int option, OptionAdjustment adjustment) {
@@ -114,19 +203,34 @@ final class OptionAdjuster {
         return latest != null && latest.effectiveNs() > adjustment.effectiveNs();
     }
 
+    /** Only now is it known what the row's name means, unless an earlier adjustment that bears on that is held up. */
+    private void takeEffectInTurn(Waiting due) {
+        OptionAdjustment row = due.adjustment();
+        int option = namedBy(row);
+        Optional<Waiting> ahead = state.unadjusted
+                .naming(row)
+                .or(() -> state.unadjusted.before(option, row).stream().findFirst());
+        if (ahead.isPresent()) {
+            state.unadjusted.add(new Waiting(due.option(), ahead.get().option(), row));
+        } else if (!isDefined(option)) {
+            state.unadjusted.doubt(due.option(), Phrase.of(Wording.ADJUSTED_AS, row.instrument()));
+        } else if (!hasHad(option, row)) {
+            takeEffect(option, row);
+        }
+    }
+
     private void takeEffect(int option, OptionAdjustment adjustment) {
         long effectiveNs = adjustment.effectiveNs();
-        state.splits.reach(option, effectiveNs);
         if (!instruments.isOption(option) || state.adjustments.isSettled(option) || isOvertaken(option, adjustment)) {
             state.unadjusted.doubt(option, Phrase.of(Wording.ADJUSTMENT_OVERTAKEN));
             return;
         }
-        Conversion conversion = conversion(option, adjustment);
+        Conversion conversion = converter.unchanged(option, effectiveNs).asStated(adjustment);
         Instrument after = conversion.terms(conversion.before());
         Map<String, String> changes = symbols.changes(option, after.strike(), adjustment.newSymbol());
         int rival = symbols.rival(option, changes);
         if (rival != Names.UNKNOWN && !isTheSameContract(rival, option, conversion.before(), after)) {
-            state.unadjusted.put(new Waiting(option, rival, adjustment));
+            state.unadjusted.add(new Waiting(option, rival, adjustment));
             state.unadjusted.doubt(option, Phrase.of(Wording.SYMBOL_TAKEN, names.name(rival)));
             return;
         }
@@ -148,8 +252,8 @@ final class OptionAdjuster {
                         StoredReason.of(Reason.Cause.LATE_SPLIT)
                                 .withInstrument(names.name(option))
                                 .withDetail(Wording.DELIVERED_ON_OLD_TERMS)));
-        state.unadjusted.end(option);
-        state.unadjusted.release(option, adjustment);
+        state.doubts.endOnInstrument(option, Reason.Cause.UNADJUSTED_OPTION);
+        state.unadjusted.release(option);
     }
 
     /**
@@ -160,10 +264,6 @@ final class OptionAdjuster {
         boolean isResized =
                 after.deliverable() != null || !after.exactMultiplier().equals(before.exactMultiplier());
         return isResized && renamings.obstacleToMerging(rival, option, after) == null;
-    }
-
-    private Conversion conversion(int option, OptionAdjustment adjustment) {
-        return converter.unchanged(option, adjustment.effectiveNs()).asStated(adjustment);
     }
 
     private int stockOf(int option) {

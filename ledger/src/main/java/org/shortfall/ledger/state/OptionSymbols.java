@@ -1,5 +1,6 @@
 package org.shortfall.ledger.state;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,29 +55,53 @@ record OptionSymbols(Sections state, Effects effects) {
 
     /** @param since the option's trades that are dated at the effective time or later, and were booked before it */
     void rename(int option, Map<String, String> changes, long effectiveNs, List<RecentFills.Trade> since) {
+        boolean hasSpans = state.versions.has(RuleChange.NAMES_HAVE_SPANS);
+        long position = hasSpans ? state.progress.position() : 0;
         changes.forEach((old, successor) -> {
             int spelling = names().spellings().intern(successor);
             state.met.add(Need.instrument(names().meaning(spelling)));
             if (names().meaning(spelling) != option) {
                 names().setMeaning(spelling, option);
                 effects.named(spelling, successor, option);
+                if (hasSpans) {
+                    names().beginSpan(spelling, effectiveNs, position);
+                }
             }
             if (old.equals(names().name(option))) {
                 names().setSymbol(option, spelling);
             }
         });
-        List<String> lost = changes.keySet().stream()
-                .filter(old -> OsiSymbol.parse(old) != null && !changes.containsValue(old))
-                .toList();
-        for (String old : lost) {
+        List<String> lost = new ArrayList<>();
+        for (String old : changes.keySet()) {
             int spelling = names().spellings().id(old);
-            names().formerOwners.add(new FormerNames.Former(spelling, option, effectiveNs, Names.UNKNOWN));
-            names().free(spelling);
-            effects.named(spelling, old, names().meaning(spelling));
+            boolean isLost = OsiSymbol.parse(old) != null && !changes.containsValue(old);
+            if (isLost || hasSpans) {
+                names().endSpan(spelling, effectiveNs, position);
+            }
+            if (isLost) {
+                lost.add(old);
+                names().free(spelling);
+                effects.named(spelling, old, names().meaning(spelling));
+            }
         }
         if (!lost.isEmpty()) {
             doubtWhatCameFirst(option, lost.getFirst(), effectiveNs, since);
         }
+    }
+
+    /** An earlier version gave a renamed option its new OSI symbols for all time. */
+    void dateEarlierRenamings() {
+        state.adjustments
+                .all()
+                .forEach((option, adjustment) -> adjustment.conversions().reversed().stream()
+                        .map(conversion -> names().formerOwners.ofInstrument(option, conversion.effectiveNs() - 1))
+                        .filter(lost -> lost != null && lost.buyer() == Names.UNKNOWN)
+                        .findFirst()
+                        .ifPresent(lost -> names().spellingsOf(option).stream()
+                                .filter(spelling ->
+                                        OsiSymbol.parse(names().spellings().name(spelling)) != null)
+                                .sorted()
+                                .forEach(spelling -> names().beginSpan(spelling, lost.untilNs(), 0))));
     }
 
     /** What came under the old name since the effective time was about another contract. */

@@ -11,6 +11,7 @@ import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InstrumentChange;
 import org.shortfall.model.OptionAdjustment;
+import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.PriceOverride;
 import org.shortfall.model.PriceRelease;
 import org.shortfall.model.RiskTerms;
@@ -65,9 +66,13 @@ record OwnShares(Sections state, long acceptedNs) {
                         .then(it);
             case Scenarios it -> new Scenarios(ownName(it.instrument(), null), it.gains(), it.underlyingPrice());
             case Expiry it -> new Expiry(ownName(it.instrument(), null), it.price());
-            case PriceOverride it ->
+            case PriceOverride it
+            when !state.versions.has(RuleChange.NAMES_HAVE_SPANS) ->
                 new PriceOverride(ownName(it.instrument(), null), it.price(), it.operator(), it.reason(), it.timeNs());
             case PriceRelease it -> new PriceRelease(ownName(it.instrument(), null), it.operator(), it.reason());
+            case PriceConfirmation it
+            when state.versions.has(RuleChange.NAMES_HAVE_SPANS) ->
+                new PriceConfirmation(ownName(it.instrument(), null), it.operator(), it.reason(), it.timeNs());
             case Alias it -> new Alias(ownName(it.instrument(), null), it.alias());
             case SymbolChange it -> new SymbolChange(ownName(it.instrument(), null), it.newSymbol());
             default -> input;

@@ -161,7 +161,7 @@ final class Renamings {
         long untilNs = Math.max(trades.latestActionNs(target), trades.latestActionNs(buyer));
         for (String name : names.namesOf(target)) {
             int spelling = names.spellings().id(name);
-            names.formerOwners.add(new FormerNames.Former(spelling, target, untilNs, buyer));
+            names.formerOwners.add(new FormerNames.Former(spelling, target, untilNs, buyer, 0));
             names.setMeaning(spelling, buyer);
         }
         state.splitAgreement.rename(symbol, names.name(buyer));

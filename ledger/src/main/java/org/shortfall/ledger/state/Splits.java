@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.actions.Ratio;
 import org.shortfall.ledger.actions.RecentFills;
+import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.identity.IdentityMatch;
@@ -47,6 +48,7 @@ public final class Splits {
         calendar = state.calendar;
         converter = new Converter(state, effects);
         symbols = new OptionSymbols(state, effects);
+        state.versions.onActivation(RuleChange.NAMES_HAVE_SPANS, symbols::dateEarlierRenamings);
     }
 
     Verdict take(Split sent) {
@@ -164,6 +166,20 @@ public final class Splits {
 
     boolean anyToCome() {
         return !calendar.toCome().isEmpty();
+    }
+
+    /** Whether this is an option whose stock has split since that time, before the option was defined. */
+    boolean missedOneSince(int option, long timeNs) {
+        SplitHistory history =
+                instruments.isOption(option) ? adjustments.of(stockOf(option)).splits() : null;
+        if (history == null || history.eraAt(timeNs) == history.presentEra()) {
+            return false;
+        } else if (!state.versions.has(RuleChange.NAMES_HAVE_SPANS)) {
+            return !adjustments.has(option) && state.versions.has(RuleChange.STATED_ADJUSTMENTS);
+        }
+        Conversion split = history.conversions().get(history.eraAt(timeNs));
+        return !adjustments.isSettled(option)
+                && adjustments.of(option).conversions().stream().noneMatch(own -> own.position() <= split.position());
     }
 
     /** Whether a split of the instrument, or of its underlying, is effective by this time and has not taken effect. */

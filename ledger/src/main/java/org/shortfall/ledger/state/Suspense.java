@@ -292,9 +292,15 @@ public final class Suspense implements Section {
         } else if (need.isHolding() && waiting.input instanceof Delivery delivery) {
             return "a net position of %s in %s".formatted(delivery.contracts(), delivery.option());
         }
-        String name = need.space().label() + " " + names.of(need.space()).name(need.id());
+        InstrumentNames instruments = names.instruments();
+        Names table = need.space() == NameSpace.INSTRUMENT ? instruments : names.of(need.space());
+        String name = need.space().label() + " " + table.name(need.id());
         if (need.space() == NameSpace.ACCOUNT && accounts.isDefined(need.id())) {
             return "dismissal, as it is from before the account's statement";
+        } else if (need.space() == NameSpace.INSTRUMENT
+                && !isListed.test(need.id())
+                && !instruments.survives(need.id())) {
+            return "dismissal, as %s was then another contract, which is not defined".formatted(name);
         } else if (need.space() != NameSpace.INSTRUMENT || !isListed.test(need.id())) {
             return name;
         } else if (waiting.input instanceof OpeningPosition) {

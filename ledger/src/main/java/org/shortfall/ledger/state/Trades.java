@@ -84,6 +84,9 @@ final class Trades {
         if (names.formerOwners.ofInstrument(instrument, timeNs) != null) {
             followMerger(account, book, instrument, timeNs);
         }
+        if (timeNs < adjustments.latestConversionNs() && state.versions.has(RuleChange.NAMES_HAVE_SPANS)) {
+            doubtIfDefinedAfterSplit(account, instrument, timeNs);
+        }
     }
 
     /** Moves what was booked in a stock to the one that it has since been merged into, if there is one. */
@@ -104,14 +107,7 @@ final class Trades {
 
     /** An option that was defined after its stock's split has no history by which to convert an earlier quantity. */
     void doubtIfDefinedAfterSplit(int account, int instrument, long timeNs) {
-        if (timeNs == 0 || !instruments.isOption(instrument) || adjustments.has(instrument)) {
-            return;
-        }
-        SplitHistory history =
-                adjustments.of(instruments.get(instrument).terms().underlying()).splits();
-        if (history != null
-                && history.eraAt(timeNs) != history.presentEra()
-                && state.versions.has(RuleChange.STATED_ADJUSTMENTS)) {
+        if (timeNs != 0 && splits.missedOneSince(instrument, timeNs)) {
             state.doubts.raise(
                     account,
                     StoredReason.of(Reason.Cause.LATE_SPLIT)

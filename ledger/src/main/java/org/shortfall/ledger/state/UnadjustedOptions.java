@@ -1,11 +1,16 @@
 package org.shortfall.ledger.state;
 
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.doubts.Phrase;
@@ -24,14 +29,63 @@ import org.shortfall.protocol.Smile;
  * those whose adjustment waits for its time or for its new symbol.
  */
 final class UnadjustedOptions implements Section {
-    /** @param rival the option that still has its new symbol, or {@link Names#UNKNOWN} if it waits for its time */
-    record Waiting(int option, int rival, OptionAdjustment adjustment) {}
+    /**
+     * @param option the one that its name seemed to mean when it came. The name is read again when it takes effect
+     * @param rival the option that must be adjusted first, or {@link Names#UNKNOWN} if it waits for its time
+     */
+    record Waiting(int option, int rival, OptionAdjustment adjustment) {
+        long effectiveNs() {
+            return adjustment.effectiveNs();
+        }
+
+        /** What its row calls the option from then on. */
+        String newName() {
+            OsiSymbol old = OsiSymbol.parse(adjustment.instrument());
+            Long strike = adjustment.strike();
+            return Objects.requireNonNullElse(
+                    adjustment.newSymbol(),
+                    old == null || strike == null
+                            ? adjustment.instrument()
+                            : old.withStrike(strike).toString());
+        }
+    }
+
+    private static final Comparator<Waiting> BY_TIME = Comparator.comparingLong(Waiting::effectiveNs)
+            .thenComparingInt(Waiting::option)
+            .thenComparing(waiting -> waiting.adjustment.instrument());
 
     private final Sections state;
-    private final Map<Integer, Waiting> byOption = new HashMap<>();
-    private final NavigableSet<Waiting> inOrder = new TreeSet<>(Comparator.comparingInt(Waiting::rival)
-            .thenComparingLong(waiting -> waiting.adjustment.effectiveNs())
-            .thenComparingInt(Waiting::option));
+    private final Index<Integer> byOption = new Index<>(Waiting::option);
+    private final Index<Integer> byRival = new Index<>(Waiting::rival);
+    private final Index<String> byName = new Index<>(waiting -> waiting.adjustment.instrument());
+    private final Index<String> byNewName = new Index<>(Waiting::newName);
+    private final List<Index<?>> indexes = List.of(byOption, byRival, byName, byNewName);
+
+    private static final class Index<K extends Comparable<K>> {
+        private final Function<Waiting, K> key;
+        private final Map<K, NavigableSet<Waiting>> groups = new TreeMap<>();
+
+        Index(Function<Waiting, K> key) {
+            this.key = key;
+        }
+
+        /** Earliest first. */
+        NavigableSet<Waiting> of(K wanted) {
+            return groups.getOrDefault(wanted, Collections.emptyNavigableSet());
+        }
+
+        void add(Waiting waiting) {
+            groups.computeIfAbsent(key.apply(waiting), _ -> new TreeSet<>(BY_TIME))
+                    .add(waiting);
+        }
+
+        void remove(Waiting waiting) {
+            groups.computeIfPresent(key.apply(waiting), (_, group) -> {
+                group.remove(waiting);
+                return group.isEmpty() ? null : group;
+            });
+        }
+    }
 
     UnadjustedOptions(Sections state) {
         this.state = state;
@@ -69,66 +123,77 @@ final class UnadjustedOptions implements Section {
         }
     }
 
-    /** The option has been adjusted or settled. */
+    /** The option has been settled. */
     void end(int option) {
         state.doubts.endOnInstrument(option, Reason.Cause.UNADJUSTED_OPTION);
-        remove(option);
+        of(option).forEach(this::remove);
     }
 
     /** Whether a trade of this time is in terms that the option does not have yet. */
     boolean holdsBack(int option, long timeNs) {
-        Waiting waiting = byOption.isEmpty() ? null : byOption.get(option);
-        return waiting != null && waiting.adjustment.effectiveNs() <= timeNs;
+        NavigableSet<Waiting> waiting = byOption.groups.isEmpty() ? null : byOption.groups.get(option);
+        return waiting != null && waiting.first().effectiveNs() <= timeNs;
     }
 
-    @Nullable
-    Waiting of(int option) {
-        return byOption.get(option);
+    /** Earliest first. */
+    List<Waiting> of(int option) {
+        return List.copyOf(byOption.of(option));
     }
 
-    /** It replaces any that waits for the same option. */
-    void put(Waiting waiting) {
-        remove(waiting.option);
-        byOption.put(waiting.option, waiting);
-        inOrder.add(waiting);
+    /** Those of the option that are effective before this row, earliest first. */
+    List<Waiting> before(int option, OptionAdjustment row) {
+        return byOption.of(option).stream()
+                .takeWhile(waiting -> waiting.effectiveNs() < row.effectiveNs())
+                .toList();
+    }
+
+    /** The one with this row's key, which is its name and its time. */
+    Optional<Waiting> like(OptionAdjustment row) {
+        return byName.of(row.instrument()).stream()
+                .filter(waiting -> waiting.effectiveNs() == row.effectiveNs())
+                .findFirst();
+    }
+
+    /** The latest that is to give an option this row's name, before the row's time. */
+    Optional<Waiting> naming(OptionAdjustment row) {
+        return byNewName.of(row.instrument()).stream()
+                .filter(waiting -> waiting.effectiveNs() < row.effectiveNs())
+                .max(BY_TIME);
+    }
+
+    void add(Waiting waiting) {
+        indexes.forEach(index -> index.add(waiting));
         announceNext();
     }
 
-    /** Takes out the earliest that is effective by this time, and waits for no symbol. */
+    void remove(Waiting waiting) {
+        indexes.forEach(index -> index.remove(waiting));
+        state.met.add(Need.instrument(waiting.option));
+        announceNext();
+    }
+
+    /** Takes out the earliest that is effective by this time, and waits for no other option. */
     @Nullable
     Waiting takeDue(long timeNs) {
-        if (inOrder.isEmpty() || nextNs() > timeNs) {
+        if (byRival.of(Names.UNKNOWN).isEmpty() || nextNs() > timeNs) {
             return null;
         }
-        Waiting due = inOrder.first();
-        remove(due.option);
+        Waiting due = byRival.of(Names.UNKNOWN).first();
+        remove(due);
         return due;
     }
 
-    /** Those that wait for a symbol of this option, which has just been adjusted, wait no more. */
-    void release(int rival, OptionAdjustment any) {
-        OptionAdjustment earliest = any.effectiveAt(OptionAdjustment.UNSTATED);
-        List.copyOf(inOrder.subSet(new Waiting(0, rival, earliest), new Waiting(0, rival + 1, earliest)))
-                .forEach(waiting -> put(new Waiting(waiting.option, Names.UNKNOWN, waiting.adjustment)));
-    }
-
-    List<Waiting> all() {
-        return List.copyOf(inOrder);
-    }
-
-    private void remove(int option) {
-        Waiting old = byOption.remove(option);
-        if (old != null) {
-            inOrder.remove(old);
-            state.met.add(Need.instrument(option));
-            announceNext();
+    /** Those that wait for this option wait no more. */
+    void release(int rival) {
+        for (Waiting waiting : List.copyOf(byRival.of(rival))) {
+            remove(waiting);
+            add(new Waiting(waiting.option, Names.UNKNOWN, waiting.adjustment));
         }
     }
 
     private long nextNs() {
-        return inOrder.isEmpty() || inOrder.first().rival != Names.UNKNOWN
-                ? Long.MAX_VALUE
-                : inOrder.first().adjustment.effectiveNs();
+        NavigableSet<Waiting> timed = byRival.of(Names.UNKNOWN);
+        return timed.isEmpty() ? Long.MAX_VALUE : timed.first().effectiveNs();
     }
 
     private void announceNext() {
@@ -138,13 +203,13 @@ final class UnadjustedOptions implements Section {
     @Override
     public Items freeze() {
         return Items.of(
-                all(),
+                byRival.groups.values().stream().flatMap(Set::stream).toList(),
                 (waiting, out) ->
                         out.varint(waiting.option).signed(waiting.rival).bytes(Smile.encode(waiting.adjustment)));
     }
 
     @Override
     public void restore(ByteReader item) {
-        put(new Waiting((int) item.varint(), (int) item.signed(), Smile.decode(item.bytes(), OptionAdjustment.class)));
+        add(new Waiting((int) item.varint(), (int) item.signed(), Smile.decode(item.bytes(), OptionAdjustment.class)));
     }
 }
