@@ -9,9 +9,13 @@ public final class FirmOrder {
 
     private FirmOrder() {}
 
-    /** A settled range only saves memory, so a shard that misses one loses nothing. */
+    /**
+     * A settled range only saves memory, so a shard that misses one loses nothing. A session's report must be new when
+     * it arrives, so it waits in no outbox.
+     */
     public static boolean isCarried(Input input) {
-        return input instanceof Input.ForEveryShard && !(input instanceof SettledRange);
+        return input instanceof Input.ForEveryShard
+                && !(input instanceof SettledRange || input instanceof SessionReport);
     }
 
     /** The instrument whose holders' answers a firm-wide input may change. */

@@ -39,6 +39,7 @@ public sealed interface Input {
                     PriceRelease,
                     RevokeToken,
                     Scenarios,
+                    SessionReport,
                     SettledRange,
                     Split,
                     TermsDismissal,

@@ -89,7 +89,7 @@ public final class AccountDoubts implements Section {
     private final NavigableSet<Key> closed = new TreeSet<>();
     private final Queue<Key> closedInOrder = new ArrayDeque<>();
     private final IntConsumer onRestored;
-    private int halfLoadedCount;
+    private int wholesaleCount;
 
     public AccountDoubts(IntConsumer onRestored) {
         this.onRestored = onRestored;
@@ -140,15 +140,18 @@ public final class AccountDoubts implements Section {
         return true;
     }
 
-    /** A load doubts all of its accounts at once, and must be able to end that. No account has more than a few such doubts. */
+    /**
+     * A load or a silent session doubts all of its accounts at once, and must be able to end that. No account has more
+     * than a few such doubts.
+     */
     private boolean hasRoomFor(StoredReason reason, Version version) {
         return version.has(RuleChange.LOADS_OF_ANY_SIZE)
-                ? isOfLoad(reason) || open.size() - halfLoadedCount < MOST_OPEN
+                ? isWholesale(reason) || open.size() - wholesaleCount < MOST_OPEN
                 : open.size() < MOST_OPEN;
     }
 
-    private static boolean isOfLoad(StoredReason reason) {
-        return reason.cause() == Reason.Cause.HALF_LOADED;
+    private static boolean isWholesale(StoredReason reason) {
+        return reason.cause() == Reason.Cause.HALF_LOADED || reason.detail().wording() == Wording.SILENT_SESSION;
     }
 
     public boolean end(int account, Reason.Cause cause, Phrase input) {
@@ -216,7 +219,7 @@ public final class AccountDoubts implements Section {
 
     private void file(Open doubt) {
         open.put(doubt.key(), doubt);
-        halfLoadedCount += isOfLoad(doubt.stored) ? 1 : 0;
+        wholesaleCount += isWholesale(doubt.stored) ? 1 : 0;
         bySize.add(doubt);
         asInAnswers.add(doubt);
         byPosition.computeIfAbsent(doubt.position, _ -> new TreeSet<>()).add(doubt.key());
@@ -230,7 +233,7 @@ public final class AccountDoubts implements Section {
     private void remove(Key key) {
         Open doubt = open.remove(key);
         if (doubt != null) {
-            halfLoadedCount -= isOfLoad(doubt.stored) ? 1 : 0;
+            wholesaleCount -= isWholesale(doubt.stored) ? 1 : 0;
             bySize.remove(doubt);
             asInAnswers.remove(doubt);
             unfile(byPosition, doubt.position, key);

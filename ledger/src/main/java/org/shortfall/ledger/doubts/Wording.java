@@ -20,6 +20,7 @@ public enum Wording {
     CORRECTION("corrects %s to %s at %s"),
     BUST("busts %s"),
     GAP("gap %s"),
+    SILENT_SESSION("the drop copy of source %s has not logged out, and no node has been up to date with it since %s"),
     STATED_TERMS("unless its definition agrees with the report: %s"),
 
     // Openings and statements.

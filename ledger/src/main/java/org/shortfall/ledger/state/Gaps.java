@@ -19,13 +19,16 @@ record Gaps(Sections state) {
     private static final Reason.Cause CAUSE = Reason.Cause.REJECTED_REPORT;
 
     Verdict open(SourceGap gap) {
-        StoredReason reason = StoredReason.of(CAUSE)
-                .withInput(Phrase.of(Wording.GAP, gap.gap()))
-                .withDetail(Phrase.value(gap.cause()));
-        if (!state.doubts.raise(state.names.accounts().intern(""), reason, Awaited.gapsOf(gap.source()))) {
+        return open(gap.source(), gap.gap(), Phrase.value(gap.cause()));
+    }
+
+    Verdict open(String source, String gap, Phrase cause) {
+        StoredReason reason =
+                StoredReason.of(CAUSE).withInput(Phrase.of(Wording.GAP, gap)).withDetail(cause);
+        if (!state.doubts.raise(state.names.accounts().intern(""), reason, Awaited.gapsOf(source))) {
             return Verdict.DUPLICATE;
         }
-        state.reports.accountsOf(gap.source()).stream()
+        state.reports.accountsOf(source).stream()
                 .filter(account -> state.ownership.owns(state.names.accounts().name(account)))
                 .forEach(account -> state.doubts.raise(account, reason));
         return Verdict.SAVED;
@@ -39,7 +42,12 @@ record Gaps(Sections state) {
     }
 
     Verdict dismiss(GapDismissal dismissal) {
-        Phrase input = Phrase.of(Wording.GAP, dismissal.gap());
+        state.leases.dismissed(dismissal.gap());
+        return close(dismissal.gap());
+    }
+
+    Verdict close(String gap) {
+        Phrase input = Phrase.of(Wording.GAP, gap);
         List<AccountDoubts.Open> open = state.doubts.onAccounts.all().stream()
                 .filter(doubt -> doubt.stored().input().equals(input))
                 .toList();

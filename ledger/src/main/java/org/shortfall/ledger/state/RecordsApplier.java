@@ -36,6 +36,7 @@ import org.shortfall.model.PriceRelease;
 import org.shortfall.model.Report;
 import org.shortfall.model.RevokeToken;
 import org.shortfall.model.Scenarios;
+import org.shortfall.model.SessionReport;
 import org.shortfall.model.SettledRange;
 import org.shortfall.model.SourceGap;
 import org.shortfall.model.Split;
@@ -215,6 +216,7 @@ final class RecordsApplier {
                 case StatedTerms stated -> unchecked.take(stated);
                 case UnknownTime time -> state.undated.take(time);
                 case SourceGap gap -> gaps.open(gap);
+                case SessionReport report -> state.leases.take(report);
                 case GapDismissal dismissal -> gaps.dismiss(dismissal);
                 case UnbookedReport report -> unbooked.report(report);
                 case TermsDismissal dismissal -> unbooked.dismiss(dismissal);

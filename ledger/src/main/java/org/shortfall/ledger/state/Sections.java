@@ -51,6 +51,7 @@ public final class Sections {
     final PriceChain priceChain = new PriceChain();
     public final ExpiredInstruments expired;
     final SplitAgreement splitAgreement;
+    final SessionLeases leases = new SessionLeases(this);
     final Stamps stamps = new Stamps(names);
     public final Propagation propagation = new Propagation();
 
@@ -121,6 +122,7 @@ public final class Sections {
         sections.put(Part.REPORTS, reports);
         sections.put(Part.ACCOUNT_DOUBTS, doubts.onAccounts);
         sections.put(Part.INSTRUMENT_DOUBTS, doubts.onInstruments);
+        sections.put(Part.SESSION_LEASES, leases);
         sections.put(Part.TRUSTED_MARKS, prices.suspectMarks.table);
         sections.put(Part.MANUAL_PRICES, prices.manual);
         sections.put(Part.SUPPLIED_VECTORS, repricing.supplied);

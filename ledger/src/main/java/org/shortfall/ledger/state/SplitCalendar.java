@@ -39,6 +39,7 @@ final class SplitCalendar implements Section {
     private long nextAdjustmentNs = Long.MAX_VALUE;
     private long takenNs;
     private long vectorsLapseNs = Long.MAX_VALUE;
+    private long leasesDueNs = Long.MAX_VALUE;
     private long otherEpochNeededAtNs = Long.MAX_VALUE;
 
     /** One stock's splits, each list in the order in which they take effect. */
@@ -79,6 +80,14 @@ final class SplitCalendar implements Section {
     void needEpochForVectorsAt(long timeNs) {
         vectorsLapseNs = timeNs;
         announceNext();
+    }
+
+    /** As {@link #needEpochAt}, for the sessions' leases. */
+    void needEpochForLeasesAt(long timeNs) {
+        if (timeNs != leasesDueNs) {
+            leasesDueNs = timeNs;
+            announceNext();
+        }
     }
 
     /** Asks for an epoch at this time too, however quiet the shard. It replaces the last such request. */
@@ -196,7 +205,8 @@ final class SplitCalendar implements Section {
     private void announceNext() {
         long nextSplitNs = toCome.isEmpty() ? Long.MAX_VALUE : toCome.getFirst().effectiveNs();
         long nextActionNs = Math.min(nextSplitNs, Math.min(nextDividendNs, nextAdjustmentNs));
-        effects.epochNeededAt(Math.min(nextActionNs, Math.min(vectorsLapseNs, otherEpochNeededAtNs)));
+        long nextLapseNs = Math.min(vectorsLapseNs, leasesDueNs);
+        effects.epochNeededAt(Math.min(nextActionNs, Math.min(nextLapseNs, otherEpochNeededAtNs)));
     }
 
     @Override
