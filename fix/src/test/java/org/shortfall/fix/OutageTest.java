@@ -1,10 +1,13 @@
 package org.shortfall.fix;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -12,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.cluster.FixHealth;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.node.Node;
+import org.shortfall.transport.Tls;
 
 class OutageTest {
     private static final FixSession SESSION = FixSession.of("venue", "4.4", "SECURE");
@@ -37,6 +41,24 @@ class OutageTest {
             cluster.startGateway();
             venue.awaitSaved();
             assertThat(cluster.margin("A").equity()).isEqualByComparingTo("101");
+        }
+    }
+
+    @Test
+    void thePortRefusesToRenegotiate(@TempDir Path folder) throws Exception {
+        try (FixCluster cluster = new FixCluster(folder, true, List.of(SESSION));
+                SSLSocket socket = (SSLSocket) Tls.forHttpClient(cluster.folder)
+                        .getSocketFactory()
+                        .createSocket(
+                                "127.0.0.1", cluster.folder.config().node("a1").fixPort())) {
+            socket.setEnabledProtocols(new String[] {"TLSv1.2"});
+            socket.setSoTimeout(5000);
+            socket.startHandshake();
+            assertThatThrownBy(() -> {
+                        socket.startHandshake();
+                        socket.getInputStream().read();
+                    })
+                    .isInstanceOf(SSLException.class);
         }
     }
 

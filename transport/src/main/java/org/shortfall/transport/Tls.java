@@ -41,6 +41,12 @@ public final class Tls {
 
     private static final Tls NONE = new Tls(null);
 
+    static {
+        // Otherwise the JDK's TLS 1.2 lets a client with no password order any number of handshakes on one connection.
+        // The JDK has only this switch, which it reads at the process's first handshake as a server.
+        System.setProperty("jdk.tls.rejectClientInitiatedRenegotiation", "true");
+    }
+
     private final @Nullable SslContext context;
 
     private Tls(@Nullable SslContext context) {
