@@ -21,6 +21,7 @@ record Field(String name, int tag) {
     static final Field SETTL_TYPE = new Field("SettlType", 63);
     static final Field SETTL_DATE = new Field("SettlDate", 64);
     static final Field SYMBOL_SFX = new Field("SymbolSfx", 65);
+    static final Field ALLOC_ID = new Field("AllocID", 70);
     static final Field TRADE_DATE = new Field("TradeDate", 75);
     static final Field ALLOC_ACCOUNT = new Field("AllocAccount", 79);
     static final Field SECURITY_DESC = new Field("SecurityDesc", 107);
@@ -70,10 +71,12 @@ record Field(String name, int tag) {
     static final Field LEG_RATIO_QTY = new Field("LegRatioQty", 623);
     static final Field LEG_SIDE = new Field("LegSide", 624);
     static final Field LEG_LAST_PX = new Field("LegLastPx", 637);
+    static final Field CONFIRM_ID = new Field("ConfirmID", 664);
     static final Field LAST_PAR_PX = new Field("LastParPx", 669);
     static final Field LEG_ALLOC_ACCOUNT = new Field("LegAllocAccount", 671);
     static final Field LEG_PRICE_TYPE = new Field("LegPriceType", 686);
     static final Field LEG_QTY = new Field("LegQty", 687);
+    static final Field ALLOC_REPORT_ID = new Field("AllocReportID", 755);
     static final Field SECURITY_SUB_TYPE = new Field("SecuritySubType", 762);
     static final Field LEG_SECURITY_SUB_TYPE = new Field("LegSecuritySubType", 764);
     static final Field TRADE_LINK_ID = new Field("TradeLinkID", 820);

@@ -37,7 +37,9 @@ record Heading(FixSession session, Form form, Tags report, Tags own) {
     enum Form {
         EXECUTION_REPORT,
         WRAPPED_EXECUTION_REPORT,
-        TRADE_CAPTURE
+        TRADE_CAPTURE,
+        /** An allocation, or any other message that may move a position and is never booked. */
+        OTHER
     }
 
     Event event() {
@@ -148,31 +150,36 @@ record Heading(FixSession session, Form form, Tags report, Tags own) {
 
     /** A report that names several accounts, as an allocation does, leaves a doubt on each. */
     Stream<UnbookedReport> unbookedForEach(String cause) {
-        List<String> named = ifReadable(this::account) != null
+        List<String> named = form != Form.OTHER && ifReadable(this::account) != null
                 ? List.of()
-                : Stream.of(Field.ACCOUNT, Field.ALLOC_ACCOUNT)
-                        .flatMap(own::every)
-                        .distinct()
-                        .toList();
+                : Parties.all(own).map(Validator::trimmed).distinct().toList();
         return named.isEmpty() ? Stream.of(unbooked(cause)) : named.stream().map(each -> unbooked(each, cause));
     }
 
     private UnbookedReport unbooked(String given, String cause) {
         String account = ifReadable(() -> Validator.name("account", given));
-        String execId = ifReadable(this::execId);
+        String execId = requireNonNullElse(ifReadable(this::execId), own.first(Field.EXEC_ID));
+        // A shard would take a second report with no name for the first, and pass it over once that is dismissed.
+        String sent = report.first(report.has(Field.ORIG_SENDING_TIME) ? Field.ORIG_SENDING_TIME : Field.SENDING_TIME);
+        String which = execId.isEmpty() && account != null && !sent.isEmpty() ? ", in the message sent at " + sent : "";
         // The date of a bust or correction that gives none is its trade's, which is not known here.
         boolean dateKnown = isDated() || ifReadable(this::event) == Event.TRADE;
         return new UnbookedReport(
                 session.source(),
                 dateKnown ? ifReadable(this::tradeDate) : null,
-                execId == null ? own.first(Field.EXEC_ID) : execId,
+                execId,
                 requireNonNullElse(account, ""),
                 ifReadable(this::side),
                 report.first(Field.SYMBOL),
-                cause);
+                cause + which);
     }
 
     private String execId() {
+        if (form == Form.OTHER) {
+            // An allocation's ExecIDs are those of its block's fills, which are booked already.
+            return report.findAny(Field.CONFIRM_ID, Field.ALLOC_REPORT_ID, Field.ALLOC_ID)
+                    .orElseGet(this::givenId);
+        }
         String given = givenId();
         if (form == Form.EXECUTION_REPORT) {
             return given;

@@ -19,13 +19,28 @@ final class Parties {
         return tags.find(Field.ACCOUNT).or(() -> byRole(tags)).or(() -> tags.find(Field.ALLOC_ACCOUNT));
     }
 
-    /** Each NestedPartyID is followed by its role. */
+    /** Every name that may be an account's. It never refuses. */
+    static Stream<String> all(Tags tags) {
+        return Stream.of(
+                        tags.every(Field.ACCOUNT),
+                        tags.every(Field.ALLOC_ACCOUNT),
+                        inAccountRoles(tags, Field.PARTY_ID, Field.PARTY_ROLE),
+                        ofLegs(tags))
+                .flatMap(names -> names);
+    }
+
     static Stream<String> ofLegs(Tags report) {
-        Stream<String> nested = report.from(Field.NESTED_PARTY_ID).stream()
-                .filter(party -> ACCOUNT_ROLES.contains(party.first(Field.NESTED_PARTY_ROLE)))
-                .map(party -> party.first(Field.NESTED_PARTY_ID));
         return Stream.concat(
-                nested, Stream.of(Field.LEG_ALLOC_ACCOUNT, Field.LEG_ACCOUNT).flatMap(report::every));
+                inAccountRoles(report, Field.NESTED_PARTY_ID, Field.NESTED_PARTY_ROLE),
+                Stream.of(Field.LEG_ALLOC_ACCOUNT, Field.LEG_ACCOUNT).flatMap(report::every));
+    }
+
+    /** Each party's name is followed by its role. */
+    private static Stream<String> inAccountRoles(Tags tags, Field name, Field role) {
+        return tags.from(name).stream()
+                .filter(party -> ACCOUNT_ROLES.contains(party.first(role)))
+                .filter(party -> !party.first(Field.PARTY_ID_SOURCE).equals(SHORT_CODE))
+                .map(party -> party.first(name));
     }
 
     private static Optional<String> byRole(Tags tags) {

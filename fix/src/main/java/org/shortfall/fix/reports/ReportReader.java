@@ -25,10 +25,14 @@ final class ReportReader {
     private static final String OPENING = "<RTRF>";
     private static final String CLOSING = "</RTRF>";
 
-    /** Orders, cancels, quotes, their acknowledgements and rejects, news and status. */
+    /**
+     * Orders, cancels, quotes, their acknowledgements and rejects, news, market data and status. Any other type may move a
+     * position, so it flags its accounts.
+     */
     private static final Set<String> NO_TRADE = Set.of(
-            "3", "9", "AB", "AC", "AI", "AQ", "B", "BZ", "CA", "D", "F", "G", "R", "S", "Z", "b", "d", "f", "h", "i",
-            "j", "q", "r");
+            "3", "6", "7", "9", "AB", "AC", "AF", "AG", "AH", "AI", "AJ", "AQ", "AR", "B", "BC", "BD", "BE", "BF", "BZ",
+            "C", "CA", "D", "E", "F", "G", "H", "K", "L", "M", "N", "R", "S", "V", "W", "X", "Y", "Z", "a", "b", "c",
+            "d", "e", "f", "g", "h", "i", "j", "q", "r", "s", "t", "u", "v", "w", "x", "y");
 
     private final FixSession session;
     private final Directory directory;
@@ -49,14 +53,14 @@ final class ReportReader {
         if (NO_TRADE.contains(reportType)) {
             return new Meaning(type, "", List.of(), "", List.of(), Map.of(), List.of(), List.of());
         }
-        boolean isCapture = reportType.equals(TRADE_CAPTURE_REPORT);
-        Form form = isCapture ? Form.TRADE_CAPTURE : isWrapped ? Form.WRAPPED_EXECUTION_REPORT : Form.EXECUTION_REPORT;
+        Form form = formOf(reportType, isWrapped);
+        boolean isCapture = form == Form.TRADE_CAPTURE;
         String givenId = report.first(isCapture ? Field.TRADE_REPORT_ID : Field.EXEC_ID);
         List<Heading> headings = List.of(new Heading(session, form, report, report));
         try {
             headings = isCapture ? ownSides(report) : headings;
             report.requireWhole();
-            if (!isCapture && !reportType.equals(EXECUTION_REPORT)) {
+            if (form == Form.OTHER) {
                 throw report.invalid(Field.MSG_TYPE, "an ExecutionReport or a TradeCaptureReport");
             }
             Securities securities = new Securities(session, directory, new HashMap<>());
@@ -77,11 +81,9 @@ final class ReportReader {
             // Reading the same text again would fail again, and hold up every fill behind it.
             String cause =
                     e instanceof InvalidInputException ? String.valueOf(e.getMessage()) : "it can't be read: " + e;
-            List<UnbookedReport> doubts = mayReportATrade(report)
-                    ? headings.stream()
-                            .flatMap(heading -> heading.unbookedForEach(cause))
-                            .toList()
-                    : List.of();
+            List<UnbookedReport> doubts = headings.stream()
+                    .flatMap(heading -> heading.unbookedForEach(cause))
+                    .toList();
             return new Meaning(
                     type,
                     givenId,
@@ -94,11 +96,12 @@ final class ReportReader {
         }
     }
 
-    private static boolean mayReportATrade(Tags report) {
-        return Set.of(EXECUTION_REPORT, TRADE_CAPTURE_REPORT, WRAPPER).contains(report.first(Field.MSG_TYPE))
-                || report.has(Field.EXEC_ID)
-                || report.has(Field.EXEC_REF_ID)
-                || report.has(Field.LAST_QTY);
+    private static Form formOf(String type, boolean isWrapped) {
+        return switch (type) {
+            case EXECUTION_REPORT -> isWrapped ? Form.WRAPPED_EXECUTION_REPORT : Form.EXECUTION_REPORT;
+            case TRADE_CAPTURE_REPORT -> Form.TRADE_CAPTURE;
+            default -> Form.OTHER;
+        };
     }
 
     /** Of two sides, one that names no account is the other firm's. */

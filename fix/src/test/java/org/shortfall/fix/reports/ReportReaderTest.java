@@ -332,7 +332,8 @@ class ReportReaderTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"150=4", "150=I", "150=2|20=3", "35=9", "35=j", "35=AE|856=1", "35=AE|939=1"})
+    @ValueSource(
+            strings = {"150=4", "150=I", "150=2|20=3", "35=9", "35=j", "35=W", "35=N", "35=AE|856=1", "35=AE|939=1"})
     void someMessagesReportNoTrade(String fields) {
         Meaning meaning = translate(fields);
         assertThat(meaning.notices()).isEmpty();
@@ -439,6 +440,30 @@ class ReportReaderTest {
                         .doubts())
                 .extracting(UnbookedReport::account)
                 .containsExactly("B", "C", "D");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            35=J|70=AL1|78=2|79=B|80=6|79=C|80=4;                        AL1; B C
+            35=J|70=AL1|1=BLOCK|124=1|17=X|78=2|79=B  |80=6|79=C|80=4;   AL1; BLOCK B C
+            35=AS|755=R1|70=AL1|78=1|79=B|539=1|524=C|538=24;            R1;  B C
+            35=AK|664=C1|70=AL1|453=2|448=B|452=24|448=FIRM|452=1;       C1;  B
+            35=AL|1=B;                                                   '';  B
+            35=J|70=AL1;                                                 AL1; ''
+            35=8|17=X|150=F|54=1|453=2|448=B|452=24|448=C|452=24;        X;   B C
+            """)
+    void aRejectedMessageOfAnyTypeDoubtsEachAccountThatItNames(String fields, String name, String accounts) {
+        List<UnbookedReport> doubts = translate("17=|1=|32=|31=|150=|" + fields).doubts();
+        assertThat(doubts).extracting(UnbookedReport::account).containsExactly(accounts.split(" "));
+        assertThat(doubts).extracting(UnbookedReport::execId).containsOnly(name);
+    }
+
+    @Test
+    void rejectedMessagesWithNoNameAreToldApartButTheirResendsAreNot() {
+        List<UnbookedReport> first = translate("17=|52=20260303-01:30:00").doubts();
+        assertThat(translate("17=|52=20260303-01:31:00").doubts()).isNotEqualTo(first);
+        assertThat(translate("17=|52=20260303-01:31:00|122=20260303-01:30:00").doubts())
+                .isEqualTo(first);
     }
 
     @Test
