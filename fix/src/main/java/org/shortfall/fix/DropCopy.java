@@ -22,6 +22,7 @@ final class DropCopy implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DropCopy.class);
 
     private final FixSession config;
+    private final String node;
     private final Booker booker;
     private final FixMetrics counts;
     private final SequenceStore store;
@@ -39,6 +40,7 @@ final class DropCopy implements AutoCloseable {
             FixMetrics counts)
             throws ConfigError {
         this.config = config;
+        this.node = node;
         this.booker = booker;
         this.counts = counts;
         SessionID id = EngineSettings.idOf(config);
@@ -49,8 +51,11 @@ final class DropCopy implements AutoCloseable {
                 new DefaultSessionFactory(application, _ -> numbers, SessionLog::new, new DefaultMessageFactory())
                         .create(id, settings));
         pipeline = new Pipeline("fix-" + config.senderCompId(), this::save);
-        receiver = new FixReceiver(
-                config, engine, store, pipeline, counts, new GapWatch(config.senderCompId(), node, pipeline));
+        GapWatch gaps = new GapWatch(config.senderCompId(), node, pipeline);
+        Presence presence = new Presence(pipeline, state -> {
+            var _ = booker.tell(node, state);
+        });
+        receiver = new FixReceiver(config, engine, store, pipeline, counts, gaps, presence);
     }
 
     Session session() {
@@ -68,16 +73,17 @@ final class DropCopy implements AutoCloseable {
 
     private CompletableFuture<Runnable> save(List<Pipeline.Step> steps) {
         List<FixEnvelope> messages = new ArrayList<>(steps.size());
-        List<CompletableFuture<?>> gaps = new ArrayList<>();
+        List<CompletableFuture<?>> notes = new ArrayList<>();
         for (Pipeline.Step step : steps) {
             switch (step) {
                 case Pipeline.Book book -> messages.add(book.message());
-                case Pipeline.OpenGap open -> gaps.add(booker.openGap(open.gap(), open.cause()));
-                case Pipeline.CloseGap close -> gaps.add(booker.closeGap(close.gap()));
+                case Pipeline.OpenGap open -> notes.add(booker.openGap(open.gap(), open.cause()));
+                case Pipeline.CloseGap close -> notes.add(booker.closeGap(close.gap()));
+                case Pipeline.Tell tell -> notes.add(booker.tell(node, tell.state()));
                 case Pipeline.Then _ -> {}
             }
         }
-        return CompletableFuture.allOf(gaps.toArray(CompletableFuture<?>[]::new))
+        return CompletableFuture.allOf(notes.toArray(CompletableFuture<?>[]::new))
                 .thenCombine(book(messages), (_, results) -> () -> answer(messages, results));
     }
 

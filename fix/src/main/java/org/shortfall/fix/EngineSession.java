@@ -34,6 +34,10 @@ record EngineSession(Session session) {
         return session.isLoggedOn();
     }
 
+    void probe() {
+        session.generateTestRequest("alive");
+    }
+
     void askFor(Request request) {
         Message message = ofType(MsgType.RESEND_REQUEST);
         message.setInt(BeginSeqNo.FIELD, request.first());

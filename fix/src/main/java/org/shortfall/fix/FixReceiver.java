@@ -20,6 +20,7 @@ import quickfix.field.MsgType;
 import quickfix.field.NewSeqNo;
 import quickfix.field.PossDupFlag;
 import quickfix.field.ResetSeqNumFlag;
+import quickfix.field.TestReqID;
 import quickfix.field.Text;
 
 /**
@@ -37,6 +38,9 @@ final class FixReceiver {
     /** Well under the shortest heartbeat interval. */
     private static final long SIGN_OF_LIFE_NS = Duration.ofMillis(200).toNanos();
 
+    /** A counterparty that is still there has answered a TestRequest by then. */
+    private static final Duration FORGOTTEN_AFTER = Duration.ofSeconds(2);
+
     private static final int MOST_UNANSWERED = 64;
 
     private final FixSession config;
@@ -47,6 +51,7 @@ final class FixReceiver {
     private final Numbering numbering;
     private final EarlyMessages early;
     private final GapWatch gaps;
+    private final Presence presence;
 
     /** The latest TestRequests and Logout. A reply tells the counterparty that all before them is saved. */
     private final List<FixEnvelope> unanswered = new ArrayList<>();
@@ -54,10 +59,15 @@ final class FixReceiver {
     private Resends resends = new Resends();
     private Bookmark marked;
     private @Nullable FixConnection link;
+    private Pulse pulse = new Pulse(System.nanoTime());
+    private @Nullable Rival rival;
     private long passedNs;
 
     /** Why the latest attempt to log on failed. Empty once one succeeds. */
     private String refusal = "";
+
+    /** A Logon that came while the session had a connection, and waits to see whether that one is dead. */
+    private record Rival(FixConnection from, FixEnvelope logon, long cameNs) {}
 
     FixReceiver(
             FixSession config,
@@ -65,7 +75,9 @@ final class FixReceiver {
             SequenceStore store,
             Pipeline pipeline,
             FixMetrics counts,
-            GapWatch gaps) {
+            GapWatch gaps,
+            Presence presence) {
+        this.presence = presence;
         this.gaps = gaps;
         this.config = config;
         this.engine = engine;
@@ -99,12 +111,53 @@ final class FixReceiver {
 
     /** Called many times a second. */
     void tick() {
+        judgeRival().forEach(FixConnection::close);
         followUp();
+        if (vouchOrProbe()) {
+            engine.probe();
+        }
         synchronized (this) {
             mark();
             gaps.update(numbering.missingCount(), engine.isLoggedOn(), early.first() == Integer.MAX_VALUE);
         }
         store.flush();
+    }
+
+    /** Returns the connection that has lost, if one has. */
+    private synchronized List<FixConnection> judgeRival() {
+        Rival waiting = rival;
+        long nowNs = System.nanoTime();
+        if (waiting == null || !waiting.from.isOpen()) {
+            rival = null;
+        } else if (!engine.isConnected()) {
+            rival = null;
+            logOn(waiting.from, waiting.logon, false);
+        } else if (link != null && link.isOpen()) {
+            if (pulse.silentFor(nowNs).compareTo(FORGOTTEN_AFTER) > 0) {
+                LOG.warn("{} has connected again, so its silent connection is closed", config.senderCompId());
+                return List.of(link);
+            } else if (nowNs - waiting.cameNs > FORGOTTEN_AFTER.toNanos()) {
+                LOG.warn("{} is connected already, so its second connection is closed", config.senderCompId());
+                return List.of(waiting.from);
+            }
+        }
+        return List.of();
+    }
+
+    /** Returns whether a TestRequest is due. */
+    private synchronized boolean vouchOrProbe() {
+        if (link == null
+                || !link.isOpen()
+                || !engine.isLoggedOn()
+                || numbering.bookmark().loggedOut()) {
+            return false;
+        }
+        long nowNs = System.nanoTime();
+        if (!isCaughtUp(nowNs)) {
+            return false;
+        }
+        presence.onCaughtUp(pulse.aliveNs(nowNs));
+        return pulse.takeProbe(nowNs);
     }
 
     /** A connection was made, and ended before it was logged on. */
@@ -123,6 +176,11 @@ final class FixReceiver {
     /** Returns false if the connection must end. */
     private synchronized boolean take(FixConnection from, FixEnvelope message) {
         boolean loggedOn = from.equals(link);
+        if (loggedOn) {
+            boolean isAnswer = message.type().equals(MsgType.HEARTBEAT)
+                    && !message.field(TestReqID.FIELD).isEmpty();
+            pulse.onMessage(isAnswer, System.nanoTime());
+        }
         if (message.isGarbled()) {
             LOG.warn("{} sent a garbled message: {}", config.senderCompId(), SessionLog.printable(message.text()));
             counts.add(config, Incident.GARBLED);
@@ -159,22 +217,30 @@ final class FixReceiver {
     }
 
     private boolean takeLogon(FixConnection from, FixEnvelope logon, boolean loggedOn) {
-        boolean accepting = config.dial() == null;
-        if (accepting && !loggedOn && engine.isConnected()) {
-            LOG.warn("{} is connected already, so its second connection is closed", config.senderCompId());
+        if (config.dial() != null || loggedOn || !engine.isConnected()) {
+            logOn(from, logon, loggedOn);
+        } else if (rival == null || !rival.from.isOpen()) {
+            rival = new Rival(from, logon, System.nanoTime());
+        } else {
+            LOG.warn("{} has a Logon waiting already, so its next connection is closed", config.senderCompId());
             return false;
         }
-        if (accepting && logon.number() == 1) {
+        return true;
+    }
+
+    private void logOn(FixConnection from, FixEnvelope logon, boolean loggedOn) {
+        if (config.dial() == null && logon.number() == 1) {
             store.reset();
         }
         early.releaseAll();
         link = from;
+        pulse = new Pulse(System.nanoTime());
+        presence.onLogon();
         refusal = "";
         resends = new Resends();
         unanswered.clear();
         numbering.onLogon(logon.number(), logon.flag(ResetSeqNumFlag.FIELD), loggedOn);
         from.pass(logon.text());
-        return true;
     }
 
     private void takeNumbered(FixConnection from, FixEnvelope message, boolean repeated) {
@@ -239,21 +305,31 @@ final class FixReceiver {
             return Optional.empty();
         }
         long nowNs = System.nanoTime();
-        Optional<Request> wanted = numbering.wanted();
-        Optional<Request> due = resends.due(wanted, nowNs);
-        boolean awaiting = wanted.isPresent() && resends.unansweredFor(nowNs).compareTo(Resends.PATIENCE) <= 0;
-        early.releaseBefore(awaiting ? numbering.firstOwed() : Integer.MAX_VALUE);
-        if (!awaiting && !numbering.hasGap()) {
+        Optional<Request> due = resends.due(numbering.wanted(), nowNs);
+        early.releaseBefore(isAwaitingResend(nowNs) ? numbering.firstOwed() : Integer.MAX_VALUE);
+        if (isCaughtUp(nowNs)) {
             for (FixEnvelope question : unanswered) {
+                Runnable answer = () -> current.pass(question.text());
                 if (question.type().equals(MsgType.LOGOUT)) {
                     numbering.onLogout();
+                    mark();
+                    presence.onLogout(answer);
+                } else {
+                    mark();
+                    pipeline.add(new Pipeline.Then(answer));
                 }
-                mark();
-                pipeline.add(new Pipeline.Then(() -> current.pass(question.text())));
             }
             unanswered.clear();
         }
         return due;
+    }
+
+    private boolean isAwaitingResend(long nowNs) {
+        return numbering.wanted().isPresent() && resends.unansweredFor(nowNs).compareTo(Resends.PATIENCE) <= 0;
+    }
+
+    private boolean isCaughtUp(long nowNs) {
+        return !isAwaitingResend(nowNs) && !numbering.hasGap();
     }
 
     private void mark() {
@@ -277,9 +353,12 @@ final class FixReceiver {
         }
         String gap = numbering.hasGap() ? "there is a gap of " + Numbering.messages(numbering.missingCount()) : "";
         if (engine.isLoggedOn()) {
-            return numbering.hasGap()
-                            && resends.unansweredFor(System.nanoTime()).compareTo(STUCK_AFTER) > 0
-                    ? new FixHealth(config.source(), State.STUCK, gap + ", and the counterparty does not resend it")
+            long nowNs = System.nanoTime();
+            if (numbering.hasGap() && resends.unansweredFor(nowNs).compareTo(STUCK_AFTER) > 0) {
+                return new FixHealth(config.source(), State.STUCK, gap + ", and the counterparty does not resend it");
+            }
+            return nowNs - pulse.aliveNs(nowNs) > STUCK_AFTER.toNanos()
+                    ? new FixHealth(config.source(), State.STUCK, "the counterparty has stopped answering")
                     : new FixHealth(config.source(), State.BOOKING, gap);
         }
         if (!refusal.isEmpty()) {

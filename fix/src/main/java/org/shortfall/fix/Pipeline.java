@@ -12,6 +12,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import org.shortfall.model.SessionReport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +37,9 @@ final class Pipeline implements AutoCloseable {
     record OpenGap(String gap, String cause) implements Step {}
 
     record CloseGap(String gap) implements Step {}
+
+    /** The session has logged on or out. */
+    record Tell(SessionReport.State state) implements Step {}
 
     /** Runs once all before it is saved. */
     record Then(Runnable action) implements Step {}

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
 import java.util.Calendar;
 import java.util.Collection;
 import java.util.List;
@@ -115,6 +116,14 @@ public final class Counterparty implements AutoCloseable {
         for (Message message : messages) {
             session.send(message);
         }
+    }
+
+    /** Gives this node up with no Logout, and dials another with the same numbers and messages. */
+    public Counterparty moveTo(ClusterFolder folder, String node, FixSession config, String token) throws Exception {
+        vanish();
+        List<String> sent = new ArrayList<>();
+        store.get(1, store.getNextSenderMsgSeqNum() - 1, sent);
+        return new Counterparty(folder, node, config, token, sent, store.getNextTargetMsgSeqNum());
     }
 
     /** Lets the schedule end the day: the engine logs out if it can, forgets its messages, and starts again from 1. */

@@ -190,9 +190,9 @@ class GapTest {
             venue.send(2, "8", "43=Y|" + fill("MUTE", "1"));
             venue.awaitSaved(4);
             cluster.awaitState("MUTE", State.BOOKING);
+            assertBooked("MUTE", 2, 0);
+            FixCluster.await(() -> !cluster.margin("MUTE").incomplete());
         }
-        assertBooked("MUTE", 2, 0);
-        FixCluster.await(() -> !cluster.margin("MUTE").incomplete());
     }
 
     @Test

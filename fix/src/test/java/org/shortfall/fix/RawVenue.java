@@ -25,8 +25,6 @@ final class RawVenue implements AutoCloseable {
     /** Returns once logged on. {@code more} is added to the Logon. */
     RawVenue(FixCluster cluster, FixSession session, int number, String more) throws Exception {
         this.session = session;
-        FixCluster.await(() ->
-                !quickfix.Session.lookupSession(EngineSettings.idOf(session)).hasResponder());
         NodeConfig node = cluster.folder.config().node("a1");
         socket = new Socket(node.host(), node.fixPort());
         in = new BufferedInputStream(socket.getInputStream());

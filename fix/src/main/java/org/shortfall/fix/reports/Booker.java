@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.shortfall.client.Ack;
 import org.shortfall.client.Consistency;
@@ -18,8 +19,10 @@ import org.shortfall.fix.reports.Planner.Plan;
 import org.shortfall.model.Clock;
 import org.shortfall.model.GapDismissal;
 import org.shortfall.model.Input;
+import org.shortfall.model.Limits;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Report;
+import org.shortfall.model.SessionReport;
 import org.shortfall.model.SourceGap;
 import org.shortfall.model.UnbookedReport;
 import org.shortfall.protocol.service.Catalogue;
@@ -38,6 +41,7 @@ public final class Booker {
     private record Judged(Outcome outcome, String reason) {}
 
     private final String source;
+    private final String sessionName;
     private final ShortfallClient client;
     private final Sightings sightings;
     private final Planner planner;
@@ -45,6 +49,7 @@ public final class Booker {
 
     public Booker(FixSession session, ShortfallClient client) {
         source = session.source();
+        sessionName = nameOf(session);
         this.client = client;
         sightings = new Sightings(client);
         planner = new Planner(session, new ClusterDirectory(this::askAnyShard, Clock.SYSTEM), sightings);
@@ -87,6 +92,21 @@ public final class Booker {
 
     public CompletableFuture<?> closeGap(String gap) {
         return submit(List.of(new GapDismissal(gap, source, "no message is missing any longer")));
+    }
+
+    /** Until version 4 takes effect this is refused, and the first renewal after that starts the lease. */
+    public CompletableFuture<?> tell(String node, SessionReport.State state) {
+        List<Long> seen = IntStream.rangeClosed(1, client.cluster().shardCount())
+                .mapToObj(client.token()::position)
+                .toList();
+        return submit(List.of(new SessionReport(source, sessionName, node, state, seen)));
+    }
+
+    /** An operator types it to dismiss the session's gap. */
+    private static String nameOf(FixSession session) {
+        String name = session.senderCompId()
+                + (session.targetCompId().equals(FixSession.DEFAULT_TARGET) ? "" : ":" + session.targetCompId());
+        return name.substring(0, Math.min(name.length(), Limits.MAX_NAME_LENGTH));
     }
 
     /** A shard raises the doubt about a conflict itself. A refusal leaves no trace there, so its doubt is sent. */

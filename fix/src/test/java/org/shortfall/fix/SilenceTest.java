@@ -1,0 +1,116 @@
+package org.shortfall.fix;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.fix.RawVenue.fill;
+
+import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.shortfall.cluster.FixHealth.State;
+import org.shortfall.cluster.FixSession;
+import org.shortfall.cluster.NodeConfig;
+
+/** Connections that end or go dead, on a shard with no feed. Each session's source is also its account. */
+class SilenceTest {
+    private static final Duration PROMISED = Duration.ofSeconds(5);
+
+    private static FixCluster cluster;
+
+    @BeforeAll
+    static void start(@TempDir Path folder) {
+        var sessions = Stream.of("CLOSED", "DEAD", "LEFT", "IDLE", "DEAF")
+                .map(SilenceTest::session)
+                .toList();
+        cluster = new FixCluster(folder, false, sessions);
+        sessions.forEach(session -> cluster.buyer(session, session.source()));
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    private static FixSession session(String name) {
+        return FixSession.of(name, "4.4", name);
+    }
+
+    /** It has answered a TestRequest, and used the numbers up to 4. */
+    private static RawVenue trading(String name) throws Exception {
+        RawVenue venue = new RawVenue(cluster, session(name), 1, "");
+        venue.await("1");
+        venue.send(2, "0", "112=alive|");
+        venue.send(3, "8", fill(name, "1"));
+        venue.awaitSaved(4);
+        return venue;
+    }
+
+    private static boolean isFlagged(String name) {
+        return cluster.margin(name).incomplete();
+    }
+
+    private static void assertFlaggedInTime(String name) throws InterruptedException {
+        long startNs = System.nanoTime();
+        FixCluster.await(() -> isFlagged(name));
+        assertThat(Duration.ofNanos(System.nanoTime() - startNs)).isLessThan(PROMISED);
+    }
+
+    @Test
+    void aClosedConnectionFlagsItsAccountsUntilTheResendIsSaved() throws Exception {
+        trading("CLOSED").close();
+        assertFlaggedInTime("CLOSED");
+        try (RawVenue venue = new RawVenue(cluster, session("CLOSED"), 6, "")) {
+            assertThat(venue.await("2")).contains("|7=5|");
+            Thread.sleep(700);
+            assertThat(isFlagged("CLOSED")).isTrue();
+            venue.send(5, "8", "43=Y|" + fill("CLOSED", "2"));
+            venue.await("2");
+            venue.send(3, "8", "43=Y|" + fill("CLOSED", "1"));
+            FixCluster.await(() -> !isFlagged("CLOSED"));
+            assertThat(cluster.margin("CLOSED").equity()).isEqualByComparingTo("2");
+        }
+    }
+
+    @Test
+    void aConnectionThatDiesWithNoSignFlagsItsAccountsAndYieldsToTheNextLogon() throws Exception {
+        try (RawVenue _ = trading("DEAD")) {
+            assertFlaggedInTime("DEAD");
+            assertThat(cluster.awaitState("DEAD", State.STUCK).reason()).contains("stopped answering");
+            try (RawVenue venue = new RawVenue(cluster, session("DEAD"), 5, "")) {
+                venue.await("2");
+                venue.send(3, "8", "43=Y|" + fill("DEAD", "1"));
+                FixCluster.await(() -> !isFlagged("DEAD"));
+                cluster.awaitState("DEAD", State.BOOKING);
+            }
+        }
+    }
+
+    @Test
+    void aLogoutOrAnIdleSessionFlagsNobodyAndALiveConnectionIsNotDisplaced() throws Exception {
+        NodeConfig node = cluster.folder.config().node("a1");
+        try (Counterparty idle = cluster.logOn(session("IDLE"));
+                RawVenue deaf = new RawVenue(cluster, session("DEAF"), 1, "");
+                RawVenue left = trading("LEFT");
+                Socket second = new Socket(node.host(), node.fixPort())) {
+            idle.send(Messages.buying("4.4", "IDLE", "ACME").fill("1", 1, "49"));
+            deaf.send(2, "8", fill("DEAF", "1"));
+            left.send(5, "5", "");
+            left.await("5");
+            String logon = "98=0|108=30|141=Y|554=" + cluster.folder.adminToken() + "|";
+            second.getOutputStream()
+                    .write(RawVenue.frame(session("IDLE"), 1, "A", logon).getBytes(ISO_8859_1));
+            for (int poll = 0; poll < 60; poll++) {
+                Thread.sleep(100);
+                assertThat(Stream.of("IDLE", "DEAF", "LEFT")).noneMatch(SilenceTest::isFlagged);
+            }
+            second.setSoTimeout((int) PROMISED.toMillis());
+            assertThat(second.getInputStream().read()).isEqualTo(-1);
+            assertThat(idle.disconnects()).isZero();
+        }
+    }
+}
