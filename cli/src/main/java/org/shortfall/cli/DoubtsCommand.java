@@ -73,6 +73,9 @@ final class DoubtsCommand extends Subcommand {
         }
         table.print(out());
         out().println(firm.total() + " open" + (firm.doubts().size() < firm.total() ? "; --limit shows more." : "."));
+        if (firm.doubts().stream().anyMatch(doubt -> doubt.item().reason().cause() == Reason.Cause.SHARD_SILENT)) {
+            out().println("PARTIAL: every amount and count leaves out the accounts of a silent shard.");
+        }
         if (isAnyShort) {
             out().println();
             ifTrusted.print(out());

@@ -1,9 +1,12 @@
 package org.shortfall.cli;
 
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.shortfall.model.Decimals;
+import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Limits;
 import picocli.CommandLine.Option;
 
@@ -16,7 +19,7 @@ final class ShockOptions {
     private String move = "0";
 
     @Option(names = "--price", paramLabel = "INSTRUMENT=PRICE", description = "Another mark.")
-    private Map<String, String> prices = new HashMap<>();
+    private List<String> prices = new ArrayList<>();
 
     BigDecimal move() {
         BigDecimal share = share("--move", move);
@@ -30,7 +33,16 @@ final class ShockOptions {
 
     Map<String, BigDecimal> prices() {
         Map<String, BigDecimal> marks = new HashMap<>();
-        prices.forEach((instrument, price) -> marks.put(instrument, Decimals.parseNumber("--price", price)));
+        for (String text : prices) {
+            int equals = text.lastIndexOf('=');
+            if (equals < 1) {
+                throw new InvalidInputException("--price '" + text + "' should look like ACME=45.50");
+            }
+            String instrument = text.substring(0, equals);
+            if (marks.put(instrument, Decimals.parseNumber("--price", text.substring(equals + 1))) != null) {
+                throw new InvalidInputException(instrument + " is given two prices");
+            }
+        }
         return marks;
     }
 }

@@ -161,6 +161,11 @@ class ExampleIT {
         // At 80 each needs 20,000, and they have 0 and 6,000.
         assertThat(cluster.output("stress", "--move", "-20%"))
                 .contains("2 of 3 accounts would be in shortfall, by 34,000.00");
+        for (String other : List.of("ALPHA=60", "alpha=60")) {
+            assertThat(cluster.run("stress", "--price", "ALPHA=70", "--price", other)
+                            .err())
+                    .contains("is given two prices");
+        }
         assertThat(cluster.run("stress", "--move", "-20").err()).contains("--move -20 is outside -1 to 10");
 
         Instant before = Instant.now();

@@ -3,6 +3,7 @@ package org.shortfall.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
@@ -298,6 +299,10 @@ class ConsoleTest {
             browser.driver.switchTo().activeElement().sendKeys(Keys.ENTER);
             browser.await("#account-reasons li", lines -> lines.startsWith("At the trusted prices: short by 1,000.00"));
             browser.sees("#account-outcome.good");
+            tab("near");
+            browser.sees("#near-doubts", "2 more accounts are flagged. A doubt can keep an account off this list.");
+            browser.sees("#near-flags .incomplete", "INCOMPLETE");
+            browser.seesPart("#near-count", "+");
             tab("list");
             // The first pass hears of the doubt by leave and flag events, and the second from a new page's list.
             for (int pass = 0; pass < 2; pass++) {
@@ -386,8 +391,59 @@ class ConsoleTest {
         post("overrides", "{'instrument':'ODD','price':'8','operator':'kim','reason':'bad print'}");
         browser.sees("#account-outcome", "400.00");
         browser.sees(".flag.overridden", "OVERRIDDEN: 1 LISTED", "OVERRIDDEN", "OVERRIDDEN");
+        post("overrides", "{'instrument':'DESK','price':'50','operator':'kim','reason':'not held here'}");
+        browser.sees(
+                "#account-reasons li",
+                "ODD is overridden at 8.00, and the market's price is 10.00 (kim: bad print)."
+                        + " To end it: shortfall release ODD --reason TEXT");
+        post("releases", "{'instrument':'DESK','operator':'kim','reason':'done'}");
         post("releases", "{'instrument':'ODD','operator':'kim','reason':'the feed is right again'}");
         browser.sees(".flag.overridden");
+        browser.sees("#account-reasons li");
+    }
+
+    @Test
+    void aDoubtedFillIsToBeCorrectedAndOnlyDismissedIfItIsRight() throws Exception {
+        post("accounts", "{'account':'fat-finger','cash':'1000000'}");
+        String fill = "'account':'fat-finger','instrument':'ACME','quantity':10,'price':'4000'";
+        String time = "time':'" + Instant.now() + "'";
+        post("fills", "{'source':'fat','sequence':1," + fill + ",'" + time + "}");
+        try {
+            watch("");
+            browser.seesPart("#doubts tbody tr", "a fill's price is far from the mark");
+            browser.find("#doubts button").click();
+            browser.seesPart(
+                    "#doubt .result",
+                    "shortfall load corrections FILE, or shortfall load busts FILE"
+                            + " Only if the fill is right as it stands: shortfall dismiss fat-finger");
+        } finally {
+            post("busts", "{'source':'fat','sequence':2,'fill_sequence':1," + fill + ",'fill_" + time + "}");
+        }
+        browser.sees("#doubts-empty", "No doubt is open.");
+    }
+
+    @Test
+    void oneSlowReadEarnsNoLongRestAndOldDoubtsSayTheirAge() throws Exception {
+        watch("");
+        browser.sees("#doubts-empty", "No doubt is open.");
+        browser.driver.executeScript("""
+                const real = fetch;
+                window.reads = [];
+                window.slowReads = 1;
+                window.fetch = async (url, options) => {
+                    if (url.startsWith("v1/doubts")) {
+                        reads.push(performance.now());
+                        if (slowReads-- > 0) await new Promise((resolve) => setTimeout(resolve, 700));
+                    }
+                    return real(url, options);
+                };""");
+        HttpCluster.await(() -> Boolean.TRUE.equals(browser.driver.executeScript("return reads.length > 1")));
+        assertThat(browser.driver.executeScript("return reads[1] - reads[0] < 15_000"))
+                .isEqualTo(true);
+
+        browser.driver.executeScript("slowReads = Infinity");
+        browser.seesPart("#doubts-flags .stale", "STALE: READ ");
+        browser.sees("#doubts-empty");
     }
 
     @Test
@@ -448,6 +504,14 @@ class ConsoleTest {
     @Test
     @Order(Integer.MAX_VALUE)
     void aLostShardMakesTheListPartialAndACutOffSiteOffersTheOthers() throws Exception {
+        post("instruments", "{'instrument':'HALF','kind':'stock','price':'10','feed':'manual'}");
+        post("accounts", rows(20, "{'account':'half-%d'}"));
+        post("positions", rows(20, "{'account':'half-%d','instrument':'HALF','quantity':1}"));
+        post("marks", "{'instrument':'HALF','price':'10'}");
+        post("marks", "{'instrument':'HALF','price':'1010'}");
+        long served = IntStream.rangeClosed(1, 20)
+                .filter(i -> cluster.folder.config().shardOf("half-" + i) == 1)
+                .count();
         stop("c2", "b2", "a2");
         browser.open(url("a1") + "/#token=read");
         browser.sees("#health", "STALE: SHARD 2 DOWN");
@@ -456,6 +520,16 @@ class ConsoleTest {
         browser.sees("#other-nodes a");
         String lacks = "every account of shard 2 is left out";
         browser.seesPart("#doubts tbody tr:first-child", lacks);
+        String stake = served + ",000.00";
+        browser.await(
+                "#doubts tbody tr:nth-child(2) td:not(.prose)",
+                cells -> cells.containsExactly("≥ " + served, "≥ " + stake));
+        browser.find("#doubts tbody tr:nth-child(2) button").click();
+        for (String part : List.of(lacks, "At least " + stake + " USD is at stake", "Flagged: at least " + served)) {
+            browser.await(
+                    "#doubt .result", texts -> texts.singleElement().asString().containsIgnoringCase(part));
+        }
+        tab("list");
         browser.type(SEARCH, "many-");
         browser.seesPart("#found-count", lacks);
         browser.await("#found button", names -> names.isNotEmpty());

@@ -86,6 +86,16 @@ class DeskQuestionsTest {
                 .isEqualTo("4 2 34000.00");
         cluster.post("a1", "/v1/stress", "{'prices':[{'instrument':'NONE','price':'1'}]}")
                 .isError(400, "no instrument NONE");
+        post("aliases", "{'instrument':'ACME','alias':'US0001'}");
+        for (String path : List.of("/v1/stress", "/v1/accounts/THIN/what-if")) {
+            for (String other : List.of("acme", "US0001")) {
+                String prices =
+                        "{'prices':[{'instrument':'" + other + "','price':'%d'},{'instrument':'ACME','price':'60'}]}";
+                cluster.post("a1", path, prices.formatted(70))
+                        .isError(400, "ACME and " + other + " are one instrument, which is given two prices");
+                cluster.post("a1", path, prices.formatted(60)).ok();
+            }
+        }
         assertThat(get("accounts/THIN").get("excess").asText())
                 .as("nothing has changed")
                 .isEqualTo("1000.00");

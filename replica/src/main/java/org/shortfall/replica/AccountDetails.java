@@ -87,6 +87,7 @@ final class AccountDetails {
                 charges.size(),
                 chargesShown,
                 oldestManualPrice(),
+                overriddenMarks(),
                 stakes.stream().limit(Math.max(0, query.limit())).toList(),
                 ifTrusted);
     }
@@ -104,7 +105,7 @@ final class AccountDetails {
         return stakes;
     }
 
-    private AccountDetail.@Nullable ManualPrice oldestManualPrice() {
+    private IntStream marksInUse() {
         FrozenMarket market = copy.market();
         IntStream ofLots = holdings.lots().stream()
                 .filter(lot -> lot.quantity().signum() != 0)
@@ -112,6 +113,21 @@ final class AccountDetails {
                         lot.instrument(),
                         market.listing(lot.instrument()).terms().underlying()));
         return IntStream.concat(ofLots, breakdown.currencies().stream().mapToInt(Breakdown.Currency::currency))
+                .filter(market::isListed);
+    }
+
+    private List<String> overriddenMarks() {
+        return marksInUse()
+                .filter(instrument -> copy.market().listing(instrument).overridden())
+                .distinct()
+                .mapToObj(names.instruments()::name)
+                .sorted()
+                .toList();
+    }
+
+    private AccountDetail.@Nullable ManualPrice oldestManualPrice() {
+        FrozenMarket market = copy.market();
+        return marksInUse()
                 .filter(market::hasManualPrice)
                 .mapToObj(market::entry)
                 .min(Comparator.comparingLong(ListedInstrument::markTimeNs))

@@ -3,6 +3,7 @@ package org.shortfall.replica;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import org.shortfall.ledger.state.FrozenMarket;
 import org.shortfall.ledger.state.NameTables;
 import org.shortfall.ledger.state.Names;
@@ -17,7 +18,17 @@ import org.shortfall.model.Kind;
 record NamedMarket(FrozenMarket market, NameTables names) {
     Market shocked(long stockMove, Map<String, Long> prices) {
         Map<Integer, Long> marks = new HashMap<>();
-        prices.forEach((name, price) -> marks.put(listed(name), admitted(name, price)));
+        // Another case or an alias names the same instrument.
+        Map<Integer, String> typed = new HashMap<>();
+        new TreeMap<>(prices).forEach((name, price) -> {
+            int instrument = listed(name);
+            Long other = marks.put(instrument, admitted(name, price));
+            String otherName = typed.put(instrument, name);
+            if (other != null && !other.equals(price)) {
+                throw new InvalidInputException(
+                        otherName + " and " + name + " are one instrument, which is given two prices");
+            }
+        });
         return new ShockedMarket(market, stockMove, marks);
     }
 

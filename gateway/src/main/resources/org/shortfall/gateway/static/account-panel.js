@@ -1,12 +1,13 @@
 // One account's live answer, above its breakdown and the questions that can be asked about it.
 
+import { adviseOnOverride } from "./advice.js";
 import { Breakdown } from "./breakdown.js";
 import { grouped, money, toCents } from "./decimal.js";
 import { byId, element, fill, setText } from "./dom.js";
 import { asShown, showFlags } from "./flags.js";
 import { zonedTime } from "./moment.js";
 import { askActivity, askAsOf, askWhy } from "./past-questions.js";
-import { every, Poll } from "./poll.js";
+import { afterCostlyCall, every, Poll } from "./poll.js";
 import { Question } from "./question.js";
 import { Tabs } from "./tabs.js";
 import { duration } from "./time.js";
@@ -22,6 +23,7 @@ export class AccountPanel {
   #account = null;
   #entry = null;
   #reads = null;
+  #overrides;
   #breakdown;
   #tabs;
   #questions;
@@ -30,6 +32,9 @@ export class AccountPanel {
     this.#api = api;
     this.#watchlist = watchlist;
     this.#breakdown = new Breakdown(api);
+    this.#overrides = new Poll(afterCostlyCall, async () =>
+      this.#entry?.answer?.overridden ? (await api.read("v1/actions")).overrides : [],
+    );
     this.#tabs = new Tabs(byId("account-tabs"), () => {
       this.#breakdown.firstPage();
       redraw();
@@ -48,7 +53,10 @@ export class AccountPanel {
     setText(byId("account-problem"), answer ? "" : (problem ?? ""));
     setText(byId("account-tag"), answer ? describeTag(answer) : "");
     showFlags(byId("account-flags"), answer ?? {});
-    const reasons = answer ? describeReasons(answer, this.#breakdown.detail) : [];
+    const { detail } = this.#breakdown;
+    const reasons = answer
+      ? [...describeReasons(answer, detail), ...describeOverrides(answer, detail, this.#overrides)]
+      : [];
     fill(byId("account-reasons"), reasons, () => element("li"), setText);
     byId("account-body").hidden = !answer && Boolean(problem);
     drawFigures(answer);
@@ -83,6 +91,14 @@ function describeReasons({ reasons, incomplete }, detail) {
     ...stakes.map(({ message, at_stake: atStake }) => `${money(atStake)} at stake. ${message}`),
     ...reasons.filter((reason) => !isSized(reason)).map(({ message }) => message),
   ];
+}
+
+/** The breakdown knows which overrides the account uses, and the list of actions knows the market's prices. */
+function describeOverrides({ overridden, shard }, detail, { value: standing, error }) {
+  return ((overridden && detail?.overridden_marks) || []).map((name) => {
+    const override = !error && standing?.find((each) => each.shard === shard && each.instrument === name);
+    return override ? adviseOnOverride(override) : `${name} is overridden.`;
+  });
 }
 
 function describeTag({ time, shard, position, price_age_ms: ageMs }) {

@@ -1,30 +1,12 @@
 // One doubt: its size, how to end it, and its accounts.
 
 import { accountCell } from "./account-cell.js";
+import { adviseOnDoubt } from "./advice.js";
 import { grouped, money, parseRows, price } from "./decimal.js";
+import { gaps } from "./flags.js";
 import { zonedTime } from "./moment.js";
 
 const MOST_DOUBTS = 50;
-const CONFIRM = "Check its holders against a statement, and then: shortfall confirm INSTRUMENT --reason TEXT";
-const ENDINGS = {
-  suspect_mark:
-    "It ends when the price returns.\nIf the move is real: shortfall confirm INSTRUMENT --reason TEXT\n" +
-    "If it is not: shortfall override INSTRUMENT PRICE --reason TEXT",
-  suspense: "It ends when what the input waits for is defined.",
-  unsettled_expiry: "Load the contract's settlement (shortfall load expiries), or correct its expiry date.",
-  awaited_delivery:
-    "Load its exercises and assignments. To let the rest lapse: shortfall confirm INSTRUMENT --reason TEXT",
-  no_model_price: "Give the option a price above zero, a volatility or a vector.",
-  unadjusted_option:
-    "Load its new terms (shortfall load adjustments). If they stand: shortfall confirm INSTRUMENT --reason TEXT",
-  undated_price: "It ends with the next price, or by: shortfall confirm INSTRUMENT --reason TEXT",
-  late_split: CONFIRM,
-  late_dividend: CONFIRM,
-  late_feed: "It ends when the feed sends prices again.",
-  never_priced: "It ends when its feed names the instrument. Check the symbol, and which feed it is defined with.",
-  old_price: "Load a later price (shortfall load prices).",
-  shard_silent: "It ends when the shard serves again.",
-};
 
 export function readDoubts(api, holders) {
   return api.read("v1/doubts", { limit: MOST_DOUBTS, holders });
@@ -35,23 +17,43 @@ export function keyOf({ reason, instrument, feed, input, account, position }) {
   return JSON.stringify([reason, instrument, feed, input, account, account === undefined ? 0 : position]);
 }
 
+/** Why the amounts and counts of a list of doubts may be too small, after a space. Empty if they are whole. */
+export function lacks({ doubts, total, tags }) {
+  const cut = total > doubts.length && tags.length > 1;
+  return gaps({ reasons: doubts }) || (cut ? ` Partial: each shard gives only its ${MOST_DOUBTS} largest doubts.` : "");
+}
+
+/** A doubt on an instrument or a feed is added up over the shards. One on an account is whole. */
+export function isPartial(doubt, list) {
+  return doubt.account === undefined && lacks(list) !== "";
+}
+
 /** Until one is chosen, it shows the largest. */
 export async function askDoubt(api, { key, rows }) {
-  const { doubts, tags } = await readDoubts(api, parseRows(rows));
+  const list = await readDoubts(api, parseRows(rows));
+  const { doubts, tags } = list;
   const doubt = key ? doubts.find((each) => keyOf(each) === key) : doubts[0];
-  if (!doubt)
-    return { summary: key ? `That doubt has ended, or is not among the ${MOST_DOUBTS} largest.` : "No doubt is open." };
+  const flags = { stale: doubts.some(({ reason }) => reason === "out_of_touch") };
+  if (!doubt) {
+    const gone = key ? `That doubt has ended, or is not among the ${MOST_DOUBTS} largest.` : "No doubt is open.";
+    return { summary: gone + gaps({ reasons: doubts }), flags };
+  }
+  const partial = isPartial(doubt, list) && doubt.reason !== "shard_silent";
   const { holders, holder_count: count, short_if_trusted: short = [], short_if_trusted_count: shortCount } = doubt;
   const cell = (account) => accountCell({ account, reasons: [] });
-  const some = (shown, all) => (shown.length < all ? `the first ${shown.length} of ${grouped(all)}` : grouped(all));
+  const some = (shown, all) =>
+    `${shown.length < all ? `the first ${shown.length} of ` : ""}${partial ? "at least " : ""}${grouped(all)}`;
   return {
-    summary: `${doubt.message}.`,
+    summary: `${doubt.message}.${partial ? lacks(list) : ""}`,
+    flags,
     note: `As of ${zonedTime(tags[0].time)}.`,
     paragraphs: [
       ...(doubt.trusted_price
-        ? [`${money(doubt.at_stake)} USD is at stake. The trusted price is ${price(doubt.trusted_price)}.`]
+        ? [
+            `${partial ? "At least " : ""}${money(doubt.at_stake)} USD is at stake. The trusted price is ${price(doubt.trusted_price)}.`,
+          ]
         : []),
-      ending(doubt),
+      adviseOnDoubt(doubt),
     ],
     tables: [
       {
@@ -62,20 +64,4 @@ export async function askDoubt(api, { key, rows }) {
       { words: [`Flagged: ${some(holders, count)}`], figures: [], rows: holders.map((account) => [cell(account)]) },
     ],
   };
-}
-
-function ending({ reason, flag, instrument = "", account, position }) {
-  const known = ENDINGS[reason]?.replaceAll("INSTRUMENT", () => quoted(instrument));
-  if (account === undefined) {
-    return (
-      known ?? (flag === "stale" ? "It ends when the prices are current again." : "See the manual's page on doubts.")
-    );
-  }
-  const command = `shortfall dismiss ${account && `${quoted(account)} `}--position ${position} --reason TEXT`;
-  return `${known ?? "Check the account against its source."}\nTo end it by hand: ${command}`;
-}
-
-/** The command may be pasted into a shell. */
-function quoted(name) {
-  return /^[\w.-]+$/.test(name) ? name : `'${name.replaceAll("'", "'\\''")}'`;
 }

@@ -2,10 +2,11 @@
 
 import { grouped, money } from "./decimal.js";
 import { byId, element, fillTable, setText } from "./dom.js";
-import { askDoubt, keyOf, readDoubts } from "./doubt-question.js";
-import { showFlags } from "./flags.js";
+import { askDoubt, isPartial, keyOf, readDoubts } from "./doubt-question.js";
+import { ageBadge, showFlags } from "./flags.js";
 import { afterSweep, Poll } from "./poll.js";
 import { Question } from "./question.js";
+import { now } from "./time.js";
 
 const MOST_HOLDERS = 3;
 /** Sizing a large book takes seconds, and the node finishes a call that was given up, so asking again would only pile them up. */
@@ -15,7 +16,10 @@ export class DoubtsPanel {
   #poll;
 
   constructor(api) {
-    this.#poll = new Poll(afterSweep, () => readDoubts(api.until(AbortSignal.timeout(PATIENCE_MS)), MOST_HOLDERS));
+    this.#poll = new Poll(afterSweep, async () => {
+      const askedAt = now();
+      return { ...(await readDoubts(api.until(AbortSignal.timeout(PATIENCE_MS)), MOST_HOLDERS)), askedAt };
+    });
     new Question(byId("doubt"), api, askDoubt);
     byId("doubts").addEventListener("click", ({ target }) => {
       const button = target.closest("tbody tr")?.querySelector("button");
@@ -35,19 +39,24 @@ export class DoubtsPanel {
     return doubts.length === 0 ? "" : `${doubts.length}${more} ${total === 1 ? "doubt" : "doubts"}`;
   }
 
-  /** The reply has no age of its own, and a site that is cut off still gives one, so it is as fresh as the page. */
+  /** The reply has no age of its own, and a site that is cut off still gives one, so it is no fresher than the page. */
   draw(connected) {
     const stale = !connected || Boolean(this.#poll.error);
-    const doubts = this.#poll.value?.doubts ?? [];
-    showFlags(byId("doubts-flags"), { stale, incomplete: this.count });
-    fillTable(byId("doubts"), doubts.map(doubtRow));
+    const list = this.#poll.value;
+    const doubts = list?.doubts ?? [];
+    const old = list && ageBadge(list);
+    showFlags(byId("doubts-flags"), { stale: stale || old, incomplete: this.count });
+    fillTable(
+      byId("doubts"),
+      doubts.map((doubt) => doubtRow(doubt, isPartial(doubt, list) ? "≥\u00a0" : "")),
+    );
     byId("doubts").hidden = doubts.length === 0;
     byId("doubts").classList.toggle("is-stale", stale);
-    byId("doubts-empty").hidden = stale || doubts.length > 0 || !this.#poll.value;
+    byId("doubts-empty").hidden = stale || Boolean(old) || doubts.length > 0 || !list;
   }
 }
 
-function doubtRow(doubt) {
+function doubtRow(doubt, atLeast) {
   const { holders, holder_count: count, at_stake: atStake } = doubt;
   const why = (cell) => {
     if (!cell.firstChild) cell.append(element("button", { type: "button", className: "link" }));
@@ -56,8 +65,11 @@ function doubtRow(doubt) {
     cell.firstChild.dataset.key = keyOf(doubt);
   };
   return [
-    { text: count > 1 ? grouped(count) : (holders[0] ?? ""), title: holders.join("\n") },
+    {
+      text: count > 1 || (atLeast && count > 0) ? atLeast + grouped(count) : (holders[0] ?? ""),
+      title: holders.join("\n"),
+    },
     why,
-    { text: atStake ? money(atStake) : "", look: "strong" },
+    { text: atStake ? atLeast + money(atStake) : "", look: "strong" },
   ];
 }

@@ -1,7 +1,7 @@
 // When an answer is stale, incomplete or overridden, and the badges that say so.
 
 import { element, fill, setText } from "./dom.js";
-import { msSince } from "./time.js";
+import { msSince, secondsSince } from "./time.js";
 
 export const FRESH_MS = 250;
 
@@ -22,6 +22,11 @@ export function timed(answer, askedAt) {
 
 export function isOutdated(askedAt) {
   return msSince(askedAt) > LONGEST_SHOWN_MS;
+}
+
+/** The words of a badge for a result that is shown between its reads, or false while it is recent. */
+export function ageBadge({ askedAt }) {
+  return isOutdated(askedAt) && `Stale: read ${secondsSince(askedAt)} ago`;
 }
 
 /** For a figure that stays on screen, and so goes stale unless it is read again. */

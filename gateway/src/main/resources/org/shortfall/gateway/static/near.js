@@ -3,10 +3,10 @@
 import { accountCell } from "./account-cell.js";
 import { grouped, money, parsePercent, parseRows, percentOf } from "./decimal.js";
 import { byId, fillTable, setText } from "./dom.js";
-import { gaps, isOutdated, showFlags } from "./flags.js";
+import { ageBadge, gaps, showFlags } from "./flags.js";
 import { zonedTime } from "./moment.js";
 import { afterCostlyCall, afterSweep, Poll } from "./poll.js";
-import { now, secondsSince } from "./time.js";
+import { now } from "./time.js";
 import { isShort } from "./watchlist.js";
 
 /** How far the node's count of accounts in shortfall may be from the stream's, as they are of different moments. */
@@ -24,7 +24,7 @@ export class NearShortfall {
     this.#watchlist = watchlist;
     // Out of view it gives only a count.
     this.#poll = new Poll(
-      (tookMs) => (byId("near").hidden ? afterSweep : afterCostlyCall)(tookMs),
+      (...times) => (byId("near").hidden ? afterSweep : afterCostlyCall)(...times),
       () => this.#read(),
     );
     byId("firm-tabs").addEventListener("input", () => byId("near").hidden || this.#poll.again());
@@ -39,11 +39,17 @@ export class NearShortfall {
     this.#downShards = downShards;
     const { value: near, error } = this.#poll;
     const failed = state === "lost" || Boolean(error);
-    const old = near && isOutdated(near.askedAt) && `Stale: read ${secondsSince(near.askedAt)} ago`;
-    setText(byId("near-count"), near && !failed ? grouped(near.count) + (gaps(near) && "+") : "?");
+    const old = near && ageBadge(near);
+    setText(byId("near-count"), near && !failed ? countOf(near, old) : "?");
+    byId("near-count").title = old || "";
+    setText(byId("near-doubts"), near ? describeDoubts(near) : "");
     setText(byId("near-error"), error?.message ?? "");
     setText(byId("near-note"), near ? describe(near) + gaps(near) : "");
-    showFlags(byId("near-flags"), { stale: near && (old || failed || near.stale), reasons: near?.reasons });
+    showFlags(byId("near-flags"), {
+      stale: near && (old || failed || near.stale),
+      incomplete: near?.incomplete,
+      reasons: near?.reasons,
+    });
     byId("near-accounts").classList.toggle("is-stale", failed);
     if (near !== this.#drawn) fillTable(byId("near-accounts"), near?.accounts.map(row) ?? []);
     this.#drawn = near;
@@ -64,6 +70,17 @@ export class NearShortfall {
     }
     return { ...page, accounts: near.slice(0, rows), count: page.total - offset - short, askedAt };
   }
+}
+
+/** It is in the tab's name, so it must say for itself that it is old or may be too small. */
+function countOf(near, old) {
+  const more = gaps(near) || near.incomplete || near.doubtful_total > 0;
+  return `${old ? "~" : ""}${grouped(near.count)}${more ? "+" : ""}`;
+}
+
+function describeDoubts({ doubtful_total: count }) {
+  const more = count === 1 ? "1 more account is" : `${grouped(count)} more accounts are`;
+  return count > 0 ? `${more} flagged. A doubt can keep an account off this list.` : "";
 }
 
 function describe({ accounts, count, time }) {

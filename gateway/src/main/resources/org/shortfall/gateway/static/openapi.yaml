@@ -1398,6 +1398,7 @@ components:
               trusted_price: {$ref: "#/components/schemas/Decimal"}
               at_stake: {$ref: "#/components/schemas/Decimal"}
         if_trusted: {description: Its figures with those marks at their trusted prices, oneOf: [{$ref: "#/components/schemas/Margin"}, {type: "null"}]}
+        overridden_marks: {type: array, description: "The instruments that it uses at an operator's price. /v1/actions has their market prices.", items: {$ref: "#/components/schemas/Name"}}
         oldest_manual_price:
           type: [object, "null"]
           description: Of the prices set by hand that the answer uses, if there are any. One that is still the opening price has no time.

@@ -8,13 +8,13 @@ export function every(intervalMs) {
 }
 
 /** For a call whose cost grows with its subject, and whose result is on screen: it gets a tenth of the time. */
-export function afterCostlyCall(tookMs) {
-  return Math.min(15_000, Math.max(1000, 10 * tookMs));
+export function afterCostlyCall(_tookMs, costMs) {
+  return Math.min(15_000, Math.max(1000, 10 * costMs));
 }
 
 /** For a call that makes the node go over every account, which delays fills: it gets a fiftieth of the time. */
-export function afterSweep(tookMs) {
-  return Math.min(30_000, Math.max(1000, 50 * tookMs));
+export function afterSweep(_tookMs, costMs) {
+  return Math.min(30_000, Math.max(1000, 50 * costMs));
 }
 
 export class Poll {
@@ -25,8 +25,9 @@ export class Poll {
   #restMs;
   #timer;
   #turn = 0;
+  #lastTookMs = 0;
 
-  /** `restMs` turns the time that a call took into the wait before the next. */
+  /** `restMs` turns the time that a call took, and the lesser of that and the last call's, into the wait before the next. */
   constructor(restMs, call) {
     this.#restMs = restMs;
     this.#call = call;
@@ -41,8 +42,10 @@ export class Poll {
     const outcome = document.hidden ? {} : await this.#attempt();
     if (turn !== this.#turn) return;
     Object.assign(this, outcome);
-    // A call that timed out was not costly, so it earns no long rest.
-    this.#timer = setTimeout(() => this.again(), this.#restMs(outcome.error ? 0 : msSince(startedAt)));
+    // A call that timed out was not costly, and one slow call may only have met a pause. Neither earns a long rest.
+    const tookMs = outcome.error ? 0 : msSince(startedAt);
+    this.#timer = setTimeout(() => this.again(), this.#restMs(tookMs, Math.min(tookMs, this.#lastTookMs)));
+    this.#lastTookMs = tookMs;
   }
 
   stop() {

@@ -19,6 +19,7 @@ import org.shortfall.model.Tag;
  * @param positions the same, of {@code positionCount}
  * @param charges the same, of {@code chargeCount}
  * @param oldestManualPrice null if the answer uses no price of the feed {@code manual}
+ * @param overriddenMarks the instruments, of those that it uses, at which an operator's price stands in
  * @param stakes the largest of the suspect marks that it uses, as many as a page has
  * @param ifTrusted its figures with those marks at their trusted prices; null if it uses none
  */
@@ -33,9 +34,40 @@ public record AccountDetail(
         int chargeCount,
         List<Charge> charges,
         @Nullable ManualPrice oldestManualPrice,
+        List<String> overriddenMarks,
         List<Stake> stakes,
         @Nullable Margin ifTrusted)
         implements Valued {
+    /** For an account that uses no override. */
+    public AccountDetail(
+            Answer answer,
+            Method method,
+            Map<String, BigDecimal> cash,
+            int bookCount,
+            List<BookTotal> books,
+            int positionCount,
+            List<Position> positions,
+            int chargeCount,
+            List<Charge> charges,
+            @Nullable ManualPrice oldestManualPrice,
+            List<Stake> stakes,
+            @Nullable Margin ifTrusted) {
+        this(
+                answer,
+                method,
+                cash,
+                bookCount,
+                books,
+                positionCount,
+                positions,
+                chargeCount,
+                charges,
+                oldestManualPrice,
+                List.of(),
+                stakes,
+                ifTrusted);
+    }
+
     @Override
     public Tag tag() {
         return answer.tag();
@@ -54,6 +86,7 @@ public record AccountDetail(
                 chargeCount,
                 charges,
                 oldestManualPrice,
+                overriddenMarks,
                 stakes,
                 ifTrusted);
     }

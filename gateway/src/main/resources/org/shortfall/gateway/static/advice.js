@@ -1,0 +1,68 @@
+// What an operator does to end a doubt or an override.
+
+import { price } from "./decimal.js";
+
+const CONFIRM = "Check its holders against a statement, and then: shortfall confirm INSTRUMENT --reason TEXT";
+const ENDINGS = {
+  suspect_mark:
+    "It ends when the price returns.\nIf the move is real: shortfall confirm INSTRUMENT --reason TEXT\n" +
+    "If it is not: shortfall override INSTRUMENT PRICE --reason TEXT",
+  suspense: "It ends when what the input waits for is defined.",
+  suspect_fill:
+    "If the price is wrong, have its source correct or bust the fill, or do so yourself:\n" +
+    "shortfall load KINDcorrections FILE, or shortfall load KINDbusts FILE",
+  rejected_report: "Have its source send the report again, or book it (shortfall load executions).",
+  conflict: "Ask its source which copy is right. If it is the second, correct the first.",
+  half_loaded: "It ends when the account's load or statement has been finished.",
+  undated_opening: "Reconcile the account with a statement (shortfall reconcile).",
+  lagging_option:
+    "It ends with the option's next price. If none comes: shortfall override INSTRUMENT PRICE --reason TEXT",
+  unsettled_expiry: "Load the contract's settlement (shortfall load expiries), or correct its expiry date.",
+  awaited_delivery:
+    "Load its exercises and assignments. To let the rest lapse: shortfall confirm INSTRUMENT --reason TEXT",
+  no_model_price: "Give the option a price above zero, a volatility or a vector.",
+  unadjusted_option:
+    "Load its new terms (shortfall load adjustments). If they stand: shortfall confirm INSTRUMENT --reason TEXT",
+  undated_price: "It ends with the next price, or by: shortfall confirm INSTRUMENT --reason TEXT",
+  late_split: CONFIRM,
+  late_dividend: CONFIRM,
+  late_feed: "It ends when the feed sends prices again.",
+  never_priced: "It ends when its feed names the instrument. Check the symbol, and which feed it is defined with.",
+  old_price: "Load a later price (shortfall load prices).",
+  shard_silent: "It ends when the shard serves again.",
+};
+
+/** A dismissal changes no figure, so it is right only if the account is right as it stands. */
+const DISMISS_ONLY_IF = {
+  suspect_fill: "Only if the fill is right as it stands",
+  suspense: "Only to drop the input for good",
+  rejected_report: "Only if there was no such trade, or it has been booked another way",
+  conflict: "Once the booked copy is right",
+};
+
+export function adviseOnDoubt({ reason, flag, instrument = "", input = "", account, position }) {
+  const known = ENDINGS[reason]?.replace(/INSTRUMENT|KIND/g, (slot) => {
+    if (slot === "INSTRUMENT") return quoted(instrument);
+    return input.startsWith("execution ") ? "execution-" : "";
+  });
+  if (account === undefined) {
+    return (
+      known ?? (flag === "stale" ? "It ends when the prices are current again." : "See the manual's page on doubts.")
+    );
+  }
+  const when = DISMISS_ONLY_IF[reason] ?? "Only if its figures are right as they stand";
+  const command = `shortfall dismiss ${account && `${quoted(account)} `}--position ${position} --reason TEXT`;
+  return `${known ?? "Check the account against its source."}\n${when}: ${command}`;
+}
+
+export function adviseOnOverride({ instrument, price: mark, market_price: market, operator, reason }) {
+  return (
+    `${instrument} is overridden at ${price(mark)}, and the market's price is ${price(market)} (${operator}: ${reason}). ` +
+    `To end it: shortfall release ${quoted(instrument)} --reason TEXT`
+  );
+}
+
+/** The command may be pasted into a shell. */
+function quoted(name) {
+  return /^[\w.-]+$/.test(name) ? name : `'${name.replaceAll("'", "'\\''")}'`;
+}
