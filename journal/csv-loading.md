@@ -112,7 +112,8 @@ another case or script was taken as another name, and so waits in suspense.
 
 A no-break space inside a name made a second account. Replacing such characters in files, as is done for the spaces around a value, was turned down unbuilt. An old journal may hold
 the odd name, whose fills would then go to another account or to suspense while it stayed unflagged, and a name sent by HTTP could not be read back as it was sent. So every
-interface refuses them, and reads still take any name. Letters of two scripts that look alike are not caught.
+interface refuses them, and reads still take any name. A file's accents alone are composed (NFC), since the respelled files showed that form to be an ordinary one.
+Letters of two scripts that look alike are not caught.
 
 An export guards `=D` as `'=D`, so the name `'=D` came back as another. The guard now adds an apostrophe to that too, and every file's cells lose one.
 

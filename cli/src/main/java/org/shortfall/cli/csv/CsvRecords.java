@@ -13,6 +13,7 @@ import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -93,7 +94,8 @@ final class CsvRecords implements AutoCloseable {
         cells.clear();
         boolean filled = false;
         while (parser.nextToken() == JsonToken.VALUE_STRING) {
-            String cell = TableWriter.withoutGuard(Validator.trimmed(parser.getText()));
+            String cell = TableWriter.withoutGuard(
+                    Validator.trimmed(Normalizer.normalize(parser.getText(), Normalizer.Form.NFC)));
             filled |= !cell.isEmpty();
             cells.add(cell);
             if (cells.size() > MAX_CELLS) {

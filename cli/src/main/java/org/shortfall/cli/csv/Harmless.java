@@ -23,11 +23,11 @@ enum Harmless {
             words("\\S*[0-9]\\S*")),
     ROUTE(
             _ -> true,
-            "(listing|primary)?(exchange|market)|mic|venue|route|broker|trader|custodian|tif|timeinforce|fxratetobase",
+            "(listing|primary)?(exchange|market)|mic|venue|route|broker|trader|custodian|tif|timeinforce|fxratetobase|(ib)?commissioncurrency",
             (_, _) -> true),
     ABOUT_THE_INSTRUMENT(
             layout -> has(layout, "instrument"),
-            "isin|cusip|sedol|figi|conid|ric|securityid(type)?|sector|industry|country|issuer|underlying(symbol)?",
+            "isin|cusip|sedol|figi|conid|ric|securityid(type)?|sector|industry|country|issuer|underlying|(underlying|root)symbol",
             (_, row) -> row.row().header().columns().containsKey("instrument")),
     ABOUT_THE_ACCOUNT(
             layout -> has(layout, "account"),
@@ -55,10 +55,11 @@ enum Harmless {
             (_, row) -> row.has("cash") || row.row().header().headings().contains("epoch")),
     PERFORMANCE(
             layout -> layout == RowKind.POSITIONS,
-            "(avg|average|total|unit)?cost(basis)?(price|money|total|pershare)?|(fifo|day|days|todays|total)?"
-                    + "(un)?(reali[sz]ed)?(pl|pnl|gainloss|gain)(unreali[sz]ed|dollar|percent)?|(price|day)?change"
+            "(avg|average|total|unit)?cost(basis)?(price|money|total|pershare)?|(fifo|mtm|day|days|todays|total)?"
+                    + "(un)?(reali[sz]ed)?(pl|pnl|gainloss|gain)(unreali[sz]ed|dollar|percent)?|(lastprice|price|day)?change"
                     + "|weight|(percent)?of(account|nav|portfolio)|(open|purchase)date(time)?|dateacquired",
             (_, _) -> true),
+    CLOSE(layout -> has(layout, "source"), "(close|closing|mark)price", (_, _) -> true),
     /** A row with no time of its own is dated now, and one of these may be the right time. */
     OTHER_DATE(
             _ -> true,
@@ -69,7 +70,7 @@ enum Harmless {
     /** One letter is not enough: under Type, P may be a put. */
     SAME_SIDE(
             Qualifier::hasFigure,
-            "(trans(action)?|tran|txn|trade|order|activity)?(type|code)|action|buysell|longshort|direction",
+            "(trans(action)?|tran|txn|trade|order|activity|sub)?(type|code)|action|buysell|longshort|direction",
             (value, row) -> value.length() > 1 && row.signOf(value) != 0 && row.signOf(value) == row.sign()),
     KIND_OF_TRADE(
             layout -> has(layout, "source") && has(layout, "quantity"),

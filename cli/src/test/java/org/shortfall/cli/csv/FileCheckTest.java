@@ -102,6 +102,14 @@ class FileCheckTest {
     }
 
     @Test
+    void anAccentThatIsSavedApartFromItsLetterMakesNoSecondName() throws IOException {
+        assertThat(problems(ACCOUNTS, "account,cash\nM\u00FCller,1\nMu\u0308ller,2\nAlder\u00A0Fund,3\n"))
+                .satisfiesExactly(
+                        row -> assertThat(row).startsWith("line 3: it has the same account as line 2"),
+                        row -> assertThat(row).contains("line 4", "U+00A0 NO-BREAK SPACE"));
+    }
+
+    @Test
     void priceFromTheFutureIsBad() throws IOException {
         assertThat(problems(PRICES, "instrument,price,time\nCL,1,2100-01-01T00:00:00Z\n"))
                 .containsExactly("line 2: time 2100-01-01T00:00:00Z is in the future");
