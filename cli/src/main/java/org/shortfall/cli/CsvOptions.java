@@ -29,6 +29,8 @@ import picocli.CommandLine.Option;
 
 /** How a command reads its CSV files. */
 final class CsvOptions {
+    private long namesNs = Long.MAX_VALUE;
+
     @Option(names = "--decimal", paramLabel = "point|comma", description = "The decimal mark, if the file is unclear.")
     private Spelling.@Nullable DecimalMark decimalMark;
 
@@ -72,6 +74,11 @@ final class CsvOptions {
     }
 
     /** The value of {@code --as-of}, which is read as a file's column would be. */
+    /** Files that are opened from now on name their contracts as of this cut-off, if there is one. */
+    void readNamesAsOf(@Nullable String text) {
+        namesNs = text == null ? Long.MAX_VALUE : Times.toNs(cutOff(text));
+    }
+
     Instant cutOff(String text) {
         return Times.toInstant(spelling().cutOffNs("--as-of", text));
     }
@@ -97,8 +104,10 @@ final class CsvOptions {
                 ClusterTime.nowNs(cluster),
                 name -> known.computeIfAbsent(name, _ -> mayBeAccount(name, cluster)),
                 new LazyDirectory(() -> cluster.query(1, new Query.Instruments(), Consistency.CONFIRMED)
-                        .join()
-                        .value()));
+                                .join()
+                                .value()
+                                .directory())
+                        .at(namesNs));
     }
 
     /** A token that may not read can load only rows that have a source and a number, as no trailer has. */

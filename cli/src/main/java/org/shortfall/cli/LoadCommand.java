@@ -32,6 +32,7 @@ import org.shortfall.model.Instrument;
 import org.shortfall.model.InstrumentChange;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
+import org.shortfall.model.OptionAdjustment;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Split;
 import org.shortfall.model.Times;
@@ -89,6 +90,7 @@ final class LoadCommand extends Subcommand {
         if (asOf != null && kind != RowKind.POSITIONS && kind != RowKind.ACCOUNTS) {
             throw new InvalidInputException("--as-of is only for accounts and positions");
         }
+        csv.readNamesAsOf(asOf);
         load(CsvOptions.rereadable(path));
     }
 
@@ -205,16 +207,17 @@ final class LoadCommand extends Subcommand {
         return list.stale() ? Pace.full() : Pace.yielding();
     }
 
-    /** Splits go earliest first, as a shard refuses one once a later split of the same stock has taken effect. */
+    /** Splits and adjustments go earliest first, as a shard refuses one once a later one has taken effect. */
     private void forEachInSendingOrder(InputFile file, ObjIntConsumer<Input> action, BadRows bad) {
-        if (kind != RowKind.SPLITS) {
+        if (kind != RowKind.SPLITS && kind != RowKind.ADJUSTMENTS) {
             file.forEach(action, bad);
             return;
         }
-        Map<Integer, Split> byLine = new TreeMap<>();
-        file.forEach((input, line) -> byLine.put(line, (Split) input), bad);
+        Map<Integer, Input> byLine = new TreeMap<>();
+        file.forEach((input, line) -> byLine.put(line, input), bad);
         byLine.entrySet().stream()
-                .sorted(Map.Entry.comparingByValue(Comparator.comparingLong(Split::effectiveNs)))
+                .sorted(Map.Entry.comparingByValue(Comparator.comparingLong(row ->
+                        row instanceof Split split ? split.effectiveNs() : ((OptionAdjustment) row).effectiveNs())))
                 .forEach(row -> action.accept(row.getValue(), row.getKey()));
     }
 

@@ -19,6 +19,7 @@ import org.shortfall.ledger.state.FrozenMarket;
 import org.shortfall.ledger.state.NameTables;
 import org.shortfall.ledger.state.Names;
 import org.shortfall.ledger.state.Ownership;
+import org.shortfall.ledger.state.PastMeanings;
 import org.shortfall.ledger.state.Propagation;
 import org.shortfall.ledger.state.RepeatedBatch;
 import org.shortfall.ledger.state.Sections;
@@ -278,6 +279,10 @@ public final class Ledger {
 
     public NameTables names() {
         return state.names();
+    }
+
+    public PastMeanings pastMeanings() {
+        return new PastMeanings(state.sections);
     }
 
     /** The terms of the instrument with this id, or null if it is not defined. */

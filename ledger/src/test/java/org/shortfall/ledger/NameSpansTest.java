@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,10 +38,12 @@ import org.shortfall.model.Execution;
 import org.shortfall.model.Fill;
 import org.shortfall.model.FillBust;
 import org.shortfall.model.Input;
+import org.shortfall.model.Instrument;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.PriceOverride;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Version;
+import org.shortfall.model.naming.Directory;
 import org.shortfall.protocol.Activation;
 import org.shortfall.protocol.Records;
 import org.shortfall.protocol.Timed;
@@ -207,6 +210,32 @@ class NameSpansTest {
         desk.clock(30);
 
         assertThat(terms(desk, C90)).isEqualTo(C90 + " 90 x150");
+    }
+
+    @Test
+    void aDirectoryHasTheNamesAndTermsOfEachTime() {
+        desk.send(call("OWN", "120", "2"));
+        desk.send(split(1, 2, 1, 10, 10));
+        desk.send(adjustment("OWN", null, "50", null, 20, 20));
+        Ledger ledger = desk.rig.ledger;
+        Directory directory = Directory.of(
+                Stream.of(C50, "OWN")
+                        .map(name -> ledger.terms(ledger.names().instruments().id(name)))
+                        .toList(),
+                Map.of(),
+                ledger.pastMeanings().all());
+
+        assertThat(directory.at(9 * SECOND).find(C50)).isNull();
+        assertThat(directory.at(9 * SECOND).find(C100).strike()).isEqualTo(price("100"));
+        assertThat(directory.at(9 * SECOND).contracts(price("50"))).isEmpty();
+        assertThat(directory.at(10 * SECOND).find(C100)).isNull();
+        assertThat(directory.at(10 * SECOND).contracts(price("60")))
+                .extracting(Instrument::instrument)
+                .containsExactly("OWN");
+        assertThat(directory.contracts(price("60"))).isEmpty();
+        assertThat(directory.contracts(price("50")))
+                .extracting(Instrument::instrument)
+                .containsOnly("OWN", C50);
     }
 
     @Test

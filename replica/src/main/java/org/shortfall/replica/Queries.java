@@ -145,9 +145,7 @@ final class Queries {
             case Query.Reported reported -> ledger.sightings(reported.ids(), call.then(SightingList::new));
             case Query.ReportedForAnyone any ->
                 ledger.sightings(any.source(), any.tradeDate(), any.execIds(), call.then(SightingList::new));
-            case Query.Instruments _ ->
-                ledger.market(
-                        call.then(market -> catalogue(market, ledger.names().instruments())));
+            case Query.Instruments _ -> ledger.market(call.then(market -> catalogue(market, ledger)));
             case Query.Vet(List<Input> inputs) -> ledger.objections(inputs, call.then(Objections::new));
             case Query.Terms(List<String> instruments) -> call.finish(() -> terms(instruments, ledger));
             case Query.Suspense(int limit) -> ledger.suspense(Math.max(0, limit), call.then(Queries::suspense));
@@ -225,14 +223,16 @@ final class Queries {
         }
     }
 
-    private Catalogue catalogue(FrozenMarket market, InstrumentNames names) {
+    private Catalogue catalogue(FrozenMarket market, Ledger ledger) {
+        InstrumentNames names = ledger.names().instruments();
         requireHeap(HeapCosts.ofRows(names.size()));
         return new Catalogue(
                 market.catalogue().stream()
                         .filter(listing -> names.survives(listing.id()))
                         .map(ListedInstrument::terms)
                         .toList(),
-                names.aliases());
+                names.aliases(),
+                ledger.pastMeanings().all());
     }
 
     /** Reports that name no account are filed under the empty name, and a name stays when its account moves. */
@@ -255,7 +255,8 @@ final class Queries {
                 }
             }
         }
-        return new Catalogue(List.copyOf(found.values()), aliases);
+        return new Catalogue(
+                List.copyOf(found.values()), aliases, ledger.pastMeanings().of(instruments));
     }
 
     private static SuspenseList suspense(List<Suspended> waiting) {

@@ -5,15 +5,19 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.naming.Directory;
-import org.shortfall.protocol.service.Catalogue;
 
 /** Fetches the instruments when first asked, which most files never do. Any thread may use it. */
 public final class LazyDirectory implements Directory {
-    private final Supplier<Catalogue> source;
+    private final Supplier<Directory> source;
     private volatile @Nullable Directory fetched;
 
-    public LazyDirectory(Supplier<Catalogue> source) {
+    public LazyDirectory(Supplier<Directory> source) {
         this.source = source;
+    }
+
+    @Override
+    public Directory at(long timeNs) {
+        return new LazyDirectory(() -> all().at(timeNs));
     }
 
     @Override
@@ -33,8 +37,7 @@ public final class LazyDirectory implements Directory {
 
     private synchronized Directory fetch() {
         if (fetched == null) {
-            Catalogue catalogue = source.get();
-            fetched = Directory.of(catalogue.instruments(), catalogue.aliases());
+            fetched = source.get();
         }
         return fetched;
     }

@@ -87,8 +87,16 @@ record QualifiedRow(Row row, Directory directory, Consumer<String> notes) implem
     @Override
     public String name(String column) {
         return row.header().describesContracts() && column.equals(INSTRUMENT)
-                ? new ContractColumns(row, directory).instrument()
+                ? new ContractColumns(row, directoryOfItsTime()).instrument()
                 : row.name(column);
+    }
+
+    private Directory directoryOfItsTime() {
+        String asOf = Qualifier.AS_OF.column();
+        if (row.has("time") || (row.has(Qualifier.DATE.column()) && row.header().layout() != RowKind.POSITIONS)) {
+            return directory.at(timeNsOrNow("time"));
+        }
+        return row.has(asOf) ? directory.at(row.dates().cutOffNs(asOf, row.cell(asOf))) : directory;
     }
 
     @Override

@@ -20,14 +20,15 @@ import org.shortfall.protocol.service.Query;
  * The cluster's instruments, for reading a batch of reports. A look-up never waits: what it lacks is noted, fetched for
  * the whole batch in one call, and the batch is read again. Only definitions outlive a batch, never their absence.
  */
-final class ClusterDirectory implements Directory {
+final class ClusterDirectory {
     private static final long KEPT_NS = Duration.ofSeconds(10).toNanos();
 
     private final Function<Query<Catalogue>, Catalogue> cluster;
     private final Clock clock;
-    private final Map<String, Instrument> defined = new HashMap<>();
+    /** By name, the reply that last told of it. */
+    private final Map<String, Directory> replies = new HashMap<>();
+
     private final Set<String> fetched = new HashSet<>();
-    private final Set<String> fetchedLately = new HashSet<>();
     private final Set<String> used = new HashSet<>();
     private Optional<Directory> whole = Optional.empty();
     private boolean wholeIsFresh;
@@ -43,8 +44,7 @@ final class ClusterDirectory implements Directory {
     void beginBatch() {
         if (clock.monotonicNs() - sinceNs > KEPT_NS) {
             sinceNs = clock.monotonicNs();
-            defined.clear();
-            fetchedLately.clear();
+            replies.clear();
             whole = Optional.empty();
         }
         fetched.clear();
@@ -53,26 +53,48 @@ final class ClusterDirectory implements Directory {
         wholeUsed = false;
     }
 
-    @Override
-    public @Nullable Instrument find(String name) {
-        used.add(name);
-        return defined.get(name);
+    Directory present() {
+        return new View(Long.MAX_VALUE);
     }
 
-    @Override
-    public @Nullable Instrument findLately(String name) {
-        return fetchedLately.contains(name) && !defined.containsKey(name) ? null : find(name);
-    }
+    private final class View implements Directory {
+        private final long timeNs;
 
-    @Override
-    public String symbolOf(String name) {
-        return whole.map(all -> all.symbolOf(name)).orElse(name);
-    }
+        View(long timeNs) {
+            this.timeNs = timeNs;
+        }
 
-    @Override
-    public List<Instrument> contracts(long strike) {
-        wholeUsed = true;
-        return whole.map(all -> all.contracts(strike)).orElse(List.of());
+        @Override
+        public Directory at(long otherNs) {
+            return new View(otherNs);
+        }
+
+        @Override
+        public @Nullable Instrument find(String name) {
+            used.add(name);
+            return known(name);
+        }
+
+        @Override
+        public @Nullable Instrument findLately(String name) {
+            return replies.containsKey(name) && known(name) == null ? null : find(name);
+        }
+
+        private @Nullable Instrument known(String name) {
+            Directory reply = replies.get(name);
+            return reply == null ? null : reply.at(timeNs).find(name);
+        }
+
+        @Override
+        public String symbolOf(String name) {
+            return whole.map(all -> all.symbolOf(name)).orElse(name);
+        }
+
+        @Override
+        public List<Instrument> contracts(long strike) {
+            wholeUsed = true;
+            return whole.map(all -> all.at(timeNs).contracts(strike)).orElse(List.of());
+        }
     }
 
     /**
@@ -84,14 +106,13 @@ final class ClusterDirectory implements Directory {
     boolean refresh(boolean settled, Stream<String> booked) {
         boolean needsWhole = wholeUsed && !wholeIsFresh && !(settled && booked.allMatch(this::wasListed));
         List<String> names = used.stream()
-                .filter(name -> !fetched.contains(name) && (!settled || !defined.containsKey(name)))
+                .filter(name -> !fetched.contains(name) && (!settled || !isDefined(name)))
                 .toList();
         wholeUsed = false;
         if (!names.isEmpty()) {
             Directory found = directoryOf(new Query.Terms(names));
-            names.forEach(name -> defined.compute(name, (_, _) -> found.find(name)));
+            names.forEach(name -> replies.put(name, found));
             fetched.addAll(names);
-            fetchedLately.addAll(names);
         } else if (needsWhole) {
             whole = Optional.of(directoryOf(new Query.Instruments()));
             wholeIsFresh = true;
@@ -100,11 +121,15 @@ final class ClusterDirectory implements Directory {
     }
 
     private Directory directoryOf(Query<Catalogue> query) {
-        Catalogue catalogue = cluster.apply(query);
-        return Directory.of(catalogue.instruments(), catalogue.aliases());
+        return cluster.apply(query).directory();
+    }
+
+    private boolean isDefined(String name) {
+        Directory reply = replies.get(name);
+        return reply != null && reply.find(name) != null;
     }
 
     private boolean wasListed(String name) {
-        return defined.containsKey(name) || whole.map(all -> all.find(name)).isPresent();
+        return isDefined(name) || whole.map(all -> all.find(name)).isPresent();
     }
 }

@@ -136,6 +136,11 @@ record Heading(FixSession session, Form form, Tags report, Tags own) {
                 : Times.ofReportNs(tradeDate(), zone(), timeNs());
     }
 
+    /** A correction bears its own time, and names the contract as it was on the day of the trade. */
+    long namesNs() {
+        return event() == Event.TRADE ? tradeTimeNs() : Times.ofReportNs(tradeDate(), zone(), timeNs());
+    }
+
     /** The time of sending is only the latest at which a trade may have been made. */
     Stream<UnknownTime> unknownTime() {
         return report.has(Field.TRANSACT_TIME) || event() != Event.TRADE

@@ -31,7 +31,7 @@ final class Planner {
     Planner(FixSession session, ClusterDirectory directory, Sightings sightings) {
         this.directory = directory;
         this.sightings = sightings;
-        translator = new ReportReader(session, directory);
+        translator = new ReportReader(session, directory.present());
         spreads = new Spreads(sightings);
         targets = new Targets(sightings, spreads);
     }

@@ -63,8 +63,11 @@ final class ReportReader {
             if (form == Form.OTHER) {
                 throw report.invalid(Field.MSG_TYPE, "an ExecutionReport or a TradeCaptureReport");
             }
-            Securities securities = new Securities(session, directory, new HashMap<>());
-            List<Notice> notices = headings.getFirst().event() == Event.NONE
+            boolean isIdle = headings.getFirst().event() == Event.NONE;
+            Directory then =
+                    isIdle ? directory : directory.at(headings.getFirst().namesNs());
+            Securities securities = new Securities(session, then, new HashMap<>());
+            List<Notice> notices = isIdle
                     ? List.of()
                     : headings.stream()
                             .map(heading -> notice(heading, securities))

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -27,6 +28,7 @@ import org.shortfall.model.Side;
 import org.shortfall.model.Times;
 import org.shortfall.model.UnbookedReport;
 import org.shortfall.model.naming.Directory;
+import org.shortfall.model.naming.PastMeaning;
 
 class ReportReaderTest {
     private static final long TIME_NS = Times.toNs(Instant.parse("2026-03-03T01:30:00.250Z"));
@@ -94,6 +96,27 @@ class ReportReaderTest {
         Meaning meaning = translate(fields);
         assertThat(meaning.refusal()).isEmpty();
         return ((Notice.Traded) meaning.notices().getFirst()).execution();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, ACME-C100", "1, ACME-C50"})
+    void anOptionIsFoundByTheTermsThatItHadAtTheTradesTime(long splitAfterNs, String name) {
+        Directory split = Directory.of(
+                List.of(
+                        Instrument.stock("ACME", ONE),
+                        defined("ACME-C100", Kind.CALL, "ACME", 50, "2027-03-19", "USD"),
+                        defined("ACME-C50", Kind.CALL, "ACME", 25, "2027-03-19", "USD")),
+                Map.of(),
+                Stream.of(50, 100)
+                        .map(strike -> defined("ACME-C" + strike, Kind.CALL, "ACME", strike, "2027-03-19", "USD"))
+                        .map(old -> new PastMeaning(old.instrument(), TIME_NS + splitAfterNs, old))
+                        .toList());
+
+        Meaning meaning =
+                new ReportReader(session, split).translate(Texts.message(FILL, "167=OPT|201=1|202=50|541=20270319"));
+
+        assertThat(((Notice.Traded) meaning.notices().getFirst()).execution().instrument())
+                .isEqualTo(name);
     }
 
     @ParameterizedTest

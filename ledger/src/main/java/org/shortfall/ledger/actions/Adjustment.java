@@ -2,6 +2,7 @@ package org.shortfall.ledger.actions;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Instrument;
 import org.shortfall.model.PriceOverride;
 
 /** All that makes an instrument's mark and fills other than they look. */
@@ -30,6 +31,12 @@ public record Adjustment(
 
     public @Nullable Conversion latestConversion() {
         return splits == null ? null : splits.conversions().getLast();
+    }
+
+    public Instrument termsAt(long timeNs, Instrument present) {
+        return splits == null || splits.eraAt(timeNs) == splits.presentEra()
+                ? present
+                : splits.conversions().get(splits.eraAt(timeNs)).before();
     }
 
     /** The mark in force, where {@code latestTick} is the price of the latest tick, in whatever shares. */

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.ObjIntConsumer;
 import org.shortfall.ledger.actions.Adjustment;
 import org.shortfall.ledger.actions.Payout;
@@ -25,7 +26,7 @@ import org.shortfall.protocol.Smile;
 public final class Adjustments implements Section {
     private final InstrumentTable instruments;
     private final Effects effects;
-    private final SortedMap<Integer, Adjustment> byInstrument = new TreeMap<>();
+    private final SortedMap<Integer, Adjustment> byInstrument = new ConcurrentSkipListMap<>();
     private final BitSet adjusted = new BitSet();
     private long latestConversionNs;
     private ObjIntConsumer<Adjustment> onChanged = (_, _) -> {};
@@ -65,6 +66,7 @@ public final class Adjustments implements Section {
         return adjusted.get(id);
     }
 
+    /** Any thread may ask. */
     Adjustment of(int id) {
         return byInstrument.getOrDefault(id, Adjustment.NONE);
     }

@@ -7,7 +7,6 @@ import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.model.Limits;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Tick;
-import org.shortfall.model.Validator;
 import org.shortfall.protocol.Epoch;
 import org.shortfall.protocol.Marks;
 
@@ -50,7 +49,7 @@ public final class Ticks {
             id = names.idAt(tick.instrument(), tick.timeNs());
         }
         if (!instruments.isListed(id)) {
-            return Verdict.refused(Validator.undefined(tick.instrument()));
+            return Verdict.refused(names.undefined(tick.instrument(), id));
         }
         if (instruments.refusesPrice(id, tick.price())) {
             return instruments.negativePrice(id);

@@ -1,10 +1,8 @@
 package org.shortfall.model.naming;
 
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Instrument;
 
@@ -28,6 +26,9 @@ public interface Directory {
     /** The options with this strike, or for 0 the futures. */
     List<Instrument> contracts(long strike);
 
+    /** The names and terms as they stood at an input's own time. */
+    Directory at(long timeNs);
+
     static Directory of(Collection<Instrument> instruments) {
         return of(instruments, Map.of());
     }
@@ -38,21 +39,10 @@ public interface Directory {
      * @param aliases the symbol that each other name stands for
      */
     static Directory of(Collection<Instrument> instruments, Map<String, String> aliases) {
-        Map<String, Instrument> byName = new HashMap<>();
-        instruments.forEach(each -> byName.put(each.instrument(), each));
-        Map<Long, List<Instrument>> byStrike = byName.values().stream()
-                .filter(each -> Description.CONTRACTS.contains(each.kind()))
-                .collect(Collectors.groupingBy(each -> each.kind().isOption() ? each.strike() : 0));
-        return new Directory() {
-            @Override
-            public @Nullable Instrument find(String name) {
-                return byName.get(aliases.getOrDefault(name, name));
-            }
+        return of(instruments, aliases, List.of());
+    }
 
-            @Override
-            public List<Instrument> contracts(long strike) {
-                return byStrike.getOrDefault(strike, List.of());
-            }
-        };
+    static Directory of(Collection<Instrument> instruments, Map<String, String> aliases, List<PastMeaning> past) {
+        return ListedDirectory.of(instruments, aliases, past);
     }
 }
