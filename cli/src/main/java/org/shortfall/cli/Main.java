@@ -25,6 +25,7 @@ public final class Main {
                     ActivityCommand.class,
                     DoubtsCommand.class,
                     SuspenseCommand.class,
+                    BookCommand.class,
                     DismissCommand.class,
                     OverrideCommand.class,
                     ReleaseCommand.class,

@@ -9,6 +9,8 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -72,6 +74,63 @@ class SecondDayIT {
             assertThat(cluster.output("export").lines().filter(line -> line.contains("undated_opening")))
                     .map(line -> line.substring(0, 4))
                     .containsExactly("FILL", "SAME", "WIRE");
+        }
+    }
+
+    @Test
+    void whatAStatementHadOrLackedIsNotMiscountedOnAnyShard() throws Exception {
+        try (UpCluster started = new UpCluster(scratch, 2)) {
+            cluster = started;
+            cluster.up();
+            Instant now = Instant.now();
+            cluster.load("instruments", """
+                instrument,kind,price,underlying,strike,feed
+                AAA,stock,50,,,manual
+                BBB,stock,50,,,manual
+                AAA-P,put,10,AAA,60,manual
+                EUR,fx,1,,,manual
+                """);
+            Path balances = file(
+                    "b.csv",
+                    "account,amount,currency\nPUTS,0,USD\nEURO,5,EUR\nLATE,-1,USD\nSPL1,0,USD\nSPL2,0,USD\nSPL3,0,USD\n");
+            Path held = file(
+                    "s.csv", "account,instrument,quantity\nPUTS,AAA-P,-6\nSPL1,BBB,20\nSPL2,BBB,20\nSPL3,BBB,20\n");
+            cluster.load("accounts", "account\nPUTS\nEURO\nLATE\nSPL1\nSPL2\nSPL3\n");
+            cluster.output(
+                    "load",
+                    "positions",
+                    file("p.csv", "account,instrument,quantity\nSPL1,BBB,10\nSPL2,BBB,10\nSPL3,BBB,10\n"),
+                    "--as-of",
+                    now.minusSeconds(9000));
+            cluster.output("reconcile", held, "--cash", balances, "--as-of", now.minusSeconds(3600), "--apply");
+
+            cluster.load("assignments", "source,sequence,account,instrument,quantity\nocc,1,PUTS,AAA-P,4\n");
+            cluster.load("cash", "source,sequence,account,amount,currency\nbank,1,EURO,5,EUR\n");
+            cluster.load("splits", "source,sequence,instrument,new_shares,old_shares\nca,1,BBB,2,1\n");
+            Shell.await(
+                    "the flags",
+                    () -> cluster.output("export")
+                                    .lines()
+                                    .filter(line -> line.contains("undated_opening"))
+                                    .count()
+                            == 5);
+
+            cluster.load("fills", FILLS + "oms,1,LATE,,AAA,100,49," + now.minusSeconds(7200));
+            Matcher command =
+                    Pattern.compile("shortfall book LATE --position (\\d+)").matcher(cluster.output("get", "LATE"));
+            assertThat(command.find()).isTrue();
+            cluster.output("book", "LATE", "--position", command.group(1), "--reason", "a give-up");
+            assertThat(cluster.run("book", "LATE", "--position", command.group(1), "--reason", "again")
+                            .err())
+                    .contains("has been booked");
+
+            String dividend = "source,sequence,instrument,amount,ex_time\n%s,1,AAA,1," + now.minusSeconds(60);
+            cluster.load("dividends", dividend.formatted("monday"));
+            assertThat(cluster.run("load", "dividends", file("d.csv", dividend.formatted("tuesday")))
+                            .err())
+                    .contains("already has a dividend");
+            assertThat(cluster.output("export", "--cash")).contains("LATE,-4801");
+            Shell.await("the files", () -> cluster.recomputed("a").equals(cluster.exported("a")));
         }
     }
 

@@ -185,7 +185,7 @@ final class Batcher {
         }
         records.add(input);
         if (input instanceof StatementAdjustment adjustment) {
-            adjustedLines += adjustment.positions().size() + adjustment.cash().size();
+            adjustedLines += adjustment.lineCount();
         }
     }
 

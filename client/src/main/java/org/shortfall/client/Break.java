@@ -9,7 +9,7 @@ import java.util.Comparator;
  * @param instrument empty for a balance
  * @param currency empty for a position
  * @param heldBack none of its account's breaks can be booked, as the statement may or may not allow for a bust or
- *     correction that came after its cut-off
+ *     correction that came after its cut-off, or for a recent dividend
  */
 public record Break(
         String account,

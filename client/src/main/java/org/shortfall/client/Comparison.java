@@ -14,14 +14,17 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Accrual;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Quantity;
+import org.shortfall.model.StatementAdjustment;
 import org.shortfall.model.StatementAdjustment.OfCash;
 import org.shortfall.model.StatementAdjustment.OfPosition;
 import org.shortfall.protocol.service.AccountStatement;
 import org.shortfall.protocol.service.AccountStatement.Line;
+import org.shortfall.protocol.service.Inventory.Accrued;
 import org.shortfall.protocol.service.Inventory.Amendment;
 import org.shortfall.protocol.service.Inventory.Article;
 import org.shortfall.protocol.service.Inventory.Future;
@@ -30,6 +33,7 @@ import org.shortfall.protocol.service.Inventory.Use;
 /**
  * One account as it is booked and as it is stated: the breaks, and what would mend them. A bust or correction that came
  * after the cut-off may be in the statement all the same. Where it explains a difference exactly, that is no break.
+ * Nor is a recent dividend that the statement's cash still lacks.
  */
 final class Comparison {
     private static final int CENTS = 2;
@@ -57,18 +61,23 @@ final class Comparison {
     /** The later amendments that left their holdings' quantities alone, so that only cash can show them. */
     private final List<Amendment> cashAmendments = new ArrayList<>(0);
 
+    private final List<Accrued> dividends;
+    private final List<Accrual> paidDividends = new ArrayList<>(0);
+
     private boolean heldBack;
 
     /** @param toAdjust work out the adjustments too, and refuse a break that none can mend */
     Comparison(
             AccountStatement booked,
             List<Amendment> amendments,
+            List<Accrued> dividends,
             AccountStatement stated,
             boolean byBook,
             Function<String, Article> articles,
             boolean toAdjust) {
         account = stated.account();
         this.articles = articles;
+        this.dividends = dividends;
         this.toAdjust = toAdjust;
         withCash = !stated.cash().isEmpty();
         bookedCash = new TreeMap<>(booked.cash());
@@ -93,6 +102,7 @@ final class Comparison {
         holdings.forEach(this::compare);
         if (withCash) {
             stated.cash().keySet().forEach(currency -> bookedCash.putIfAbsent(currency, ZERO));
+            dividends.forEach(each -> bookedCash.putIfAbsent(each.currency(), ZERO));
             bookedCash.forEach((currency, amount) ->
                     compare(currency, amount, stated.cash().getOrDefault(currency, ZERO)));
         }
@@ -102,7 +112,7 @@ final class Comparison {
         return heldBack ? breaks.stream().map(Break::asHeldBack).toList() : breaks;
     }
 
-    /** Whether a later bust or correction may explain part of a break, so that no adjustment is certain. */
+    /** Whether a later bust or correction, or an unpaid dividend, may explain part of a break, so that no adjustment is certain. */
     boolean isHeldBack() {
         return heldBack;
     }
@@ -113,6 +123,11 @@ final class Comparison {
 
     List<OfCash> cashAdjustments() {
         return cash;
+    }
+
+    /** As many as one adjustment takes. The next statement finds the rest. */
+    List<Accrual> paidDividends() {
+        return paidDividends.subList(0, Math.min(paidDividends.size(), StatementAdjustment.MAX_LINES));
     }
 
     private Key keyOf(String book, String instrument, boolean byBook) {
@@ -188,10 +203,16 @@ final class Comparison {
         BigDecimal amended = sum(cashAmendments.stream()
                 .filter(later -> later.currency().equals(currency))
                 .map(Amendment::cash));
-        if (roundsTo(booked, stated) || roundsTo(booked.add(amended), stated)) {
+        UnpaidDividends unpaid = new UnpaidDividends(dividends.stream()
+                .filter(each -> each.currency().equals(currency))
+                .toList());
+        List<Accrued> paid = unpaid.paid(lacked -> roundsTo(booked.subtract(lacked), stated)
+                || roundsTo(booked.subtract(lacked).add(amended), stated));
+        Objects.requireNonNullElse(paid, unpaid.all()).forEach(each -> paidDividends.add(each.accrual()));
+        if (paid != null) {
             return;
         }
-        heldBack |= amended.signum() != 0;
+        heldBack |= amended.signum() != 0 || unpaid.mayExplainPartOf(change);
         breaks.add(new Break(account, "", "", currency, Decimals.shortest(booked), Decimals.shortest(stated)));
         if (toAdjust) {
             if (!currency.equals(Instrument.BASE_CURRENCY)

@@ -139,6 +139,7 @@ public final class Reconciler {
                             new Comparison(
                                     booked,
                                     packed == null ? List.of() : packed.amendments(),
+                                    packed == null ? List.of() : packed.dividends(),
                                     statement.of(account),
                                     statement.isByBook(),
                                     articles,
@@ -175,7 +176,10 @@ public final class Reconciler {
         }
         List<OfPosition> lines = account.comparison.positionAdjustments();
         List<StatementAdjustment> parts = new ArrayList<>();
-        boolean done = lines.isEmpty() && account.comparison.cashAdjustments().isEmpty() && !account.halfLoaded;
+        boolean done = lines.isEmpty()
+                && account.comparison.cashAdjustments().isEmpty()
+                && account.comparison.paidDividends().isEmpty()
+                && !account.halfLoaded;
         for (int from = 0; !done; from += StatementAdjustment.MAX_LINES) {
             int to = Math.min(lines.size(), from + StatementAdjustment.MAX_LINES);
             done = to == lines.size();
@@ -189,7 +193,8 @@ public final class Reconciler {
                     lines.subList(from, to),
                     done ? account.comparison.cashAdjustments() : List.of(),
                     operator,
-                    reason));
+                    reason,
+                    done ? account.comparison.paidDividends() : null));
         }
         return parts;
     }
@@ -199,7 +204,7 @@ public final class Reconciler {
         Set<String> inConflict = new HashSet<>();
         for (int from = 0, to = 0; from < adjustments.size(); from = to) {
             for (int lines = 0; to < adjustments.size() && lines < StatementAdjustment.MAX_LINES; to++) {
-                lines += 1 + adjustments.get(to).positions().size();
+                lines += 1 + adjustments.get(to).lineCount();
             }
             List<Ack> acks = await(client.submitAll(adjustments.subList(from, to)));
             for (int i = 0; i < acks.size(); i++) {

@@ -3,9 +3,11 @@ package org.shortfall.gateway;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -22,6 +24,7 @@ import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.Role;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Token;
+import org.shortfall.model.UnknownTime;
 import org.shortfall.model.rows.RowKind;
 import org.shortfall.protocol.FeedOutcome;
 
@@ -68,6 +71,7 @@ record InputEndpoints(
                 rows("/v1/releases", Role.ADMIN, RowKind.RELEASES),
                 rows("/v1/unbooked-reports", Role.FILLS, RowKind.UNBOOKED_REPORTS),
                 rows("/v1/dismissals", Role.ADMIN, RowKind.DISMISSALS),
+                rows("/v1/bookings", Role.ADMIN, RowKind.BOOKINGS),
                 rows("/v1/confirmations", Role.ADMIN, RowKind.CONFIRMATIONS),
                 rows("/v1/scenarios", Role.ADMIN, RowKind.SCENARIOS),
                 HttpRoute.post(
@@ -79,8 +83,23 @@ record InputEndpoints(
     private HttpRoute rows(String path, Role role, RowKind kind) {
         List<String> fields = kind.columns();
         ShortfallClient client = role == Role.ADMIN ? admin : anySite;
-        return HttpRoute.post(
-                path, role, call -> submit(client, call, JsonBody.read(call, body -> body.rows(fields, kind::read))));
+        return HttpRoute.post(path, role, call -> {
+            Set<UnknownTime> unknownTimes = new LinkedHashSet<>();
+            List<Input> inputs = JsonBody.read(
+                    call,
+                    body -> body.rows(fields, row -> {
+                        Input input = kind.read(row);
+                        row.unknownTime(input).ifPresent(unknownTimes::add);
+                        return input;
+                    }));
+            if (unknownTimes.isEmpty()) {
+                return submit(client, call, inputs);
+            }
+            // A row must never be booked without its flag, so the flags are saved first.
+            requireRoom(inputs);
+            return client.submitAll(List.copyOf(unknownTimes), call.caller)
+                    .thenComposeAsync(_ -> submit(client, call, inputs), Gateway.WORKERS);
+        });
     }
 
     /** A row may give its account's cut-off. All cut-offs are set first, and no row is sent if one is refused. */
@@ -110,10 +129,14 @@ record InputEndpoints(
         });
     }
 
-    private CompletableFuture<HttpReply> submit(ShortfallClient client, HttpCall call, List<Input> inputs) {
+    private void requireRoom(List<Input> inputs) {
         lackOfRoom.apply(inputs).ifPresent(reason -> {
             throw HttpFailure.busy(reason);
         });
+    }
+
+    private CompletableFuture<HttpReply> submit(ShortfallClient client, HttpCall call, List<Input> inputs) {
+        requireRoom(inputs);
         Token after = call.after();
         // Of two such inputs the later time wins, so one that waited would undo a later call.
         CompletableFuture<List<Ack>> sent =

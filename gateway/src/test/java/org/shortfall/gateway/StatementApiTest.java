@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -197,6 +200,95 @@ class StatementApiTest {
         }
         loading.join();
         assertThat(get("accounts/WIDE").get("incomplete").asBoolean()).isFalse();
+    }
+
+    @Test
+    void aDividendThatTheStatementLacksStaysOwedUntilItIsPaid() throws Exception {
+        String opened = "'as_of':'" + hoursAgo(100) + "'";
+        post("instruments", """
+            [{'instrument':'D1','kind':'stock','price':'50'},{'instrument':'D2','kind':'stock','price':'50'}]""");
+        post("accounts", "[{'account':'DIV','cash':'10000'," + opened + "}]");
+        post("positions", "[{'account':'DIV','instrument':'D1','quantity':-1000," + opened + "}]");
+        String dividend = "[{'source':'div','sequence':%d,'instrument':'D%1$d','amount':'%s','ex_time':'%s'}]";
+        String fill =
+                "[{'source':'div','sequence':%d,'account':'DIV','instrument':'D%1$d','quantity':%d,'price':'50','time':'%s'}]";
+        // The short is covered after its ex time, and the purchase is reported after its own.
+        post("fills", fill.formatted(1, 1000, hoursAgo(80)));
+        post("dividends", dividend.formatted(1, "0.8", hoursAgo(90)));
+        post("dividends", dividend.formatted(2, "0.5", hoursAgo(85)));
+        post("fills", fill.formatted(2, 100, hoursAgo(95)));
+        String owed = "-45750";
+
+        assertThat(reconcileDividends(70, "-45000")).isEmpty();
+        assertThat(reconcileDividends(60, "-44950")).isEmpty();
+        assertThat(cashOfDividends()).isEqualTo(owed);
+        assertThat(get("accounts/DIV").findValuesAsText("reason")).doesNotContain("half_loaded");
+
+        // With a fee as well, nothing tells whether the first has been paid.
+        assertThat(reconcileDividends(50, "-44951")).hasSize(1);
+        assertThat(cashOfDividends()).isEqualTo(owed);
+        assertThat(get("accounts/DIV").findValuesAsText("reason")).contains("half_loaded");
+
+        assertThat(reconcileDividends(40, "-45751")).hasSize(1);
+        assertThat(cashOfDividends()).isEqualTo("-45751");
+        assertThat(get("accounts/DIV").findValuesAsText("reason")).doesNotContain("half_loaded");
+
+        // Once it is paid, a break of its size is a break like any other.
+        assertThat(reconcileDividends(30, "-44951")).hasSize(1);
+        assertThat(cashOfDividends()).isEqualTo("-44951");
+    }
+
+    private static JsonNode reconcileDividends(int hours, String cash) {
+        return post("reconcile/apply", """
+            {'positions':[{'account':'DIV','instrument':'D2','quantity':100}],'cash':[{'account':'DIV','amount':'%s'}],
+             'as_of':'%s','operator':'ann','reason':'nightly'}""".formatted(cash, hoursAgo(hours))).get("breaks");
+    }
+
+    private static String cashOfDividends() throws Exception {
+        return get("export/cash")
+                .get("cash")
+                .valueStream()
+                .filter(row -> row.get("account").asText().equals("DIV"))
+                .findFirst()
+                .orElseThrow()
+                .get("amount")
+                .asText();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        fills       | 'instrument':'X','quantity':1,'price':'10'
+        cash        | 'amount':'5'
+        exercises   | 'instrument':'X-C','quantity':1
+        assignments | 'instrument':'X-P','quantity':1
+        """)
+    void aRowWithNoTimeIsFlaggedAndOneFromBeforeTheCutOffCanBeBooked(String kind, String fields) throws Exception {
+        post("instruments", """
+            [{'instrument':'X-C','kind':'call','price':'1','underlying':'X','strike':'10'},
+             {'instrument':'X-P','kind':'put','price':'1','underlying':'X','strike':'10'}]""");
+        String account = "'account':'%s','as_of':'%s'".formatted(kind, hoursAgo(10));
+        post("accounts", "[{" + account + "}]");
+        post(
+                "positions",
+                "[{%s,'instrument':'X-C','quantity':9},{%1$s,'instrument':'X-P','quantity':-9}]".formatted(account));
+        String row = "[{'source':'%s','account':'%1$s',%s,'sequence':".formatted(kind, fields);
+
+        post(kind, row + "1,'time':'" + hoursAgo(11) + "'}]");
+        Matcher command = Pattern.compile("shortfall book \\w+ --position (\\d+)")
+                .matcher(get("accounts/" + kind).toString());
+        assertThat(command.find()).isTrue();
+        post(
+                "bookings",
+                "[{'account':'%s','position':%s,'operator':'ann','reason':'late'}]".formatted(kind, command.group(1)));
+        post(kind, row + "2,'time':'" + hoursAgo(9) + "'}]");
+        assertThat(get("accounts/" + kind).findValuesAsText("reason")).doesNotContain("suspense", "undated_opening");
+
+        assertThat(post(kind, row + "3}]").findValuesAsText("status")).containsExactly("saved");
+        assertThat(get("accounts/" + kind).findValuesAsText("reason")).contains("undated_opening");
+    }
+
+    private static Instant hoursAgo(int hours) {
+        return Instant.now().minus(Duration.ofHours(hours));
     }
 
     @Test

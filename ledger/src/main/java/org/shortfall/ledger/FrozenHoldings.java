@@ -168,7 +168,20 @@ public final class FrozenHoldings {
                         || newAccounts.get(account)
                         || (opening != null && opening.isDoubted()),
                 later.amendmentsOf(account, names.books()),
+                scratch.history().accruals(copy).entrySet().stream()
+                        .filter(each -> each.getKey().mayBeUnpaidAt(cutOffNs))
+                        .map(each -> new Inventory.Accrued(
+                                each.getKey(), currencyOf(each.getKey().instrument()), each.getValue()))
+                        .toList(),
                 packer.take());
+    }
+
+    private String currencyOf(int instrument) {
+        int currency =
+                market.listing(names.instruments().survivor(instrument)).terms().currency();
+        return currency == Terms.USD
+                ? Instrument.BASE_CURRENCY
+                : names.instruments().name(currency);
     }
 
     /**
@@ -200,13 +213,10 @@ public final class FrozenHoldings {
         if (terms.kind() != Kind.FUTURE) {
             return new Article(name, use, null);
         }
-        String currency = terms.currency() == Terms.USD
-                ? Instrument.BASE_CURRENCY
-                : names.instruments().name(terms.currency());
         return new Article(
                 name,
                 use,
                 new Inventory.Future(
-                        currency, terms.multiplier(), market.listing(id).mark()));
+                        currencyOf(id), terms.multiplier(), market.listing(id).mark()));
     }
 }

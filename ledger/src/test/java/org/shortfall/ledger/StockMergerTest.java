@@ -108,7 +108,7 @@ class StockMergerTest {
         assertThat(desk.quantity("B", "BUYER")).isEqualTo(2 * 8381 + 1);
         assertThat(doubts(desk, "B")).isEmpty();
 
-        desk.send(new Dividend("actions", 3, "BUYER", price("0.25"), 30 * SECOND));
+        desk.send(new Dividend("actions", 3, "BUYER", price("0.30"), 30 * SECOND));
         desk.clock(30);
         desk.send(new Fill("venue", 5, "B", "", "X", 10_000, price("84"), 17 * SECOND));
         assertThat(doubts(desk, "B")).containsExactly(LATE_SPLIT);

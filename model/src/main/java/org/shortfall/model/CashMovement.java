@@ -5,8 +5,8 @@ import java.math.BigDecimal;
 /**
  * A deposit, or a withdrawal if negative. It shares its source's numbering with fills.
  *
- * @param timeNs see {@link Times}, or zero for whenever it is saved. It only places the movement before or after a
- *     statement's cut-off, and is no part of the content that a repeat must match
+ * @param timeNs see {@link Times}, or zero if it is not known, which flags an account that has a cut-off. It only
+ *     places the movement before or after a cut-off, and is no part of the content that a repeat must match
  */
 public record CashMovement(
         String source,
@@ -23,7 +23,7 @@ public record CashMovement(
         Limits.name("currency", currency);
     }
 
-    /** A movement that counts from when it is saved. */
+    /** A movement with no time, which counts from when it is saved. */
     public CashMovement(String source, long sequence, String account, BigDecimal amount, String currency) {
         this(source, sequence, account, amount, currency, 0);
     }

@@ -9,6 +9,7 @@ public sealed interface Input {
     sealed interface ForAccount extends Input
             permits Account,
                     AccountChange,
+                    Booking,
                     CashMovement,
                     Delivery,
                     CutOff,

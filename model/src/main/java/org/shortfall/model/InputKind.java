@@ -16,6 +16,7 @@ public enum InputKind {
     ACCOUNT("Account", Account.class, V1, Role.ADMIN),
     ACCOUNT_CHANGE("account-change", AccountChange.class, V2, Role.ADMIN),
     ALIAS("alias", Alias.class, V2, Role.ADMIN),
+    BOOKING("booking", Booking.class, V4, Role.ADMIN),
     CASH_MOVEMENT("CashMovement", CashMovement.class, V1, Role.FILLS),
     CLOSE_SOURCE("CloseSource", CloseSource.class, V1, Role.FILLS),
     DISMISSAL("Dismissal", Dismissal.class, V2, Role.ADMIN),

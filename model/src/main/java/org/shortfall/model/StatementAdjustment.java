@@ -2,6 +2,7 @@ package org.shortfall.model;
 
 import java.math.BigDecimal;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Books an account's breaks against a statement, as of the account's {@link CutOff}. It is a conflict if anything has
@@ -11,6 +12,7 @@ import java.util.List;
  * @param run random, and the same for all parts of one account's breaks
  * @param part counts from zero. The account is incomplete until the last part
  * @param reason names the statement, for the record
+ * @param paidDividends the accruals that the statement's cash includes, which no later one may lack
  */
 public record StatementAdjustment(
         String account,
@@ -22,7 +24,8 @@ public record StatementAdjustment(
         List<OfPosition> positions,
         List<OfCash> cash,
         String operator,
-        String reason)
+        String reason,
+        @Added @Nullable List<Accrual> paidDividends)
         implements Input.ForAccount {
     public static final int MAX_LINES = 1024;
 
@@ -56,5 +59,26 @@ public record StatementAdjustment(
         cash = List.copyOf(cash);
         Limits.name("operator", operator);
         Limits.name("reason", reason);
+        paidDividends = paidDividends == null || paidDividends.isEmpty() ? null : List.copyOf(paidDividends);
+    }
+
+    /** One that says nothing of dividends. */
+    public StatementAdjustment(
+            String account,
+            long cutOffNs,
+            long comparedAt,
+            long run,
+            int part,
+            boolean last,
+            List<OfPosition> positions,
+            List<OfCash> cash,
+            String operator,
+            String reason) {
+        this(account, cutOffNs, comparedAt, run, part, last, positions, cash, operator, reason, null);
+    }
+
+    /** How many entries it has, for the size of a batch. */
+    public int lineCount() {
+        return positions.size() + cash.size() + (paidDividends == null ? 0 : paidDividends.size());
     }
 }

@@ -9,13 +9,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.AccountChange;
-import org.shortfall.model.CashMovement;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InstrumentChange;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.OpeningPosition;
-import org.shortfall.model.Trade;
 import org.shortfall.model.UnknownTime;
 import org.shortfall.model.rows.Fields;
 import org.shortfall.model.rows.RowKind;
@@ -98,7 +96,7 @@ public final class FileCheck {
         return holders;
     }
 
-    /** What to send ahead of the file's trades and cash that have no time. */
+    /** What to send ahead of the file's rows that have no time. */
     public List<UnknownTime> unknownTimes() {
         return List.copyOf(unknownTimes);
     }
@@ -195,14 +193,7 @@ public final class FileCheck {
             if (input instanceof OpeningPosition position && !holders.contains(position.account())) {
                 holders.add(position.account());
             }
-            // A foreign balance is opened by a row with no time.
-            if (input instanceof Trade trade && !row.has("time")) {
-                unknownTimes.add(new UnknownTime(trade.account(), row.earliestNs(), trade.timeNs()));
-            } else if (input instanceof CashMovement cash
-                    && !row.has("time")
-                    && cash.currency().equals(Instrument.BASE_CURRENCY)) {
-                unknownTimes.add(new UnknownTime(cash.account(), row.earliestNs(), cash.timeNs()));
-            }
+            row.unknownTime(input).ifPresent(unknownTimes::add);
             if (input instanceof AccountChange account) {
                 requireAnAccount(account);
                 holders.add(account.account());

@@ -3,6 +3,7 @@ package org.shortfall.cli.csv;
 import org.shortfall.model.AccountChange;
 import org.shortfall.model.Alias;
 import org.shortfall.model.Amendment;
+import org.shortfall.model.Booking;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.Delivery;
 import org.shortfall.model.Dismissal;
@@ -61,6 +62,7 @@ record RowKey(String columns, String first, String second, String third, long nu
             case UnbookedReport row ->
                 new RowKey("source, exec_id, account and cause", row.reason().input(), row.account(), row.cause(), 0);
             case Dismissal row -> new RowKey("account and position", row.account(), "", "", row.position());
+            case Booking row -> new RowKey("account and position", row.account(), "", "", row.position());
             case GapDismissal row -> new RowKey("gap", row.gap(), "", "", 0);
             case TermsDismissal row ->
                 new RowKey("instrument", row.instrument(), row.ofScenarios() ? "scenarios" : "terms", "", 0);

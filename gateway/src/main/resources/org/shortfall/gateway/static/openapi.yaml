@@ -465,6 +465,21 @@ paths:
         "200": {$ref: "#/components/responses/Saved"}
         "422": {$ref: "#/components/responses/Refused"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/bookings:
+    post:
+      operationId: book
+      summary: "Book inputs that a cut-off holds back in suspense (role admin)"
+      parameters:
+        - $ref: "#/components/parameters/after"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/Booking"}}
+      responses:
+        "200": {$ref: "#/components/responses/Saved"}
+        "422": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/confirmations:
     post:
       operationId: confirmPrices
@@ -932,7 +947,7 @@ components:
         amount: {$ref: "#/components/schemas/Decimal"}
         side: {type: string, enum: [credit, debit], description: Signs an unsigned amount}
         currency: {$ref: "#/components/schemas/Name"}
-        time: {type: string, format: date-time, description: "Places it before or after a statement's cut-off; by default now"}
+        time: {type: string, format: date-time, description: "Places it before or after a statement's cut-off. Without it, an account that has one is flagged"}
     Split:
       type: object
       additionalProperties: false
@@ -1020,6 +1035,15 @@ components:
         side: {type: string, enum: [buy, sell]}
         instrument: {$ref: "#/components/schemas/Name"}
         cause: {$ref: "#/components/schemas/Name"}
+    Booking:
+      type: object
+      additionalProperties: false
+      required: [account, position, operator, reason]
+      properties:
+        account: {$ref: "#/components/schemas/Name"}
+        position: {type: integer, format: int64}
+        operator: {$ref: "#/components/schemas/Name"}
+        reason: {$ref: "#/components/schemas/Name"}
     Dismissal:
       type: object
       additionalProperties: false
@@ -1191,7 +1215,7 @@ components:
         as_of: {type: string, format: date-time}
         held_back:
           type: array
-          description: The accounts whose breaks are not booked, as a later bust or correction may explain part of them
+          description: The accounts whose breaks are not booked, as a later bust or correction, or an unpaid dividend, may explain part of them
           items: {$ref: "#/components/schemas/Name"}
         breaks:
           type: array

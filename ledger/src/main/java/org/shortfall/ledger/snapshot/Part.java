@@ -59,6 +59,8 @@ public enum Part {
     OPENING_TIMES(86),
     UNDATED_HOLDERS(87),
     UNDATED_PRICES(88),
+    OPENED_CURRENCIES(130),
+    LATE_DELIVERIES(131),
     /** Cash and positions. These come from the workers, with the accounts in no particular order. */
     HOLDINGS(100),
     /** The state hash. */

@@ -1,10 +1,17 @@
 package org.shortfall.ledger.state;
 
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.shortfall.margin.rules.Terms;
+import org.shortfall.model.Decimals;
 import org.shortfall.model.ExecutionId;
+import org.shortfall.model.Quantity;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.StatementAdjustment;
 import org.shortfall.protocol.ByteReader;
@@ -18,7 +25,12 @@ final class BookedBreaks {
     private static final long KEPT_NS =
             Duration.ofDays(ExecutionId.KEPT_TRADE_DATES).toNanos();
 
-    /** The instrument of a line that says only that some balance was adjusted. */
+    /** Other trades in the same holding may have been missed too, and have hidden most of a bust. */
+    private static final int LEAST_PART_OF_A_HOLDING = 10;
+
+    private static final BigDecimal LARGEST = BigDecimal.valueOf(Long.MAX_VALUE);
+
+    /** The instrument of a line that gives the size of the cash breaks in USD, or zero if that is not known. */
     private static final int CASH = Integer.MAX_VALUE;
 
     record Line(long cutOffNs, int instrument, long millionths) {}
@@ -52,7 +64,7 @@ final class BookedBreaks {
                             line.change().millionths()));
             if (state.versions.has(RuleChange.AMENDMENTS_AFTER_BREAKS)
                     && !adjustment.cash().isEmpty()) {
-                added = Stream.concat(added, Stream.of(new Line(adjustment.cutOffNs(), CASH, 0)));
+                added = Stream.concat(added, Stream.of(new Line(adjustment.cutOffNs(), CASH, sizeOfCash(adjustment))));
             }
             lines.put(account, Stream.concat(of(account), added).toList());
         }
@@ -67,10 +79,53 @@ final class BookedBreaks {
                         && Math.abs(line.millionths) >= Math.abs(millionths));
     }
 
-    /** A break may be the net of a bust and of other differences, so one of any size or kind may hide it. */
-    boolean anySince(int account, long tradeNs) {
+    /**
+     * Whether a statement since a trade's time has booked a break that is large enough to include a change to it. A break
+     * is the net of all differences, such as a commission, so it need not be as large as the change.
+     *
+     * @param millionths what the change adds to the holding
+     * @param dollars what it adds to cash
+     */
+    boolean mayInclude(int account, int instrument, long millionths, BigDecimal dollars, long tradeNs) {
+        boolean isBySize = state.versions.has(RuleChange.BREAKS_BY_SIZE);
+        long cash = millionthsOf(dollars);
+        Predicate<Line> isLargeEnough = line -> line.instrument == CASH
+                ? cash != 0 && (line.millionths == 0 || line.millionths > cash / 2)
+                : millionths != 0
+                        && state.names.instruments().survivor(line.instrument) == instrument
+                        && Math.abs(line.millionths) > Math.abs(millionths) / LEAST_PART_OF_A_HOLDING;
         return state.versions.has(RuleChange.AMENDMENTS_AFTER_BREAKS)
-                && of(account).anyMatch(line -> line.cutOffNs >= tradeNs);
+                && of(account).anyMatch(line -> line.cutOffNs >= tradeNs && (!isBySize || isLargeEnough.test(line)));
+    }
+
+    IntStream accountsWithBreaksIn(int instrument) {
+        return IntStream.range(0, state.names.accounts().size())
+                .filter(account -> state.accounts.isDefined(account)
+                        && of(account).anyMatch(line -> line.instrument == instrument));
+    }
+
+    BigDecimal inDollars(int currency, BigDecimal amount) {
+        return currency == Terms.USD
+                ? amount
+                : amount.multiply(Decimals.toBigDecimal(state.adjustments.marketMark(currency)));
+    }
+
+    private long sizeOfCash(StatementAdjustment adjustment) {
+        return !state.versions.has(RuleChange.BREAKS_BY_SIZE)
+                ? 0
+                : millionthsOf(adjustment.cash().stream()
+                        .map(line -> inDollars(
+                                state.instruments.currencyId(line.currency()),
+                                line.change().abs()))
+                        .reduce(BigDecimal.ZERO, BigDecimal::add));
+    }
+
+    private static long millionthsOf(BigDecimal dollars) {
+        return dollars.abs()
+                .movePointRight(Quantity.PLACES)
+                .setScale(0, RoundingMode.UP)
+                .min(LARGEST)
+                .longValueExact();
     }
 
     private Stream<Line> of(int account) {

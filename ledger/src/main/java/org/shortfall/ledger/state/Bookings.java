@@ -287,18 +287,41 @@ final class Bookings {
         int currency = instruments.currencyId(cash.currency());
         Need need = needOfCash(account, currency, timeOf(cash));
         if (need == null) {
-            effects.cash(account, currency, cash.amount());
-            postings.add(new Paid(account, currency, cash.amount(), timeOf(cash)));
-            newAccounts.paid(account, currency, cash.amount());
-            undated.paid(account, timeOf(cash));
+            book(cash);
         } else {
             suspense.add(position, cash, need);
         }
     }
 
+    void book(CashMovement cash) {
+        int account = names.accounts().id(cash.account());
+        int currency = instruments.currencyId(cash.currency());
+        effects.cash(account, currency, cash.amount());
+        postings.add(new Paid(account, currency, cash.amount(), timeOf(cash)));
+        newAccounts.paid(account, currency, cash.amount());
+        undated.paid(account, timeOf(cash));
+        undated.moved(account, currency, cash.timeNs() != 0);
+    }
+
+    /** It counts as an amendment, so that the statement which lacked it does not take it out if it is applied again. */
+    void bookLate(long position, Trade trade) {
+        place(position, trade, true);
+    }
+
+    @Nullable
+    Need needBesidesCutOff(Trade trade) {
+        return needOfAmendment(
+                names.accounts().id(trade.account()), instrumentOf(trade), trade.price(), trade.timeNs());
+    }
+
+    @Nullable
+    Need needBesidesCutOff(CashMovement cash) {
+        return needOfCurrency(instruments.currencyId(cash.currency()));
+    }
+
     /**
      * What a trade must wait for, or null. A trade from before a statement's cut-off is filed under its account. That
-     * is defined already, so nothing releases the trade, and it waits until it is dismissed.
+     * is defined already, so nothing releases the trade, and it waits for an operator.
      */
     private @Nullable Need needOfTrade(int account, int instrument, long price, long timeNs) {
         return cutOffs.coversTrade(account, timeNs)
@@ -324,6 +347,10 @@ final class Bookings {
         if (!accounts.isDefined(account) || cutOffs.coversCash(account, timeNs)) {
             return Need.account(account);
         }
+        return needOfCurrency(currency);
+    }
+
+    private @Nullable Need needOfCurrency(int currency) {
         return instruments.isCurrency(currency) ? null : Need.instrument(currency);
     }
 

@@ -1,8 +1,10 @@
 package org.shortfall.ledger.state;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
@@ -31,6 +33,22 @@ public final class ByAccount<T> implements Section {
             values = Arrays.copyOf(values, 2 * account + 1);
         }
         values[account] = value;
+    }
+
+    /** For each account that has any, a few ids or positions. */
+    static ByAccount<List<Long>> ofNumbers() {
+        return new ByAccount<>(
+                (numbers, out) -> {
+                    out.varint(numbers.size());
+                    numbers.forEach(out::varint);
+                },
+                in -> Stream.generate(in::varint).limit(in.varint()).toList());
+    }
+
+    void remove(int account) {
+        if (account < values.length) {
+            values[account] = null;
+        }
     }
 
     public ByAccount<T> copy() {

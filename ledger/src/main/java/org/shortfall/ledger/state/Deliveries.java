@@ -4,6 +4,7 @@ import static org.shortfall.ledger.snapshot.Hashes.mix;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.SplitHistory;
@@ -57,7 +58,7 @@ final class Deliveries {
         if (state.instruments.isListed(option)) {
             var _ = underlyingTrade(delivery, option);
         }
-        if (state.suspense.isFull() && (isChecked() || need(delivery) != null)) {
+        if (state.suspense.isFull() && (isChecked() || need(state.progress.position(), delivery) != null)) {
             return Suspense.FULL;
         }
         state.identities.save(source, delivery.sequence(), fingerprint, delivery.timeNs());
@@ -66,7 +67,7 @@ final class Deliveries {
     }
 
     void place(long position, Delivery delivery) {
-        Need need = need(delivery);
+        Need need = need(position, delivery);
         if (need == null && isChecked()) {
             need = Need.holding(names.accounts().id(delivery.account()));
         }
@@ -82,10 +83,15 @@ final class Deliveries {
             if (delivery == null) {
                 verdicts.set(i, Verdict.DUPLICATE, Names.UNKNOWN);
             } else {
-                bookUnless(need(delivery), position, delivery);
+                bookUnless(need(position, delivery), position, delivery);
                 verdicts.set(i, Verdict.SAVED, names.accounts().id(delivery.account()));
             }
         }
+    }
+
+    private boolean isLetPast(int account, long position) {
+        List<Long> positions = state.lateDeliveries.get(account);
+        return positions != null && positions.contains(position);
     }
 
     private boolean isChecked() {
@@ -101,6 +107,9 @@ final class Deliveries {
         int book = names.books().id(delivery.book());
         int option = names.instruments().idAt(delivery.option(), delivery.timeNs());
         UnderlyingTrade delivered = underlyingTrade(delivery, option);
+        if (isLetPast(account, position)) {
+            state.cutOffs.pastChanged(account, state.progress.position());
+        }
         trades.trade(account, book, option, -delivery.contracts().millionths(), 0, delivery.timeNs());
         trades.trade(
                 account,
@@ -118,10 +127,11 @@ final class Deliveries {
     }
 
     /** One that was saved before its instrument turned out not to suit it can only go on waiting. */
-    private @Nullable Need need(Delivery delivery) {
+    private @Nullable Need need(long position, Delivery delivery) {
         int account = names.accounts().id(delivery.account());
         int option = names.instruments().idAt(delivery.option(), delivery.timeNs());
-        if (!state.accounts.isDefined(account) || state.cutOffs.coversTrade(account, delivery.timeNs())) {
+        if (!state.accounts.isDefined(account)
+                || (state.cutOffs.coversTrade(account, delivery.timeNs()) && !isLetPast(account, position))) {
             return Need.account(account);
         } else if (!state.instruments.isListed(option) || state.unadjusted.holdsBack(option, delivery.timeNs())) {
             return Need.instrument(option);

@@ -21,6 +21,7 @@ import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.state.CutOffs.Closed;
 import org.shortfall.ledger.state.Dividends.Entry;
 import org.shortfall.margin.engine.Book;
+import org.shortfall.model.Accrual;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Kind;
@@ -42,13 +43,25 @@ public final class DividendPayer {
     private final Effects effects;
 
     /** What one instrument's holders are paid, or give back. */
-    private record Payment(List<Dividend> dividends, PaidDividends terms, int currency, boolean reversed) {
-        BigDecimal on(Closed closed, BigDecimal quantity, long sharesOfNs, long heldSinceNs) {
-            BigDecimal amount = dividends.stream()
-                    .filter(dividend -> heldSinceNs >= dividend.exTimeNs() && !closed.coversCash(dividend.exTimeNs()))
-                    .map(dividend -> terms.worth(dividend, quantity, sharesOfNs))
-                    .reduce(BigDecimal.ZERO, BigDecimal::add);
-            return reversed ? amount.negate() : amount;
+    private record Payment(
+            int instrument,
+            List<Dividend> dividends,
+            PaidDividends terms,
+            int currency,
+            boolean reversed,
+            boolean accrues) {
+        void make(Book book, int account, Closed closed, BigDecimal quantity, long sinceNs) {
+            BigDecimal total = BigDecimal.ZERO;
+            for (Dividend dividend : dividends) {
+                if (sinceNs >= dividend.exTimeNs() && !closed.coversCash(dividend.exTimeNs())) {
+                    BigDecimal amount = terms.worth(dividend, reversed ? quantity.negate() : quantity, sinceNs);
+                    total = total.add(amount);
+                    if (accrues) {
+                        book.history().accrue(account, new Accrual(dividend.exTimeNs(), instrument), amount);
+                    }
+                }
+            }
+            book.addCash(account, currency, total);
         }
     }
 
@@ -87,8 +100,30 @@ public final class DividendPayer {
         } else if (splits != null && splits.eraAt(dividend.exTimeNs()) != splits.presentEra()) {
             return name + " has split since the ex time, so book its dividend as cash movements";
         }
+        String repeat = ofRepeat(dividend, id);
+        if (repeat != null) {
+            return repeat;
+        }
         String misprint = new PayoutCheck(state).ofDividend(id, dividend);
         return misprint != null ? misprint : objection(dividend);
+    }
+
+    /** A vendor's daily file lists a dividend until it is paid, each time under another source or number. */
+    private @Nullable String ofRepeat(Dividend dividend, int id) {
+        if (!state.versions.has(RuleChange.DIVIDENDS_PAID_ONCE)) {
+            return null;
+        }
+        // The name may be that of a stock which has since been merged into this one.
+        int named = state.names.instruments().idAt(dividend.instrument(), dividend.exTimeNs());
+        Dividend twin = dividends.twinOf(dividends.anyOf(named) ? named : id, dividend);
+        return twin == null
+                ? null
+                : "%s already has a dividend of %s that goes ex at %s, as %s. If it pays both, take that one back and send their sum"
+                        .formatted(
+                                dividend.instrument(),
+                                Decimals.format(twin.amount()),
+                                Times.toInstant(twin.exTimeNs()),
+                                twin.id());
     }
 
     /** What this shard's own fills have against a dividend, or null. */
@@ -159,30 +194,27 @@ public final class DividendPayer {
                 Payment payment =
                         Objects.requireNonNull(payments.get(holder.lot().instrument()));
                 Closed closed = cutOffs.apply(holder.account());
-                book.addCash(
-                        holder.account(),
-                        payment.currency,
-                        payment.on(closed, holder.lot().quantity(), Long.MAX_VALUE, Long.MAX_VALUE));
+                payment.make(book, holder.account(), closed, holder.lot().quantity(), Long.MAX_VALUE);
             }
         });
 
         for (RecentFills.Trade fill : state.recentFills.since(firstNs, paying)) {
             Payment payment = Objects.requireNonNull(payments.get(fill.instrument()));
-            BigDecimal amount = payment.on(
-                    cutOffs.apply(fill.account()),
-                    Quantity.toBigDecimal(-fill.millionths()),
-                    fill.timeNs(),
-                    fill.timeNs());
-            effects.toAccount(fill.account(), (book, account) -> book.addCash(account, payment.currency, amount));
+            Closed closed = cutOffs.apply(fill.account());
+            BigDecimal undone = Quantity.toBigDecimal(-fill.millionths());
+            effects.toAccount(
+                    fill.account(), (book, account) -> payment.make(book, account, closed, undone, fill.timeNs()));
         }
     }
 
     private Payment payment(int instrument, List<Dividend> chosen, boolean reversed) {
         return new Payment(
+                instrument,
                 chosen,
                 dividends.valued(instrument, new DividendTotals(chosen)),
                 state.instruments.get(instrument).terms().currency(),
-                reversed);
+                reversed,
+                state.versions.has(RuleChange.ACCRUED_DIVIDENDS));
     }
 
     /**

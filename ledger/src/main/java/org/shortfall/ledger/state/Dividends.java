@@ -1,23 +1,29 @@
 package org.shortfall.ledger.state;
 
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.DividendTotals;
 import org.shortfall.ledger.actions.PaidDividends;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
+import org.shortfall.margin.engine.Book;
+import org.shortfall.model.Accrual;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.NumberedId;
+import org.shortfall.model.Quantity;
 import org.shortfall.model.RuleChange;
+import org.shortfall.model.Times;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.Smile;
 
@@ -32,6 +38,11 @@ public final class Dividends implements Section {
                     .thenComparing(Dividend::source)
                     .thenComparingLong(Dividend::sequence));
 
+    /** The day on which clocks go forward. */
+    private static final long SHORTEST_DAY_NS = Duration.ofHours(23).toNanos();
+    /** No instrument has more dividends than this between their ex dates and their pay dates. */
+    private static final int MOST_UNPAID = 8;
+
     private final Sections state;
     private final Map<NumberedId, Entry> byId = new HashMap<>();
     private final NavigableSet<Entry> toCome = new TreeSet<>(BY_EX_TIME);
@@ -40,7 +51,7 @@ public final class Dividends implements Section {
     /** Worked out when first asked for, and dropped when the instrument pays again. */
     private final Map<Integer, DividendTotals> totals = new HashMap<>();
 
-    private final Int2IntCounterMap countByInstrument = new Int2IntCounterMap(0);
+    private final Map<Integer, NavigableSet<Entry>> byInstrument = new HashMap<>();
     private long latestPaidNs = Long.MIN_VALUE;
 
     Dividends(Sections state) {
@@ -53,7 +64,49 @@ public final class Dividends implements Section {
     }
 
     boolean anyOf(int instrument) {
-        return countByInstrument.get(instrument) > 0;
+        return byInstrument.containsKey(instrument);
+    }
+
+    /**
+     * An earlier dividend with this one's amount and ex date, or null if there is none or it has been taken back. Sources
+     * give one ex date different times of day, and in different zones, so the times need not share a date in UTC.
+     */
+    @Nullable
+    Dividend twinOf(int instrument, Dividend dividend) {
+        long exTimeNs = dividend.exTimeNs();
+        List<Dividend> ofTheDay = byInstrument.getOrDefault(instrument, Collections.emptyNavigableSet()).stream()
+                .map(Entry::dividend)
+                .filter(other -> other.exTimeNs() / Times.NS_PER_DAY == exTimeNs / Times.NS_PER_DAY
+                        || Math.abs(other.exTimeNs() - exTimeNs) < SHORTEST_DAY_NS)
+                .toList();
+        List<Dividend> twins = ofTheDay.stream()
+                .filter(other -> other.amount() == dividend.amount())
+                .toList();
+        long opposites = ofTheDay.stream()
+                .filter(other -> other.amount() == -dividend.amount())
+                .count();
+        boolean isDue = dividend.amount() > 0 ? twins.size() <= opposites : twins.size() < opposites;
+        return twins.isEmpty() || isDue ? null : twins.getLast();
+    }
+
+    /** Notes a late trade's or an opening's share of the instrument's latest dividends, or is null if it has none. */
+    @Nullable
+    ObjIntConsumer<Book> accrualOf(int instrument, long millionths, long timeNs) {
+        if (!anyPaidAfter(timeNs)
+                || timeNs >= latestPaidNs(instrument)
+                || !state.versions.has(RuleChange.ACCRUED_DIVIDENDS)) {
+            return null;
+        }
+        List<Dividend> all = paid(instrument);
+        List<Dividend> owed = all.subList(Math.max(0, all.size() - MOST_UNPAID), all.size()).stream()
+                .filter(dividend -> dividend.exTimeNs() > timeNs)
+                .toList();
+        PaidDividends terms = paidOn(instrument);
+        return (book, account) -> owed.forEach(dividend -> book.history()
+                .accrue(
+                        account,
+                        new Accrual(dividend.exTimeNs(), instrument),
+                        terms.worth(dividend, Quantity.toBigDecimal(millionths), timeNs)));
     }
 
     boolean anyToComeOf(int instrument) {
@@ -68,7 +121,9 @@ public final class Dividends implements Section {
 
     private void keep(Entry entry) {
         byId.put(entry.dividend.id(), entry);
-        countByInstrument.incrementAndGet(entry.instrument);
+        byInstrument
+                .computeIfAbsent(entry.instrument, _ -> new TreeSet<>(BY_EX_TIME))
+                .add(entry);
     }
 
     /** Takes out those that have gone ex by this time, earliest first. */
@@ -96,7 +151,7 @@ public final class Dividends implements Section {
     /** For one that was due and can't be paid. */
     void forget(Entry entry) {
         byId.remove(entry.dividend.id());
-        countByInstrument.decrementAndGet(entry.instrument);
+        byInstrument.computeIfPresent(entry.instrument, (_, all) -> all.remove(entry) && all.isEmpty() ? null : all);
     }
 
     /** Whether a trade of this time may be owed a dividend. A live fill stops here. */

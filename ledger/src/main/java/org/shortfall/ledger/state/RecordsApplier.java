@@ -8,6 +8,7 @@ import org.shortfall.model.Account;
 import org.shortfall.model.AccountChange;
 import org.shortfall.model.Alias;
 import org.shortfall.model.Amendment;
+import org.shortfall.model.Booking;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.CloseSource;
 import org.shortfall.model.CutOff;
@@ -67,6 +68,7 @@ final class RecordsApplier {
     private final Renamings renamings;
     private final OptionAdjuster adjuster;
     private final Unbooked unbooked;
+    private final LateInputs lateInputs;
     private final Gaps gaps;
     private final UncheckedTerms unchecked;
 
@@ -82,6 +84,7 @@ final class RecordsApplier {
         adjuster = new OptionAdjuster(state, renamings, effects);
         definitions = new Definitions(state, met::add);
         unbooked = new Unbooked(state);
+        lateInputs = new LateInputs(state, bookings, deliveries);
         gaps = new Gaps(state);
         unchecked = new UncheckedTerms(state);
     }
@@ -193,7 +196,7 @@ final class RecordsApplier {
                 case InstrumentChange change -> definitions.change(change);
                 case Scenarios scenarios -> definitions.scenarios(scenarios);
                 case Tick tick -> ticks.take(tick);
-                case Split split -> state.splits.take(split);
+                case Split split -> state.undated.judged(split, state.splits.take(split));
                 case Dividend dividend -> state.payer.take(dividend, ticks::tick);
                 case OptionAdjustment adjustment -> adjuster.take(adjustment);
                 case Delivery delivery -> deliveries.take(delivery);
@@ -221,6 +224,7 @@ final class RecordsApplier {
                 case UnbookedReport report -> unbooked.report(report);
                 case TermsDismissal dismissal -> unbooked.dismiss(dismissal);
                 case Dismissal dismissal -> unbooked.dismiss(dismissal);
+                case Booking booking -> lateInputs.book(booking);
                 case CloseSource close -> close(close);
             };
         } catch (InvalidInputException e) {

@@ -2,6 +2,7 @@ package org.shortfall.ledger.state;
 
 import java.util.ArrayDeque;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import org.shortfall.ledger.actions.RecentFills;
@@ -40,6 +41,9 @@ public final class Sections {
     public final Loads loads = new Loads(this);
     public final NewAccounts newAccounts = new NewAccounts(this);
     final BookedBreaks bookedBreaks = new BookedBreaks(this);
+    /** The positions of the deliveries that an operator has let past each account's present cut-off. */
+    final ByAccount<List<Long>> lateDeliveries = ByAccount.ofNumbers();
+
     final OpeningCash openingCash = new OpeningCash(this);
     public final UndatedOpenings undated = new UndatedOpenings(this);
     final UndatedPrices undatedPrices = new UndatedPrices(this);
@@ -136,6 +140,8 @@ public final class Sections {
         sections.put(Part.BOOKED_BREAKS, bookedBreaks.lines);
         sections.put(Part.OPENING_TIMES, undated.times);
         sections.put(Part.UNDATED_HOLDERS, undated.holders);
+        sections.put(Part.OPENED_CURRENCIES, undated.openedCurrencies);
+        sections.put(Part.LATE_DELIVERIES, lateDeliveries);
         sections.put(Part.UNDATED_PRICES, undatedPrices);
         return sections;
     }

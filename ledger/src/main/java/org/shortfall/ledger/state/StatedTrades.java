@@ -1,10 +1,15 @@
 package org.shortfall.ledger.state;
 
+import java.math.BigDecimal;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.reports.Kept;
+import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.Amendment;
+import org.shortfall.model.Decimals;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Trade;
 
@@ -12,7 +17,7 @@ import org.shortfall.model.Trade;
 record StatedTrades(Sections state) {
     /**
      * Flags the account, and returns true, if the trade is from before its statement and either was never booked itself or
-     * had a break that this amendment would explain. Any other break may or may not include it, so
+     * had a break that this amendment would explain. Another break that is large enough may include it, so
      * the amendment is then booked, and flagged.
      *
      * @param corrected null for a bust
@@ -26,7 +31,7 @@ record StatedTrades(Sections state) {
         }
         boolean isWithheld =
                 booked == null || state.suspense.holdsLike(booked) || explainsABreak(account, booked, corrected);
-        if (isWithheld || state.bookedBreaks.anySince(account, timeNs)) {
+        if (isWithheld || mayBeInABreak(account, Objects.requireNonNull(booked), corrected, timeNs)) {
             StoredReason reason = Repeats.reason(
                     isWithheld ? Reason.Cause.UNCHECKED_BUST : Reason.Cause.BUST_AFTER_STATEMENT,
                     amendment.id(),
@@ -38,11 +43,41 @@ record StatedTrades(Sections state) {
 
     private boolean explainsABreak(int account, Trade booked, @Nullable Trade corrected) {
         int instrument = instrumentOf(booked);
-        long left = corrected != null && instrumentOf(corrected) == instrument
-                ? corrected.exactQuantity().millionths()
-                : 0;
         return state.bookedBreaks.include(
-                account, instrument, left - booked.exactQuantity().millionths(), booked.timeNs());
+                account, instrument, added(corrected, instrument) - added(booked, instrument), booked.timeNs());
+    }
+
+    /** A correction that changes the instrument takes one trade out and puts another in. */
+    private boolean mayBeInABreak(int account, Trade booked, @Nullable Trade corrected, long timeNs) {
+        BigDecimal dollars = corrected == null ? costOf(booked) : costOf(booked).subtract(costOf(corrected));
+        return Stream.of(booked, corrected == null ? booked : corrected)
+                .map(this::instrumentOf)
+                .anyMatch(instrument -> state.bookedBreaks.mayInclude(
+                        account,
+                        instrument,
+                        added(corrected, instrument) - added(booked, instrument),
+                        dollars,
+                        timeNs));
+    }
+
+    private long added(@Nullable Trade trade, int instrument) {
+        return trade != null && instrumentOf(trade) == instrument
+                ? trade.exactQuantity().millionths()
+                : 0;
+    }
+
+    private BigDecimal costOf(Trade trade) {
+        int instrument = instrumentOf(trade);
+        if (!state.instruments.isListed(instrument)) {
+            return BigDecimal.ZERO;
+        }
+        Terms terms = state.instruments.get(instrument).terms();
+        return state.bookedBreaks.inDollars(
+                terms.currency(),
+                trade.exactQuantity()
+                        .toBigDecimal()
+                        .multiply(terms.multiplier().toBigDecimal())
+                        .multiply(Decimals.toBigDecimal(trade.price())));
     }
 
     private int instrumentOf(Trade trade) {

@@ -1,11 +1,13 @@
 package org.shortfall.ledger.state;
 
+import java.util.List;
 import java.util.function.IntFunction;
 import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.state.CutOffs.Closed;
+import org.shortfall.model.Accrual;
 import org.shortfall.model.CutOff;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
@@ -60,6 +62,7 @@ final class Statements {
             return Verdict.DUPLICATE;
         }
         state.bookedBreaks.closed(account, timeNs);
+        state.lateDeliveries.remove(account);
         state.cutOffs.set(
                 account,
                 new Closed(
@@ -103,6 +106,10 @@ final class Statements {
         adjustment.positions().forEach(line -> book(account, line, adjustment.cutOffNs()));
         state.bookedBreaks.booked(account, adjustment);
         adjustment.cash().forEach(line -> effects.cash(account, currencyOf(line), line.change()));
+        List<Accrual> paid = adjustment.paidDividends();
+        if (paid != null) {
+            effects.toAccount(account, (target, id) -> target.history().endAccruals(id, paid));
+        }
         state.cutOffs.set(
                 account,
                 new Closed(

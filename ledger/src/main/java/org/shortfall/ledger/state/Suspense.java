@@ -204,6 +204,16 @@ public final class Suspense implements Section {
         });
     }
 
+    @Nullable
+    Waiting at(int account, long position) {
+        return of(account).get(position);
+    }
+
+    /** Such an input is filed under its account although that is defined, so nothing releases it. */
+    boolean isHeldByCutOff(Waiting waiting) {
+        return waiting.need.space() == NameSpace.ACCOUNT && accounts.isDefined(waiting.need.id());
+    }
+
     /** Takes out the account's input at this position for good, and returns it. */
     @Nullable
     Input drop(int account, long position) {
@@ -285,7 +295,7 @@ public final class Suspense implements Section {
                 .toList();
     }
 
-    private String describe(Waiting waiting, IntPredicate isListed) {
+    String describe(Waiting waiting, IntPredicate isListed) {
         Need need = waiting.need;
         if (need.report() != null) {
             return need.report().toString();
@@ -295,8 +305,10 @@ public final class Suspense implements Section {
         InstrumentNames instruments = names.instruments();
         Names table = need.space() == NameSpace.INSTRUMENT ? instruments : names.of(need.space());
         String name = need.space().label() + " " + table.name(need.id());
-        if (need.space() == NameSpace.ACCOUNT && accounts.isDefined(need.id())) {
-            return "dismissal, as it is from before the account's statement";
+        if (isHeldByCutOff(waiting)) {
+            return ("an operator, as it is from before the account's statement. If that has it, dismiss it."
+                            + " If not: shortfall book %s --position %d --reason TEXT")
+                    .formatted(forShell(names.accounts().name(need.id())), waiting.position);
         } else if (need.space() == NameSpace.INSTRUMENT
                 && !isListed.test(need.id())
                 && !instruments.survives(need.id())) {
@@ -308,6 +320,10 @@ public final class Suspense implements Section {
         }
         return (waiting.input instanceof Trade trade && trade.price() >= 0 ? "the split of " : "other terms for ")
                 + name;
+    }
+
+    private static String forShell(String name) {
+        return name.matches("\\w[\\w.-]*") ? name : "'" + name.replace("'", "'\\''") + "'";
     }
 
     @Override

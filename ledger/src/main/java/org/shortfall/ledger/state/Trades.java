@@ -144,6 +144,10 @@ final class Trades {
                 }
             });
         }
+        ObjIntConsumer<Book> accrual = dividends.accrualOf(instrument, millionths, timeNs);
+        if (accrual != null) {
+            effects.toAccount(account, accrual);
+        }
         closeIfExpired(account, book, adjustment);
     }
 
@@ -174,6 +178,7 @@ final class Trades {
         Payouts payouts = adjustments.payouts(instrument);
         PaidDividends paid = dividends.paidOn(instrument);
         int era = history == null ? 0 : cutOffNs == 0 ? history.eraAtPosition(position) : history.eraAt(cutOffNs);
+        ObjIntConsumer<Book> accrual = cutOffNs == 0 ? null : dividends.accrualOf(instrument, millionths, cutOffNs);
         return (target, id) -> {
             List<BigDecimal> byEra = List.of(Quantity.toBigDecimal(millionths));
             if (era == payouts.bySplit().size()) {
@@ -184,6 +189,9 @@ final class Trades {
             BigDecimal owed = cutOffNs == 0 ? BigDecimal.ZERO : paid.onTrade(byEra, cutOffNs);
             if (owed.signum() != 0) {
                 target.addCash(id, payouts.currency(), owed);
+            }
+            if (accrual != null) {
+                accrual.accept(target, id);
             }
             if (settlement != null) {
                 settlement.close(target, id, book);

@@ -1,10 +1,15 @@
 package org.shortfall.ledger.state;
 
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.CutOff;
+import org.shortfall.model.Outcome;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
+import org.shortfall.model.Split;
 import org.shortfall.model.UnknownTime;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
@@ -50,6 +55,9 @@ public final class UndatedOpenings {
 
     /** Who opened each instrument with no cut-off. Splits and dividends name no account, and this finds them. */
     final AccountSets holders = new AccountSets();
+
+    /** The foreign currencies that each account has had cash in, kept only until its first statement. */
+    final ByAccount<List<Long>> openedCurrencies = ByAccount.ofNumbers();
 
     private final Sections state;
     private long latestLoadNs;
@@ -97,6 +105,39 @@ public final class UndatedOpenings {
         }
     }
 
+    /** Follows each booked cash movement. Before any statement, the first in a foreign currency opens that balance. */
+    void moved(int account, int currency, boolean hasTime) {
+        if (state.versions.has(RuleChange.EVERY_UNDATED_INPUT) && !opensBalance(account, currency) && !hasTime) {
+            mayBeFrom(account, new Untimed(0, state.postings.presentNs()));
+        }
+    }
+
+    private boolean opensBalance(int account, int currency) {
+        List<Long> opened = openedCurrencies.get(account);
+        if (opened == null && state.cutOffs.of(account).tradesNs() == 0) {
+            opened = List.of();
+        }
+        if (currency == Terms.USD || opened == null || opened.contains((long) currency)) {
+            return false;
+        }
+        openedCurrencies.put(
+                account,
+                Stream.concat(opened.stream(), Stream.of((long) currency)).toList());
+        return true;
+    }
+
+    /** A statement that had the new shares before a split with no time came has booked them as a break. */
+    Verdict judged(Split split, Verdict verdict) {
+        if (split.isImmediate()
+                && verdict.outcome() == Outcome.SAVED
+                && state.versions.has(RuleChange.EVERY_UNDATED_INPUT)) {
+            state.bookedBreaks
+                    .accountsWithBreaksIn(state.names.instruments().id(split.instrument()))
+                    .forEach(account -> mayBeFrom(account, new Untimed(0, state.postings.presentNs())));
+        }
+        return verdict;
+    }
+
     void split(int instrument, long effectiveNs) {
         if (effectiveNs < latestLoadNs) {
             holders.forEach(instrument, account -> traded(account, effectiveNs));
@@ -115,6 +156,13 @@ public final class UndatedOpenings {
 
     /** A cut-off ends the doubt only if every input in doubt is later. Any other has been booked twice. */
     void stated(int account, CutOff cutOff) {
+        if (!cutOff.opening()) {
+            openedCurrencies.remove(account);
+        } else if (state.cutOffs.of(account).tradesNs() == 0
+                && openedCurrencies.get(account) == null
+                && state.versions.has(RuleChange.EVERY_UNDATED_INPUT)) {
+            openedCurrencies.put(account, List.of());
+        }
         if (isInForce()) {
             Known old = of(account);
             times.put(account, new Known(old.loadedNs, state.progress.timeNs(), old.doubtedFromNs, old.untimed));
@@ -127,17 +175,24 @@ public final class UndatedOpenings {
     }
 
     Verdict take(UnknownTime time) {
-        int account = state.names.accounts().intern(time.account());
+        mayBeFrom(state.names.accounts().intern(time.account()), new Untimed(time.earliestNs(), time.givenNs()));
+        return Verdict.SAVED;
+    }
+
+    private void mayBeFrom(int account, Untimed time) {
         long cutOffNs = state.cutOffs.of(account).tradesNs();
         Known old = of(account);
         Untimed open = old.untimed.givenNs > cutOffNs ? old.untimed : new Untimed(Long.MAX_VALUE, 0);
         Untimed both =
                 new Untimed(Math.min(open.earliestNs, time.earliestNs()), Math.max(open.givenNs, time.givenNs()));
         times.put(account, new Known(old.loadedNs, old.statedNs, old.doubtedFromNs, both));
-        if (new Untimed(time.earliestNs(), time.givenNs()).spans(cutOffNs)) {
+        if (time.spans(cutOffNs)) {
             doubt(account, cutOffNs);
+            if (state.versions.has(RuleChange.EVERY_UNDATED_INPUT)) {
+                // A dismissal answers only for the inputs before it.
+                state.doubts.raise(account, DOUBT);
+            }
         }
-        return Verdict.SAVED;
     }
 
     /** An input with no time was left out of the comparison if it was dated later, so a break may be that very input. */

@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.shortfall.model.Accrual;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Method;
 import org.shortfall.model.Quantity;
@@ -16,8 +17,9 @@ import org.shortfall.model.Quantity;
  * An account as bytes. Equal accounts give equal bytes, whatever their histories.
  *
  * <pre>
- * account  = version, flags (1 portfolio, 2 incomplete, 4 past, 8 fractions, 16 provenance, 32 house), [house multiplier],
- *            count, balance..., count, lot..., [count, past...], [provenance]
+ * account  = version, flags (1 portfolio, 2 incomplete, 4 past, 8 fractions, 16 provenance, 32 house, 64 accruals),
+ *            [house multiplier], count, balance..., count, lot..., [count, past...], [provenance], [count, accrual...]
+ * accrual  = ex time, instrument, big with all the decimals of cash
  * balance  = currency + 1, big
  * lot      = instrument less the one before, book x 2 + opened, zigzag quantity, [big, if the quantity is -2^63]
  * past     = instrument, book, split, big
@@ -38,6 +40,7 @@ public final class AccountCodec {
     private static final int FRACTIONS = 8;
     private static final int PROVENANCE = 16;
     private static final int HOUSE = 32;
+    private static final int ACCRUALS = 64;
     private static final int MAX_VARINT_BYTES = 10;
 
     private byte[] bytes = new byte[1024];
@@ -53,7 +56,8 @@ public final class AccountCodec {
                 | (account.incomplete ? INCOMPLETE : 0)
                 | (account.houseMultiplier == Decimals.ONE ? 0 : HOUSE)
                 | (fractions ? FRACTIONS : 0)
-                | (account.provenance.isEmpty() ? 0 : PROVENANCE)
+                | (account.provenance.isEmptyButForAccruals() ? 0 : PROVENANCE)
+                | (account.provenance.accruals.isEmpty() ? 0 : ACCRUALS)
                 | (account.pastLots.isEmpty() ? 0 : PAST));
         if (account.houseMultiplier != Decimals.ONE) {
             put(account.houseMultiplier);
@@ -78,8 +82,16 @@ public final class AccountCodec {
             }
         });
         writePastLots(account.pastLots.all(), fractions);
-        if (!account.provenance.isEmpty()) {
+        if (!account.provenance.isEmptyButForAccruals()) {
             write(account.provenance);
+        }
+        if (!account.provenance.accruals.isEmpty()) {
+            put(account.provenance.accruals.size());
+            account.provenance.accruals.forEach((accrual, amount) -> {
+                put(accrual.exTimeNs());
+                put(accrual.instrument());
+                putBig(amount, Balance.PLACES);
+            });
         }
         return Arrays.copyOf(bytes, length);
     }
@@ -189,6 +201,9 @@ public final class AccountCodec {
         }
         if ((flags & PROVENANCE) != 0) {
             read(in, account.provenance);
+        }
+        for (long left = (flags & ACCRUALS) == 0 ? 0 : get(in); left > 0; left--) {
+            account.provenance.accruals.put(new Accrual(get(in), (int) get(in)), getBig(in, Balance.PLACES));
         }
         return account;
     }

@@ -2,8 +2,10 @@ package org.shortfall.margin.accounts;
 
 import java.math.BigDecimal;
 import java.util.Comparator;
+import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.shortfall.model.Accrual;
 
 /** What statements need to know of an account's lots beside their quantities. No value depends on it. */
 public final class Provenance {
@@ -15,13 +17,17 @@ public final class Provenance {
     /** What each lot held when it was turned into cash. */
     final SortedMap<Key, BigDecimal> settled = new TreeMap<>(Key.ORDER);
 
+    /** What each recent dividend paid the account, until a statement has included it. */
+    final NavigableMap<Accrual, BigDecimal> accruals = new TreeMap<>();
+
     record Key(int instrument, int book) {
         static final Comparator<Key> ORDER = (one, other) -> one.instrument != other.instrument
                 ? Integer.compare(one.instrument, other.instrument)
                 : Integer.compare(one.book, other.book);
     }
 
-    boolean isEmpty() {
+    /** Accruals are stored under a flag of their own. */
+    boolean isEmptyButForAccruals() {
         return openings.isEmpty() && carriedAt.isEmpty() && settled.isEmpty();
     }
 
@@ -29,5 +35,6 @@ public final class Provenance {
         openings.share(original.openings);
         carriedAt.putAll(original.carriedAt);
         settled.putAll(original.settled);
+        accruals.putAll(original.accruals);
     }
 }

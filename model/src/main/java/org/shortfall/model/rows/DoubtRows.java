@@ -1,6 +1,7 @@
 package org.shortfall.model.rows;
 
 import java.util.stream.Stream;
+import org.shortfall.model.Booking;
 import org.shortfall.model.Dismissal;
 import org.shortfall.model.GapDismissal;
 import org.shortfall.model.Input;
@@ -9,7 +10,7 @@ import org.shortfall.model.Side;
 import org.shortfall.model.TermsDismissal;
 import org.shortfall.model.UnbookedReport;
 
-/** Turns a row that opens or dismisses a doubt into its input. */
+/** Turns a row that opens or ends a doubt into its input. */
 final class DoubtRows {
     private DoubtRows() {}
 
@@ -22,6 +23,10 @@ final class DoubtRows {
                 row.has("side") ? row.choice("side", Side.values()) : null,
                 row.name("instrument", ""),
                 row.name("cause"));
+    }
+
+    static Booking booking(Fields row) {
+        return new Booking(row.name("account"), row.whole("position"), row.name("operator"), row.name("reason"));
     }
 
     static Input dismissal(Fields row) {

@@ -2,13 +2,21 @@ package org.shortfall.model.rows;
 
 import java.math.BigDecimal;
 import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.model.CashMovement;
+import org.shortfall.model.Delivery;
+import org.shortfall.model.Input;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Multiplier;
 import org.shortfall.model.Quantity;
+import org.shortfall.model.Times;
+import org.shortfall.model.Trade;
+import org.shortfall.model.UnknownTime;
 
 /** One row's values, by column name and type. A method that takes a default allows an absent or empty value. */
 public interface Fields {
@@ -36,7 +44,22 @@ public interface Fields {
 
     /** How early a row that has no time may be from: the start of its date, or else zero. */
     default long earliestNs() {
-        return 0;
+        LocalDate day = dateOrNull("trade_date");
+        return day == null ? 0 : Times.toNs(day.atStartOfDay(ZoneOffset.UTC).toInstant());
+    }
+
+    /** What must go ahead of this row's input if it was dated for want of a time. */
+    default Optional<UnknownTime> unknownTime(Input input) {
+        if (has("time")) {
+            return Optional.empty();
+        }
+        return switch (input) {
+            case Trade trade -> Optional.of(new UnknownTime(trade.account(), earliestNs(), trade.timeNs()));
+            case Delivery delivery -> Optional.of(new UnknownTime(delivery.account(), earliestNs(), delivery.timeNs()));
+            case CashMovement cash
+            when cash.timeNs() != 0 -> Optional.of(new UnknownTime(cash.account(), earliestNs(), cash.timeNs()));
+            default -> Optional.empty();
+        };
     }
 
     default String name(String column, String otherwise) {

@@ -99,14 +99,16 @@ final class Inputs {
                 row.timeNsOrNow("time"));
     }
 
+    /** The shard dates one that has neither a time nor a date, as only it can tell a wire from an opening balance. */
     static CashMovement cash(Fields row) {
+        long timeNs = row.timeNsOrNow("time");
         return new CashMovement(
                 row.name("source"),
                 row.whole("sequence"),
                 row.name("account"),
                 row.amount("amount"),
                 row.name("currency", Instrument.BASE_CURRENCY),
-                row.timeNsOrNow("time"));
+                row.has("time") || row.earliestNs() != 0 ? timeNs : 0);
     }
 
     static Tick tick(Fields row) {

@@ -44,6 +44,7 @@ public enum RowKind implements Layout {
     RELEASES(ActionRows::release, "instrument operator reason", ""),
     UNBOOKED_REPORTS(DoubtRows::unbooked, "source cause", "trade_date exec_id account side instrument"),
     DISMISSALS(DoubtRows::dismissal, "operator reason", "account position terms scenarios gap"),
+    BOOKINGS(DoubtRows::booking, "account position operator reason", ""),
     CONFIRMATIONS(ActionRows::confirmation, "instrument operator reason", ""),
     PRICES(Inputs::tick, "instrument price", "time");
 

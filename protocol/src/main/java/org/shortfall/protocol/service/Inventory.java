@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Accrual;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Multiplier;
@@ -51,9 +52,19 @@ public record Inventory(
      * @param cutOffNs that of the account's latest statement, or zero
      * @param halfLoaded the account has a doubt about its opening or its adjustments, which a statement would end
      * @param amendments those that were taken out, as they came after the cut-off
+     * @param dividends those up to the cut-off that no statement has included yet
      */
     @SuppressWarnings("ArrayRecordComponent")
-    public record Packed(String account, long cutOffNs, boolean halfLoaded, List<Amendment> amendments, byte[] bytes) {}
+    public record Packed(
+            String account,
+            long cutOffNs,
+            boolean halfLoaded,
+            List<Amendment> amendments,
+            List<Accrued> dividends,
+            byte[] bytes) {}
+
+    /** What a dividend added to an account's cash. */
+    public record Accrued(Accrual accrual, String currency, BigDecimal amount) {}
 
     /**
      * What a bust or correction of a trade from before the cut-off added to an account.
