@@ -19,6 +19,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.harness.bench.Bench;
 import org.shortfall.harness.bench.Outage;
@@ -61,13 +63,14 @@ class BenchTest {
         return new LocalCluster.Options(shortfall, folder.resolve("scratch"), shards, true, WanProfile.KESTREL);
     }
 
-    @Test
-    void killingTheLeadersSiteLosesAndDoublesNothing() throws IOException {
+    @ParameterizedTest
+    @EnumSource
+    void killingTheLeadersSiteLosesAndDoublesNothing(FillRoute route) throws IOException {
         Workload workload = new Workload(BOOK);
         Schedule schedule = new Schedule(1, Day.PEAK, true, 0, 9, List.of(BOOK.peak()));
 
-        BenchReport report = BenchReport.of(
-                new Bench(workload, schedule, FillRoute.NUMBERED, _ -> {}).onLocalCluster(cluster(1), Outage.KILL));
+        BenchReport report =
+                BenchReport.of(new Bench(workload, schedule, route, _ -> {}).onLocalCluster(cluster(1), Outage.KILL));
 
         assertThat(report.checks().firstWrongs()).isEmpty();
         assertThat(report.wrong()).isZero();
@@ -91,7 +94,8 @@ class BenchTest {
                     .contains("bench load");
             shortfall(0, "bench load" + book);
             assertThat(shortfall(1, "bench load --seed 2" + book)).contains("already holds another book");
-            shortfall(0, "bench --seconds 1 --warm-up 0" + book);
+            assertThat(shortfall(1, "bench --via fix" + book)).contains("BENCH1 to BENCH6");
+            shortfall(0, "bench --seconds 1 --warm-up 0 --via http" + book);
 
             String files = runInParts(book, List.of("a --part 1/2", "a --part 2/2", "b", "c"));
             JsonNode report = new ObjectMapper().readTree(shortfall(0, "bench report --json " + files + on));

@@ -2,16 +2,14 @@ package org.shortfall.harness.drive;
 
 import java.util.Arrays;
 import org.shortfall.client.FeedPublisher;
-import org.shortfall.harness.workload.PricePaths;
 import org.shortfall.harness.workload.WorkloadInstruments;
 
-/** Ticks on their way to a publisher. Priced one by one, those of a wide book would each wait for memory many times. */
+/** Ticks on their way to a publisher. Looked up one by one, those of a wide book would each wait for memory. */
 final class TickBatch {
     private static final int CAPACITY = 256;
 
     private final Stage stage;
     private final FeedPublisher publisher;
-    private final PricePaths paths;
     private final WorkloadInstruments market;
     private final int[] handlesInFeed;
     private final int[] instruments = new int[CAPACITY];
@@ -23,7 +21,6 @@ final class TickBatch {
     TickBatch(Stage stage, FeedPublisher publisher, int feed) {
         this.stage = stage;
         this.publisher = publisher;
-        paths = stage.workload().prices(stage.schedule());
         market = stage.workload().instruments();
         handlesInFeed = Arrays.stream(market.instrumentsOn(feed))
                 .map(index -> publisher.handle(market.name(index)))
@@ -31,7 +28,8 @@ final class TickBatch {
     }
 
     /** The time counts from the run's start. */
-    void add(int instrument, long timeNs) {
+    void add(int instrument, long timeNs, long cents) {
+        prices[count] = cents * WorkloadInstruments.CENT;
         instruments[count] = instrument;
         timesNs[count] = timeNs;
         if (++count == CAPACITY) {
@@ -43,9 +41,7 @@ final class TickBatch {
         for (int row = 0; row < count; row++) {
             handles[row] = handlesInFeed[market.placeInFeed(instruments[row])];
         }
-        paths.fetch(instruments, count);
         for (int row = 0; row < count; row++) {
-            prices[row] = paths.cents(instruments[row], timesNs[row]) * WorkloadInstruments.CENT;
             if (stage.terms().changesTerms()) {
                 prices[row] /= stage.terms().splitFactor(instruments[row], timesNs[row]);
             }

@@ -10,6 +10,8 @@ import org.shortfall.client.ShortfallClient;
 import org.shortfall.harness.results.Count;
 import org.shortfall.harness.workload.FeedFaults;
 import org.shortfall.harness.workload.PatchyDay;
+import org.shortfall.harness.workload.PricePaths;
+import org.shortfall.harness.workload.PricedTicks;
 import org.shortfall.harness.workload.TickStream;
 import org.shortfall.harness.workload.WorkloadInstruments;
 
@@ -21,7 +23,7 @@ final class Ticker extends Actor {
     /** A ticker that has fallen behind still says how far each feed is complete after this much of it. */
     private static final long LONGEST_STRIDE_NS = 20 * Stage.PACE_NS;
 
-    private record LateTick(int instrument, long timeNs, long dueNs) {}
+    private record LateTick(int instrument, long timeNs, long cents, long dueNs) {}
 
     private final ShortfallClient client;
     private final BooleanSupplier desksAreDone;
@@ -69,7 +71,7 @@ final class Ticker extends Actor {
     private final class Feed {
         private final int index;
         private final FeedPublisher publisher;
-        private final TickStream ticks;
+        private final PricedTicks ticks;
         private final TickBatch batch;
         private final FeedFaults faults;
         private final PriorityQueue<LateTick> late = new PriorityQueue<>(Comparator.comparingLong(LateTick::dueNs));
@@ -79,7 +81,7 @@ final class Ticker extends Actor {
         Feed(int index, Interfaces interfaces) {
             this.index = index;
             publisher = interfaces.feed(client, WorkloadInstruments.feedName(index));
-            ticks = stage.workload().ticks(stage.schedule(), index);
+            ticks = new PricedTicks(stage.workload(), stage.schedule(), index);
             batch = new TickBatch(stage, publisher, index);
             delayNs = TickStream.delayNs(index, stage.siteIndex());
             faults = new FeedFaults(stage.schedule().seed(), stage.siteIndex(), index, stage.atSite());
@@ -95,15 +97,16 @@ final class Ticker extends Actor {
                     continue;
                 }
                 if (lateNs == 0) {
-                    batch.add(ticks.instrument(), ticks.timeNs());
+                    batch.add(ticks.instrument(), ticks.timeNs(), ticks.priceCents());
                     count++;
                 } else if (lateNs != FeedFaults.LOST) {
-                    late.add(new LateTick(ticks.instrument(), ticks.timeNs(), ticks.timeNs() + lateNs));
+                    late.add(new LateTick(
+                            ticks.instrument(), ticks.timeNs(), ticks.priceCents(), ticks.timeNs() + lateNs));
                 }
             }
             for (; !late.isEmpty() && late.element().dueNs() <= sourceNs; count++) {
                 LateTick tick = late.remove();
-                batch.add(tick.instrument(), tick.timeNs());
+                batch.add(tick.instrument(), tick.timeNs(), tick.cents());
             }
             batch.publish();
             publisher.completeTo(stage.run().sourceTimeNs(sourceNs));
@@ -111,9 +114,10 @@ final class Ticker extends Actor {
         }
 
         void tickEverything(long timeNs) {
+            PricePaths prices = stage.workload().prices(stage.schedule());
             for (int instrument : instruments.instrumentsOn(index)) {
                 if (timeNs == 0 || !instruments.isSilent(instrument)) {
-                    batch.add(instrument, timeNs);
+                    batch.add(instrument, timeNs, prices.cents(instrument, timeNs));
                 }
             }
             batch.publish();

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.shortfall.client.FeedPublisher;
 import org.shortfall.harness.gateways.HttpPoster.Reply;
+import org.shortfall.model.Tick;
 
 /**
  * Publishes a feed by HTTP, one message at a time. Like the Java client's publisher, it keeps each instrument's latest tick
@@ -18,6 +19,9 @@ import org.shortfall.harness.gateways.HttpPoster.Reply;
  */
 final class HttpFeed implements FeedPublisher {
     private static final int NEEDS_IMAGE = 409;
+
+    /** A request costs a node far more than a frame of the Java client does, so they are fewer. */
+    private static final Duration INTERVAL = Duration.ofMillis(5);
 
     private final String name;
     private final HttpPoster poster;
@@ -84,7 +88,7 @@ final class HttpFeed implements FeedPublisher {
     }
 
     private void put(int handle, long price, long timeNs) {
-        if (timeNs > timesNs[handle] || (timeNs == timesNs[handle] && price > prices[handle])) {
+        if (Tick.supersedes(timeNs, price, timesNs[handle], prices[handle])) {
             prices[handle] = price;
             timesNs[handle] = timeNs;
             changed.set(handle);
@@ -128,7 +132,7 @@ final class HttpFeed implements FeedPublisher {
                         onWrong.accept("a message of " + name + " was answered " + reply);
                     }
                 }
-                Duration pause = problem.isPresent() ? Sender.RETRY_PAUSE : DEFAULT_FLUSH_INTERVAL;
+                Duration pause = problem.isPresent() ? Sender.RETRY_PAUSE : INTERVAL;
                 Thread.sleep(pause.minusNanos(System.nanoTime() - startNs));
             }
         }

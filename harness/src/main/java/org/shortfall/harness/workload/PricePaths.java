@@ -48,10 +48,10 @@ public final class PricePaths {
         return Math.max(1, Math.round(mid + bounces.between(timeNs * 31 + instrument, -1, 1)));
     }
 
-    /** Reads ahead what pricing the first {@code count} of these will need. It only makes that faster. */
-    public void fetch(int[] coming, int count) {
+    /** Reads ahead what pricing a range of these will need. It only makes that faster. */
+    void fetch(int[] coming, int from, int to) {
         double sum = 0;
-        for (int row = 0; row < count; row++) {
+        for (int row = from; row < to; row++) {
             int instrument = coming[row];
             sum += instruments.centsAfter(instrument, 0) + instruments.leader(instrument);
         }

@@ -98,11 +98,6 @@ public final class TickStream {
         return instrument;
     }
 
-    /** A probe's ticks are what breaches are timed from, so they are never late or lost. */
-    public boolean isOfProbe() {
-        return instrument >= probes.instrument(0);
-    }
-
     public long priceCents() {
         return prices.cents(instrument, timeNs);
     }

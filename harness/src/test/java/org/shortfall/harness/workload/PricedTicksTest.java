@@ -1,0 +1,27 @@
+package org.shortfall.harness.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PricedTicksTest {
+    @Test
+    void makingTicksAheadChangesNone() {
+        Workload workload = new Workload(new BookShape(0.01, 5302, false, true));
+        Schedule schedule = new Schedule(5302, Day.CRASH, true, 0, 2, List.of(new Load(0, 300_000, 0)));
+        TickStream plain = workload.ticks(schedule, 0);
+        PricedTicks ahead = new PricedTicks(workload, schedule, 0);
+        int same = 0;
+        while (plain.next()
+                && ahead.next()
+                && ahead.instrument() == plain.instrument()
+                && ahead.timeNs() == plain.timeNs()
+                && ahead.priceCents() == plain.priceCents()) {
+            same++;
+        }
+        assertThat(same).isGreaterThanOrEqualTo(600_000);
+        assertThat(plain.next()).isFalse();
+        assertThat(ahead.next()).isFalse();
+    }
+}
