@@ -89,6 +89,8 @@ clocks jumps, and resumes from the last event.
 | Billions left room for 11 letters of a name | Rows share one grid, a name takes two lines, and a narrow list drops the requirement |
 | Names found by a search pushed the list down as it was being clicked | They appear below it |
 | A stress that took over 250 ms put a STALE badge on each of 200 rows | The heading says so once. A row is marked only for a cause of its own |
+| One read that met a pause earned 30 s of rest, and the doubts stayed that old under Live | The rest goes by the quicker of the last two reads, and the panel says its age. Reading on every flag would sweep the book most in a crash |
+| A misprint took 124 of 265 accounts out of the Near tab, with no mark | It counts the flagged accounts that it leaves out |
 | Two blank rows at row 20,000, as rows were 24.05 pixels high | Rows are whole pixels |
 
 ## Smaller choices

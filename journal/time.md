@@ -14,7 +14,7 @@ None was timed. They differ in what they get wrong.
 | Each node notes when it applied a position | Sites differ, and a replay has nothing |
 | The time of the latest epoch | Free, but an idle shard cuts none: a deposit at noon could be dated the evening before. Kept for version 1, whose snapshots already hold it |
 | The time at which a node took the batch | Three clocks, and a batch that is sent again keeps its old time, so times would not follow positions |
-| The leader starts each entry with its own time | Chosen: 20 bytes and one step of the ledger's thread for each entry, of which there are at most 1,333 a second, and nothing for each fill |
+| The leader starts each entry with the time | Chosen: 20 bytes and one step of the ledger's thread for each entry, of which there are at most 1,333 a second, and nothing for each fill |
 
 ## Details that mattered
 
@@ -25,10 +25,35 @@ None was timed. They differ in what they get wrong.
 - Times are cut to the microsecond that is printed, so that an answer's `time`, given back as `at`, finds that entry and not the one before.
 - A tag's equality leaves the time out, since programs already make tags to compare with.
 
+## Whose clock
+
+Prices were aged by the median of three clocks, but everything else was dated by one node's own. At a node an hour slow, a fill with no time
+fell before a split and was doubled. A leader that ran 8 hours fast for a second hid the later fills from every question by time.
+
+| Option | Verdict |
+|---|---|
+| The early bound by which prices are admitted | With a site dark it is the slower of two clocks, so one slow peer would misdate a right node's inputs |
+| The late bound by which they are aged | It counts a node's own fast clock |
+| Send no time, and let the leader date the input | It changes a dozen kinds of input, and the leader's clock still needs outvoting |
+| A third figure from the same pings: the plain median | Chosen. It costs no message. An outvoted node may be ahead by up to the one-way trip, 17 ms from the far site |
+
+Two clocks that differ settle nothing. The journal must go on, so it takes the leader's. An HTTP input that needs the time is refused, since
+another site may know. A command asks the cluster, as it often runs on the host that is wrong, and falls back on its own clock.
+
+A stamp that was held up is dated back to its call's start. It used to be counted back from when the reply came, which put it early by the
+return trip, so it lost to a change that was acknowledged before it began. It is now counted from when the request left, and 10 of 10 such
+changes on three sites were saved. It may then be late by the outward trip, which is capped at the 500 ms in which no caller is taken to give up.
+
 ## From a time to a position
 
-No index is kept. A snapshot's first chunk has its time, so a search reads a few of those, and then replays with no accounts until the
-time is passed. The question is then asked by position, so there are two replays. At 9 million positions, `?at=20s` took 8.3 s on a cold
+No index is kept. A snapshot's first chunk has its time, so a search reads those, and then replays with no accounts the stretch between the two
+that surround the time. Older journals may hold a wrong clock's jump and return, and so pass a time twice. Taking the first crossing is wrong after a
+fast clock, and the last after a slow one. So the search finds each crossing, and takes the one whose neighbours are under a minute apart. If that does not
+single one out, it refuses. I first searched only stretches whose ends surround the time, and missed a snapshot taken during the wrong run. It now also
+searches one whose time falls, and the one before a jump. A step back that no snapshot shows can still go unseen in another stretch.
+
+The figures that follow are from when the replay stopped at the first crossing, which on average read half as much. The question is then asked by
+position, so there are two replays. At 9 million positions, `?at=20s` took 8.3 s on a cold
 node and a `why` after it 0.9 s. An index would save at most half, and would be one more file to recover, send and trim.
 
 A forked shard remembers the time of its fork, and passes earlier times to its parent. A span across the fork is asked in two halves.
