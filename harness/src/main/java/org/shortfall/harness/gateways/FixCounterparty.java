@@ -25,7 +25,7 @@ final class FixCounterparty implements FillGateway {
     /** While idle it sends a TestRequest this often, which also serves as its heartbeat. */
     private static final Duration IDLE = Duration.ofMillis(100);
 
-    /** How long a request to resend may wait for the writer. */
+    /** How long one of the node's requests may wait for the writer. */
     private static final Duration GLANCE = Duration.ofMillis(2);
 
     /** Longer than a heartbeat's interval. */
@@ -87,6 +87,7 @@ final class FixCounterparty implements FillGateway {
         private final Socket socket;
         private final FixWriter writer;
         private final Queue<Wanted> wanted = new ConcurrentLinkedQueue<>();
+        private final Queue<String> testRequests = new ConcurrentLinkedQueue<>();
         private final CompletableFuture<Boolean> loggedOn = new CompletableFuture<>();
 
         /** Whether it was by a Logout. */
@@ -107,6 +108,9 @@ final class FixCounterparty implements FillGateway {
             for (long askedNs = System.nanoTime(); !closing && !disconnected.isDone(); writer.flush()) {
                 for (Wanted range = wanted.poll(); range != null; range = wanted.poll()) {
                     resend(range);
+                }
+                for (String id = testRequests.poll(); id != null; id = testRequests.poll()) {
+                    writer.heartbeat(next++, id);
                 }
                 if (sendWhatWaits() || System.nanoTime() - askedNs > IDLE.toNanos()) {
                     writer.testRequest(next++);
@@ -183,6 +187,7 @@ final class FixCounterparty implements FillGateway {
                 case "0" ->
                     history.confirm(number(message, "112"), System.nanoTime())
                             .forEach(parcel -> outbox.saved(parcel, 0, null));
+                case "1" -> testRequests.add(message.getOrDefault("112", ""));
                 case "2" -> {
                     int last = number(message, "16");
                     wanted.add(new Wanted(number(message, "7"), last == 0 ? Integer.MAX_VALUE : last));

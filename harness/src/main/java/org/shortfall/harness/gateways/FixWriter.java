@@ -56,6 +56,11 @@ final class FixWriter {
         end();
     }
 
+    void heartbeat(int number, String testRequestId) throws IOException {
+        begin('0', number, false).append("112=").append(testRequestId).append(SOH);
+        end();
+    }
+
     /** Stands for the messages from its own number to just before {@code to}. */
     void gapFill(int number, int to) throws IOException {
         begin('4', number, true).append("123=Y\00136=").append(to).append(SOH);
