@@ -135,6 +135,11 @@ has seen elsewhere. A repeat whose original turns out to differ is journaled as 
 The first version answered at once. The history checker then caught a site acknowledging repeats 0.9 s after it was cut off. They were true, but a
 minority must acknowledge nothing, so the reply now waits for the leader's confirmation, as a read with no token does.
 
+The reply's token was still taken before that wait. So a caller that saved a fill, resent an old one at a lagging site and read with its latest token lacked its
+own fill, in 20 tries of 20. The tag is now taken after the confirmation. The checker had missed it, because it judged only reads, by a token into which it had merged all
+earlier ones. It now holds each acknowledgement's own token to the newest position that anyone had seen, and has an `overload` fault. It found 139 breaches in
+about 10 s of the old code, and none in 40 s of the new, with 35,734 repeats.
+
 ## Clients
 
 A client sends only as much as it has lately had answered in about 130 ms. More would only wait at the leader, and be sent again at a change of

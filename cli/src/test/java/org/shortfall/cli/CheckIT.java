@@ -11,13 +11,14 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The history checker against real processes, through a pause, a lost disk, a partition and a cold start. */
+/** The history checker against real processes, through a pause, an overload, a lost disk, a partition and a cold start. */
 class CheckIT {
     @Test
     void everyPromiseHoldsThroughFaults(@TempDir Path folder) throws Exception {
         Path log = folder.resolve("check.log");
         Path report = folder.resolve("report.json");
-        String options = "check --seconds 15 --scale 0.001 --patience 120 --faults partition,pause,empty_disk --out";
+        String options =
+                "check --seconds 15 --scale 0.001 --patience 120 --faults partition,pause,overload,empty_disk --out";
         Process check = Shell.start(
                 log,
                 Stream.concat(Stream.of(options.split(" ")), Stream.of(report)).toArray());

@@ -8,8 +8,10 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.Applied;
 import org.shortfall.ledger.Ledger;
 import org.shortfall.model.Clock;
+import org.shortfall.model.Tag;
 import org.shortfall.protocol.Original;
 import org.shortfall.protocol.service.Gate;
 import org.shortfall.replica.Submissions.Call;
@@ -83,9 +85,23 @@ final class RepeatFilter {
     private void settle(Call call, Ledger.Repeated repeated, List<Original> found) {
         if (repeated.batch().matches(found)) {
             // A site that is cut off acknowledges nothing, or its clients would have no reason to leave it.
-            gates.pass(Gate.CONFIRMED, call.reply().from(_ -> repeated.receipt()));
+            gates.pass(Gate.CONFIRMED, call.reply().after(opening -> acknowledge(call, repeated.receipt(), opening)));
         } else {
             submissions.add(call, clock.monotonicNs());
+        }
+    }
+
+    /**
+     * The ledger that judged the batch may have been behind. Only a tag that is taken after the confirmation covers what
+     * the caller has saved or seen at other sites.
+     */
+    private static void acknowledge(Call call, Applied judged, ReadGates.Opening opening) {
+        Ledger ledger = opening.ledger();
+        Tag confirmed = ledger.applied();
+        if (confirmed.position() > judged.tag().position()) {
+            judged.moveTo(confirmed, judged.heldDeliveries(), ledger, call.reply()::succeed);
+        } else {
+            call.reply().succeed(judged);
         }
     }
 }

@@ -26,8 +26,10 @@ final class Trader implements Runnable {
     private final SplittableRandom random;
     private final long[] seenPositions;
     private final int[] ownFills;
+    private final Token firstToken;
     private Token token;
     private List<ProbeFill> unanswered = List.of();
+    private List<ProbeFill> acknowledged = List.of();
 
     Trader(
             Scene scene,
@@ -41,6 +43,7 @@ final class Trader implements Runnable {
         this.doors = doors;
         this.recomputer = recomputer;
         this.token = token;
+        firstToken = token;
         this.random = random;
         seenPositions = new long[scene.book().all().size()];
         ownFills = new int[seenPositions.length];
@@ -57,7 +60,11 @@ final class Trader implements Runnable {
         scene.sleep(PAUSE_NS);
     }
 
+    /** A batch of nothing but repeats takes a path of its own, outside the journal. */
     private List<ProbeFill> chooseFills() {
+        if (!acknowledged.isEmpty() && random.nextInt(4) == 0) {
+            return acknowledged;
+        }
         return Stream.generate(this::chooseFill)
                 .limit(random.nextInt(1, MAX_BATCH + 1))
                 .toList();
@@ -80,12 +87,15 @@ final class Trader implements Runnable {
     private boolean submit(Door door, List<ProbeFill> fills) {
         List<Judge.Sending> sendings = fills.stream().map(scene.judge()::onSent).toList();
         long startNs = scene.nowNs();
-        List<Ack> acks = door.submit(fills.stream().map(scene.book()::toFill).toList(), token)
+        // A reply's token covers the request's, which would hide one that goes back.
+        Token after = random.nextBoolean() ? token : firstToken;
+        List<Ack> acks = door.submit(fills.stream().map(scene.book()::toFill).toList(), after)
                 .orElse(null);
         if (acks == null) {
             return false;
         }
         noteMajority(door, startNs);
+        acknowledged = fills;
         for (int i = 0; i < fills.size(); i++) {
             Probe probe = fills.get(i).probe();
             Ack ack = acks.get(i);

@@ -4,6 +4,8 @@ package org.shortfall.harness.history.faults;
 public enum Fault {
     KILL,
     PAUSE,
+    /** A node gets a fraction of its CPU, in slices too short for an election, so it serves while it falls behind. */
+    OVERLOAD,
     /** Every node at once, and then a cold start. */
     KILL_ALL,
     /** A site reaches neither of the others. */

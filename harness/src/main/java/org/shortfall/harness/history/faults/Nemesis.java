@@ -64,6 +64,7 @@ public final class Nemesis {
         switch (fault) {
             case KILL -> whileDown(victim, this::waitAWhile);
             case PAUSE -> whilePaused(victim, this::waitAWhile);
+            case OVERLOAD -> overload(victim);
             case KILL_ALL -> restartAll();
             case PARTITION -> whileDark(site, this::waitAWhile);
             case ONE_WAY -> cutOneWay(site, sites.subList(1, sites.size()));
@@ -103,6 +104,13 @@ public final class Nemesis {
         signal("STOP", victim);
         step.run();
         signal("CONT", victim);
+    }
+
+    private void overload(NodeProcess victim) throws IOException {
+        for (int slice = random.nextInt(30, 60); slice > 0; slice--) {
+            whilePaused(victim, () -> scene.sleep(random.nextLong(20 * MS, 50 * MS)));
+            scene.sleep(5 * MS);
+        }
     }
 
     private void whileDark(String site, Step step) throws IOException {

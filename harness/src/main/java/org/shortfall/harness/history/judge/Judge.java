@@ -21,8 +21,13 @@ public final class Judge {
         public static final Floor NONE = new Floor(0, 0);
     }
 
-    /** A fill on its way. {@code owed} says that it had been acknowledged before. */
-    public record Sending(ProbeFill fill, boolean owed) {}
+    /**
+     * A fill on its way.
+     *
+     * @param owed it had been acknowledged before
+     * @param leastPosition the newest that any client had been told of, which its token must cover
+     */
+    public record Sending(ProbeFill fill, boolean owed, long leastPosition) {}
 
     /** An age may be out by a clock error that nodes can't see: half the far round trip. */
     private static final long UNSEEN_CLOCK_ERROR_MS = 20;
@@ -86,14 +91,20 @@ public final class Judge {
     /** Call it before the fill leaves. */
     public synchronized Sending onSent(ProbeFill fill) {
         AccountHistory history = historyOf(fill.probe());
-        history.onSent(fill, shardOf(fill.probe()).newestPosition());
-        return new Sending(fill, (history.acknowledged() & fill.bit()) != 0);
+        long newestPosition = shardOf(fill.probe()).newestPosition();
+        history.onSent(fill, newestPosition);
+        return new Sending(fill, (history.acknowledged() & fill.bit()) != 0, newestPosition);
     }
 
     public synchronized void onAcknowledged(Sending sending, Ack ack, String where) {
         Probe probe = sending.fill().probe();
         long position = ack.token().position(probe.shard());
         findings.count("fills answered " + ack.outcome().name().toLowerCase(Locale.ROOT));
+        findings.require(
+                position >= sending.leastPosition(),
+                Promise.ORDERED,
+                () -> sending.fill() + " was answered " + ack.outcome() + where + " with a token of position "
+                        + position + ", after " + sending.leastPosition() + " had been seen");
         historyOf(probe).onAcknowledged(sending.fill(), ack.outcome(), position, sending.owed(), where);
         shardOf(probe).onPosition(position);
     }

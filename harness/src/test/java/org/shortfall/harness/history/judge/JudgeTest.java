@@ -48,9 +48,20 @@ class JudgeTest {
 
     @Test
     void aLostFillIsFoundEvenIfTheAnswerCameFirst() {
+        Judge.Sending sending = send(false);
         read(0, 12);
-        acknowledge(false, Outcome.SAVED, 10);
+        acknowledge(sending, Outcome.SAVED, 10);
         expectBroken(Promise.SAVED);
+    }
+
+    @Test
+    void aRepeatsTokenMayNotBeOlderThanAnyThatWasSeenBeforeItWasSent() {
+        acknowledge(false, Outcome.SAVED, 10);
+        read(1, 20);
+        acknowledge(false, Outcome.DUPLICATE, 20);
+        expectBroken();
+        acknowledge(false, Outcome.DUPLICATE, 19);
+        expectBroken(Promise.ORDERED);
     }
 
     @Test
@@ -71,9 +82,10 @@ class JudgeTest {
     void aRecentFillWithOtherContentIsAConflict() {
         acknowledge(false, Outcome.SAVED, 10);
         acknowledge(true, Outcome.CONFLICT, 11);
+        Judge.Sending recent = send(true);
         acknowledge(true, Outcome.DUPLICATE, 600_000_000);
         expectBroken();
-        acknowledge(true, Outcome.DUPLICATE, 12);
+        acknowledge(recent, Outcome.DUPLICATE, 12);
         expectBroken(Promise.SAVED);
     }
 
@@ -162,9 +174,17 @@ class JudgeTest {
         expectBroken(Promise.MINORITY);
     }
 
+    private Judge.Sending send(boolean altered) {
+        return judge.onSent(new ProbeFill(trading, 0, altered));
+    }
+
     private void acknowledge(boolean altered, Outcome outcome, long position) {
+        acknowledge(send(altered), outcome, position);
+    }
+
+    private void acknowledge(Judge.Sending sending, Outcome outcome, long position) {
         Ack ack = new Ack(outcome, "", Token.empty("test", 1).including(1, position), null);
-        judge.onAcknowledged(judge.onSent(new ProbeFill(trading, 0, altered)), ack, "");
+        judge.onAcknowledged(sending, ack, "");
     }
 
     private void read(long requirement, long position) {
