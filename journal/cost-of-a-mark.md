@@ -43,7 +43,7 @@ A follower relayed whatever the journal had not shown after a fixed wait. That c
 slow leader, or from its own ledger being behind, and in the last two cases relaying makes things worse.
 
 A follower now measures its wait by when the epochs that it has applied were cut, and the leader
-[asks](prices-in-the-order.md#a-feed-that-lags-at-the-leader) for a feed that it lacks.
+[asks](prices-in-the-order.md#a-feed-that-lags-at-the-leader) for a feed that it lacks. The first half was later [undone](late-ticks.md#a-relay-that-waited-for-its-own-ledger), as it broke a promise.
 
 Lengthening the wait by the delay last observed was rejected on paper: the first epoch after a silence looks very late, and
 would stop the relay that had caused it.

@@ -97,17 +97,43 @@ between 2.4 and 6.3%. The look-up now replaces the one that found each tick's fe
 sets. `DeskSpeed 1` then gave medians of 8.4% for the leader and 2.2% for a follower, against 8.7% and 2.3% at `4b21a00`, side by
 side on a busy shared machine.
 
-## What remains
+## A tick that the journal brings first
 
-A feed that once named an instrument and then stops, as after a change of symbol that nobody sent, still vouches for it.
-That can't be told from a quiet instrument without comparing images.
+The desk compared a late tick with its latest epoch only. If that had the tick, or a later one, nothing was noted, although the workers were still answering
+from earlier epochs. `check` found one such answer beside an overload. With a follower's workers starved of CPU, 33 of 40 answers were called fresh and
+lacked a tick of 460 ms that their own site had accepted. Now none of 40 does, and all are fresh.
 
-A late tick that the journal brings before the site's own feed does is never flagged, so the epochs before it understate its holders' age for as long as workers
-answer from them. Beside an overload, `check` found one such answer: it was called 222 ms old, came from an epoch 180 ms old, and lacked a tick of 504 ms.
-That this was the cause is inferred; the gap itself reproduces in [this failing test](prototypes/late-tick-from-the-journal.patch). Flagging an epoch's late marks as it commits would close most of it, but adds flags where they
-cost most, on a node that lags. That is not built or measured.
+| Option | Result |
+|---|---|
+| Count a late tick's age from its arrival, and delete the flags | [Built](prototypes/arrival-rule.patch), on 6b02c690, and rejected. It deletes 150 lines net and all the workers' part. But it calls an answer fresh that the site knows to lack a tick of 400 ms, which redefines the promise, and it was not fresher |
+| Flag an epoch's late marks as it commits | More flags where they cost most. It also misses a late tick that an on-time one has superseded. Not built |
+| Age earlier epochs by every late mark that commits | One late tick that nobody holds would make the stream stale for each sweep. It has the same miss. Not built |
+| Keep the epoch in which each instrument last changed | A busy instrument changes in every epoch, so each image's old ticks would seem to be lacking. Not built |
+| **Keep the marks that the last 250 ms of epochs replaced, and look a journaled late tick up in them** | Chosen |
 
-### Flags on a node that lags
+The look-up gives exactly the last epoch that lacks the tick. The tick ages its feed there and before, for calls that begin after it came. Such a read is
+stale only for a late tick, so it waits for the workers and is valued again, by the path that flagged ticks use. The workers hear nothing. The stream can't
+wait, and says `late_feed` until that sweep ends.
+
+The price is a row of 32 bytes for each mark. In `DeskSpeed 1`, on a quiet machine, a follower's desk went from about 3% of a core to 5%. That was one run each; three more
+pairs on a busy machine were too noisy to tell.
+
+## A relay that waited for its own ledger
+
+A follower learns what the journal lacks from the epochs that it applies, so with its ledger starved it kept a tick for over 200 ms. The other sites
+called 22 of 626 answers fresh without a tick that it had accepted over 250 ms before.
+
+| Option | Result |
+|---|---|
+| Show the desk committed epochs ahead of the ledger | It would send only what is missing. But epochs are deltas on the ledger's state, and a ledger with a full queue is given nothing. Not built |
+| Relay after a trip, by the clock alone | 2 of 643, in the first trial on a very busy machine. A trip includes a round, and a lagging follower is what stretches rounds to 100 ms, so it can still wait for itself |
+| Also relay at once while epochs are overdue | None of 578, but an idle shard's first ticks went at once too |
+| **The same, only if a watermark of this site's has also waited a trip** | Chosen |
+
+A follower that lags now sends every tick, which [an earlier change](cost-of-a-mark.md#needless-relays) had stopped. In `DeskSpeed 1 150`, where its ledger is 150 ms
+behind, its desk takes 15 to 18% of a core against 3%, and the leader's 11 to 13% against 7%. On a busy machine both were two to three times that. A promise comes first.
+
+## Flags on a node that lags
 
 With `--scale 1 --seed 7313 --steady --fills 500k` a shard took only 250,000 to 370,000 fills a second, with its workers half idle. The far site lagged, so the ticks that the leader
 lacked grew old there and were flagged. Finding which flags concern an account took 15% of its workers, in bursts, so it lagged more, and the leader held fills back for it.
@@ -126,3 +152,12 @@ Each row is one run of 20 or 25 s on each of the sets of machines named. Their h
 The last keeps the room for ticks that come late, one of which would otherwise make its whole feed stale. At the ordinary peak it showed no gain. On fresh machines, with one run each of seeds 9102 and 7313, the p99 at the leader's site was
 383 and 137 ms without it, and 770 and 225 with it. With it, and with rounds of at most 50 ms, they were 243 and 140. Such runs differ that much by chance, so this needs more of them.
 The loop is weaker, and not gone: under overload a follower still gave 2 to 12% stale answers.
+
+Flags could still take a quarter of a lagging worker. Ticks grow old at a desk when the ledger's queue is full, which by my estimate is when the workers are 100 ms behind, and
+answers are then close to stale whatever is flagged. So while an epoch has waited that long for the workers, a site flags no tick for growing old, and only 64 in 250 ms for coming late, against 4,096.
+The rest age their feed, so no age is understated. A test pins that count. What it gains in the workers' time, and costs in stale answers, has not been measured on three sites.
+
+## What remains
+
+A feed that once named an instrument and then stops, as after a change of symbol that nobody sent, still vouches for it.
+That can't be told from a quiet instrument without comparing images.

@@ -42,6 +42,10 @@ final class EpochPacer {
         return roundNs;
     }
 
+    int unsweptEpochs() {
+        return unsweptEpochs.getAsInt();
+    }
+
     void beginTerm(long nowNs) {
         uncommittedCutsNs.clear();
         roundWorkNs = 0;
@@ -69,8 +73,7 @@ final class EpochPacer {
 
     /** No epoch is cut while the workers have a longest round's work on earlier ones, as it would only queue. */
     boolean mayCut(long nowNs) {
-        return firstOfTerm
-                || (nowNs - cutAtNs >= plannedNs(nowNs) && unsweptEpochs.getAsInt() * roundWorkNs < LONGEST_NS);
+        return firstOfTerm || (nowNs - cutAtNs >= plannedNs(nowNs) && unsweptEpochs() * roundWorkNs < LONGEST_NS);
     }
 
     /** Call for each epoch proposed. */

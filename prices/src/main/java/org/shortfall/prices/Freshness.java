@@ -1,6 +1,7 @@
 package org.shortfall.prices;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Answer;
@@ -9,6 +10,7 @@ import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Tick;
+import org.shortfall.model.Timing;
 import org.shortfall.protocol.Watermark;
 
 /** Bounds the age of the prices behind an answer. Any thread may call it; a reader takes no lock and keeps no garbage. */
@@ -29,6 +31,9 @@ public final class Freshness {
         /** Of the flagged ticks that this epoch lacks, including those that came when it was no longer the latest. */
         volatile OldestLate flagged = OldestLate.NONE;
 
+        /** By feed, of the late ticks that this epoch lacks and that reached this site after a later epoch had them. */
+        final AtomicReferenceArray<@Nullable OldestLate> overtaken;
+
         AsOf(long epoch, long appliedAtNs, long latestMarkNs, List<Watermark> watermarks, MissingTicks missing) {
             this.missing = missing;
             this.appliedAtNs = appliedAtNs;
@@ -40,6 +45,16 @@ public final class Freshness {
                 Invariants.check(byFeed[each.feed()] == null, "an epoch has two watermarks for one feed");
                 byFeed[each.feed()] = each;
             }
+            overtaken = new AtomicReferenceArray<>(byFeed.length);
+        }
+
+        @Nullable
+        Watermark watermark(int feed) {
+            return feed < byFeed.length ? byFeed[feed] : null;
+        }
+
+        OldestLate overtaken(int feed) {
+            return Objects.requireNonNullElse(overtaken.get(feed), OldestLate.NONE);
         }
     }
 
@@ -75,6 +90,11 @@ public final class Freshness {
      * that they had been told of by then, which {@link #lateTickAgeMs} counts for their holders.
      */
     public int ageMs(long epoch, long feedMask, long valuedSinceNs) {
+        return ageMs(epoch, feedMask, valuedSinceNs, Long.MAX_VALUE);
+    }
+
+    /** The same, without the ticks that came after {@code noticedByNs} and were journaled already. */
+    public int ageMs(long epoch, long feedMask, long valuedSinceNs, long noticedByNs) {
         long feeds = withoutManual(feedMask);
         if (feeds == 0) {
             return 0;
@@ -86,15 +106,14 @@ public final class Freshness {
         // A watermark from before a definition holds until the new instrument is
         // mentioned: its holders are stale anyway.
         boolean mayBeOutdated = epoch > asOf.epoch && (epochOfLastMention > asOf.epoch || epoch > appliedEpoch);
-        return ageMs(asOf, feeds, mayBeOutdated, Math.max(asOf.appliedAtNs, valuedSinceNs));
+        return ageMs(asOf, feeds, mayBeOutdated, Math.max(asOf.appliedAtNs, valuedSinceNs), noticedByNs);
     }
 
     /** Whether these feeds' watermarks at the latest epoch are fresh, whatever ticks of this site's it lacks. */
     public boolean areLive(long feedMask) {
         AsOf asOf = latest;
         for (long rest = withoutManual(feedMask); rest != 0; rest &= rest - 1) {
-            int feed = Long.numberOfTrailingZeros(rest);
-            if (feed >= asOf.byFeed.length || ageMs(asOf.byFeed[feed]) > Limits.FRESH_MS) {
+            if (ageMs(asOf.watermark(Long.numberOfTrailingZeros(rest))) > Limits.FRESH_MS) {
                 return false;
             }
         }
@@ -154,6 +173,12 @@ public final class Freshness {
         return followsSnapshot;
     }
 
+    /** Whether the ledger applied the first of its latest epochs before this time. */
+    boolean wasAppliedBefore(int latestEpochs, long timeNs) {
+        AsOf first = asOf(appliedEpoch - latestEpochs + 1);
+        return latestEpochs > 0 && (first == null || first.appliedAtNs - timeNs < 0);
+    }
+
     /** Replaces the latest epoch's missing ticks. Earlier epochs, at which the workers may still be, lack them too. */
     void amend(MissingTicks missing) {
         AsOf asOf = latest;
@@ -172,6 +197,23 @@ public final class Freshness {
                 return;
             }
             asOf.flagged = both;
+        }
+    }
+
+    /** Counts a tick that has just come toward its feed's age, at the last epoch that lacks it and the earlier ones. */
+    void overtaken(long lastEpoch, int feed, long timeNs, long nowNs) {
+        for (AsOf asOf = asOf(lastEpoch);
+                asOf != null && nowNs - asOf.appliedAtNs <= Timing.FRESH_NS;
+                asOf = asOf(asOf.epoch - 1)) {
+            Watermark watermark = asOf.watermark(feed);
+            if (watermark == null) {
+                continue;
+            }
+            // Whichever of these holds, it holds for every earlier epoch too.
+            if (watermark.timeNs() <= timeNs || asOf.overtaken(feed).cameLateNs() <= timeNs) {
+                return;
+            }
+            asOf.overtaken.set(feed, asOf.overtaken(feed).and(OldestLate.cameLate(timeNs, nowNs)));
         }
     }
 
@@ -203,7 +245,7 @@ public final class Freshness {
         return asOf != null && asOf.epoch == epoch ? asOf : null;
     }
 
-    private int ageMs(AsOf asOf, long feedMask, boolean mayBeOutdated, long valuedSinceNs) {
+    private int ageMs(AsOf asOf, long feedMask, boolean mayBeOutdated, long valuedSinceNs, long noticedByNs) {
         TimeBounds bounds = time.bounds();
         long nowNs = clock.monotonicNs();
         long wallNs = clock.wallNs();
@@ -214,11 +256,16 @@ public final class Freshness {
         long ageNs = 0;
         for (long rest = feedMask; rest != 0; rest &= rest - 1) {
             int feed = Long.numberOfTrailingZeros(rest);
-            Watermark watermark = feed < asOf.byFeed.length ? asOf.byFeed[feed] : null;
+            Watermark watermark = asOf.watermark(feed);
             if (watermark == null || (mayBeOutdated && watermark.instrumentsDigest() != assignments.digest(feed))) {
                 return Answer.UNKNOWN_AGE;
             }
-            ageNs = Math.max(ageNs, bounds.ageNs(missing.lower(watermark, valuedSinceNs), nowNs, wallNs));
+            long lackedNs = Math.min(
+                    missing.oldestNs(feed, valuedSinceNs), asOf.overtaken(feed).timeNs(noticedByNs));
+            Watermark lowered = lackedNs < watermark.timeNs()
+                    ? new Watermark(feed, lackedNs, watermark.heardAtNs(), watermark.instrumentsDigest())
+                    : watermark;
+            ageNs = Math.max(ageNs, bounds.ageNs(lowered, nowNs, wallNs));
         }
         return roundUpToMs(ageNs);
     }

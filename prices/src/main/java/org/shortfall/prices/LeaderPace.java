@@ -3,9 +3,8 @@ package org.shortfall.prices;
 import org.shortfall.model.Timing;
 
 /**
- * Tells a follower how long to wait for its ticks to be journaled before it relays them. A leader that is slow, or a
- * ledger here that is behind, is no reason to send them, as that would only slow both further. So the wait goes by when
- * the epochs that this site has applied were cut. Only the feeds that the leader has asked for don't wait at all.
+ * Tells a follower how long to wait for its ticks to be journaled before it relays them. It never waits for its own ledger,
+ * as the other sites call their answers fresh meanwhile. The feeds that the leader has asked for don't wait at all.
  */
 final class LeaderPace {
     /** How much later than here a tick may reach the leader's site without being sent there. */
@@ -75,19 +74,17 @@ final class LeaderPace {
     }
 
     /**
-     * Returns a time such that any tick which arrived by then, and is still not journaled, should be relayed.
+     * Returns a time such that any tick which arrived by then, and is not known to be journaled, should be relayed. While
+     * the epochs that this site applies are overdue, waiting would tell it nothing.
      *
-     * @param isRejoining the epochs that this site applies are then too old to be worth waiting for
+     * @param expectsEpoch false if the shard may simply be idle
      */
-    long dueNs(boolean isRejoining, long nowNs) {
-        // However far behind this site's ledger is, a tick leaves in time for a trip before it is too old.
-        long longestNs = isRejoining ? tripNs() : Math.max(tripNs(), Timing.FRESH_NS - tripNs());
-        // A tick that reached the leader just after one cut waited a round for the next.
-        return Math.clamp(lastCutAtNs - intervalNs - FEED_SKEW_NS, nowNs - longestNs, nowNs - tripNs());
+    long dueNs(boolean expectsEpoch, long nowNs) {
+        return expectsEpoch && nowNs - lastCutAtNs > tripNs() + Timing.ROUND_NS ? nowNs : nowNs - tripNs();
     }
 
     /** Time for the leader to get a tick, cut it, commit it (through this site, at worst) and say so. */
-    private long tripNs() {
+    long tripNs() {
         return FEED_SKEW_NS + intervalNs + roundTripNs * 3 / 2;
     }
 }

@@ -33,6 +33,8 @@ final class MarkTable {
     /** Offered since the epoch cutter last looked. */
     final BitSet uncut = new BitSet();
 
+    final ReplacedMarks replaced = new ReplacedMarks();
+
     // Room for the ticks that are looked up together.
     private final int[] dueRows = new int[AT_ONCE];
     private final int[] dueIds = new int[AT_ONCE];
@@ -129,7 +131,12 @@ final class MarkTable {
 
     /** Takes a mark from the committed journal. */
     void setJournaled(int id, long price, long timeNs) {
-        raise(at(id) + JOURNALED_PRICE, price, timeNs);
+        long oldPrice = cells[at(id) + JOURNALED_PRICE];
+        long oldTimeNs = cells[at(id) + JOURNALED_TIME];
+        // Before an instrument's first mark its holders are stale as never priced, and nobody else is concerned.
+        if (raise(at(id) + JOURNALED_PRICE, price, timeNs) && oldTimeNs != NO_TIME) {
+            replaced.add(id, oldPrice, oldTimeNs);
+        }
     }
 
     /** From now on every mark of the instrument counts as journaled, so none is cut or relayed. */

@@ -43,13 +43,10 @@ record MissingTicks(long[] oldestNs, long[] oldestEverNs, long lastFlaggedAtNs) 
     }
 
     /**
-     * Returns the watermark, lowered to the time of its feed's oldest missing tick. A flagged tick counts too if the
-     * value was begun before the workers heard of the flag, since that value does not carry the flag.
+     * The time of the feed's oldest missing tick. A flagged tick counts too if the value was begun before the workers
+     * heard of the flag, since that value does not carry the flag.
      */
-    Watermark lower(Watermark watermark, long valuedSinceNs) {
-        long timeNs = (valuedSinceNs - lastFlaggedAtNs > 0 ? oldestNs : oldestEverNs)[watermark.feed()];
-        return timeNs < watermark.timeNs()
-                ? new Watermark(watermark.feed(), timeNs, watermark.heardAtNs(), watermark.instrumentsDigest())
-                : watermark;
+    long oldestNs(int feed, long valuedSinceNs) {
+        return (valuedSinceNs - lastFlaggedAtNs > 0 ? oldestNs : oldestEverNs)[feed];
     }
 }

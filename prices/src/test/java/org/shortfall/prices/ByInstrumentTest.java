@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.model.Answer;
 import org.shortfall.model.FeedStatus;
@@ -185,6 +186,114 @@ class ByInstrumentTest {
 
         shard.time.runMs(500);
         assertThat(freshness.lateTickAgeMs(earlier, OTHER, nowNs)).isBetween(4_600, 4_650);
+    }
+
+    @Test
+    void aLateTickThatTheJournalBroughtFirstCountsAtTheEpochsThatLackIt() {
+        FakeSite site = shard.site(B);
+        Freshness freshness = site.desk.freshness();
+        long workersAt = site.epoch;
+        tick(shard.site(A), "main", "OTHER", 7, 400);
+        shard.time.runMs(50);
+        long beforeNs = site.monotonicNs() - 1;
+        tick(site, "main", "OTHER", 7, 450);
+        shard.time.runMs(100);
+
+        assertThat(freshness.ageMs(workersAt, 1, site.monotonicNs())).isGreaterThanOrEqualTo(550);
+        assertThat(freshness.ageMs(workersAt - 3, 1)).isGreaterThanOrEqualTo(550);
+        assertThat(freshness.ageMs(workersAt, 1, beforeNs, beforeNs)).isLessThan(200);
+        assertThat(site.holdersAgeMs(OTHER)).isLessThan(55);
+        assertThat(site.flagsRaised).isZero();
+    }
+
+    /** The site's own tick is older than the journal's, or of the same time with a lower price. */
+    @ParameterizedTest
+    @CsvSource({"0, 0, 9", "1, 0, 9", "2, 0, 9", "1, 400, 8", "2, 400, 8"})
+    void aLateTickCountsUntilTheEpochThatSupersededIt(int at, long journaledAgeMs, long journaledPrice) {
+        FakeSite site = shard.site(at);
+        long workersAt = site.epoch;
+        tick(shard.site(A), "main", "OTHER", journaledPrice, journaledAgeMs);
+        shard.time.runMs(40);
+        long superseded = site.epoch;
+        tick(shard.site(A), "main", "OTHER", 10, 0);
+        shard.time.runMs(40);
+        tick(site, "main", "OTHER", 7, 480);
+
+        assertThat(site.desk.freshness().ageMs(workersAt, 1)).isGreaterThanOrEqualTo(480);
+        assertThat(site.desk.freshness().ageMs(superseded, 1)).isLessThan(100);
+    }
+
+    @Test
+    void anImageOfOldTicksAgesNoEpochThatHadThem() {
+        FakeSite site = shard.site(B);
+        long workersAt = site.epoch;
+        shard.define(NEW, FakeFeed.stock("NEW", "main"), 0);
+        shard.time.runMs(10);
+        tick(shard.site(A), "main", "NEW", 3, 9_000);
+        tick(shard.site(A), "main", "OTHER", 7, 0);
+        shard.time.runMs(40);
+        tick(site, "main", "OTHER", 1, 5_350);
+        tick(site, "main", "HELD", 1, 5_350);
+        tick(site, "main", "NEW", 3, 9_040);
+
+        assertThat(site.desk.freshness().ageMs(workersAt, 1)).isLessThan(100);
+    }
+
+    @Test
+    void laggingWorkersGetFewFlagsAndNoAgeIsUnderstatedForThat() {
+        FakeSite far = shard.site(C);
+        int[] ids = IntStream.range(NEW, NEW + 1_000).toArray();
+        IntStream.of(ids).forEach(id -> shard.define(id, FakeFeed.stock("S" + id, "main"), 0));
+        shard.time.runMs(50);
+        publish(shard.site(A), "main", ticks(ids, 5, 5_000));
+        shard.time.runMs(300);
+        long workersAt = far.epoch;
+        shard.time.every(MS, () -> far.unsweptEpochs = (int) (far.epoch - workersAt));
+        shard.messageLoss = 1;
+
+        tick(far, "main", "OTHER", 7, 0);
+        shard.time.runMs(200);
+        assertThat(far.flagsRaised).as("flags for ticks that grow old").isZero();
+        assertThat(far.holdersAgeMs(OTHER)).isGreaterThanOrEqualTo(200);
+
+        publish(far, "main", ticks(ids, 7, 400));
+        assertThat(far.flagsRaised).isEqualTo(LateTicks.MOST_WHILE_LAGGING);
+        assertThat(IntStream.of(ids).map(far::holdersAgeMs).min().orElseThrow()).isGreaterThanOrEqualTo(400);
+    }
+
+    /** The other metro site's tick is promised within 30 ms and a round. The far site's needs two round trips more. */
+    @ParameterizedTest
+    @CsvSource({"1, 0, 0", "1, 150, 0", "1, 5000, 0", "1, 150, 25", "1, 5000, 25", "2, 150, 0", "2, 5000, 25"})
+    void aTickThatOneFollowerHasReachesTheLeaderHoweverItsLedgerLags(int at, long lagMs, long epochWorkMs) {
+        FakeSite leader = shard.site(A);
+        FakeSite site = shard.site(at);
+        leader.epochWorkNs = epochWorkMs * MS;
+        shard.time.runMs(1_000);
+        long mostUnderstatedMs = 30 + leader.status().epochIntervalUs() / 1_000 + (at == C ? 70 : 0);
+        site.applyLagNs = lagMs * MS;
+        for (int price = 2; price < 30; price++) {
+            site.outOfTouch = lagMs > Limits.FRESH_MS && price > 4;
+            tick(site, "main", "OTHER", price, 0);
+            for (long ms = 0; leader.marks.get(OTHER).price() != price; ms++, shard.time.runMs(1)) {
+                assertThat(ms - leader.holdersAgeMs(OTHER)).isLessThanOrEqualTo(mostUnderstatedMs);
+            }
+            shard.time.runMs(price);
+        }
+    }
+
+    /** A lagging follower is what makes rounds this long, so it would be waiting for its own ledger after all. */
+    @Test
+    void aFollowerWhoseLedgerHasStoppedWaitsForNoRound() {
+        FakeSite leader = shard.site(A);
+        leader.desk.setLeastRound(100 * MS);
+        shard.time.runMs(500);
+        shard.site(B).applyLagNs = 5_000 * MS;
+        shard.time.runMs(200);
+        for (int price = 2; price < 20; price++) {
+            tick(shard.site(B), "main", "OTHER", price, 0);
+            shard.time.runMs(135);
+            assertThat(leader.marks.get(OTHER).price()).isEqualTo(price);
+        }
     }
 
     @Test

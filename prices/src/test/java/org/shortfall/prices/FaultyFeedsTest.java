@@ -37,10 +37,16 @@ class FaultyFeedsTest {
     }
 
     @Test
-    void aSiteWhoseLedgerFallsBehindRelaysNothing() {
-        long relayedBefore = relayed();
-        shard.time.every(MS, () -> shard.site(B).applyLagNs = Math.min(150 * MS, shard.site(B).applyLagNs + MS / 2));
+    void aSiteWhoseLedgerFallsBehindAgesNobodyElseAndRelaysOnlyUntilItHasCaughtUp() {
+        long untilNs = shard.time.nowNs + 1_000 * MS;
+        shard.time.every(
+                MS,
+                () -> shard.site(B).applyLagNs =
+                        shard.time.nowNs > untilNs ? 0 : Math.min(150 * MS, shard.site(B).applyLagNs + MS / 2));
         assertWorstAges("behind", 1_000, 35, 185, 55);
+        shard.time.runMs(20);
+        long relayedBefore = relayed();
+        assertWorstAges("caught up", 500, 35, 35, 55);
         assertThat(relayed()).isEqualTo(relayedBefore);
     }
 

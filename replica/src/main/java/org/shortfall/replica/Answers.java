@@ -64,7 +64,7 @@ final class Answers {
             this.markStale = markStale;
         }
 
-        /** Whether some answer was stale only for a late tick, which is on its way to the journal. */
+        /** Whether some answer was stale only for a late tick, which is on its way to the journal or to the workers. */
         boolean awaitsLateTick() {
             return awaitsLateTick;
         }
@@ -166,7 +166,7 @@ final class Answers {
             }
             for (long rest = feeds & ~knownFeeds; rest != 0; rest &= rest - 1) {
                 feedAgesMs[Long.numberOfTrailingZeros(rest)] =
-                        freshness.ageMs(epoch, Long.lowestOneBit(rest), valuedSinceNs);
+                        freshness.ageMs(epoch, Long.lowestOneBit(rest), valuedSinceNs, lateTicksNoticedByNs);
             }
             knownFeeds |= feeds;
             int ageMs = 0;

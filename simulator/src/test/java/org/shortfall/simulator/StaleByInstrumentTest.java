@@ -13,6 +13,8 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.shortfall.ledger.Inputs;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Input;
@@ -102,6 +104,34 @@ class StaleByInstrumentTest {
             s.run(1_200);
             assertThat(read(s, s.c, "all").stale()).isFalse();
             assertThat(read(s, s.a, "all").margin().equity()).isEqualByComparingTo("30001");
+        });
+    }
+
+    /** The leader's tick is the same one, or a later one that supersedes it. */
+    @ParameterizedTest
+    @CsvSource({"1, 400", "2, 400", "1, 0", "2, 0"})
+    void aReadWaitsForSlowWorkersToReachALateTickThatTheJournalBroughtFirst(int at, long leadersTickAgeMs) {
+        Scenario.play(s -> {
+            open(s);
+            Machine site = s.simulation.machines.get(at);
+            for (long price = OPENING + 1; price <= OPENING + 5; price++) {
+                Tick late = new Tick("S0", price * ONE, nowNs(s) - 400 * MS);
+                site.bookDelayNs = 15 * MS;
+                s.run(20);
+                publish(s, s.a, List.of(new Tick("S0", price * ONE, late.timeNs() + (400 - leadersTickAgeMs) * MS)));
+                s.run(45);
+                List<FeedOutcome> taken = publish(s, site, List.of(late));
+                s.simulation.await("the site to take the tick", () -> !taken.isEmpty());
+                List<Answer> answers = new ArrayList<>();
+                read(site, "one", answers::add);
+                s.run(15);
+                site.bookDelayNs = 0;
+                s.simulation.await("an answer", () -> !answers.isEmpty());
+
+                assertThat(answers.getFirst().margin().equity().longValue()).isEqualTo(price);
+                assertThat(answers.getFirst().reasons()).isEmpty();
+                s.run(600);
+            }
         });
     }
 

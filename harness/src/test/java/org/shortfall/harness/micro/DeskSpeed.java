@@ -21,27 +21,35 @@ import org.shortfall.protocol.Marks;
 
 /**
  * Prints the share of one core that the price desks of a leader and a follower take on the benchmark's ticks, and the
- * cost of asking for an age. The leader's share includes encoding its epochs. The argument is the book's scale.
+ * cost of asking for an age. The leader's share includes encoding its epochs. The arguments are the book's
+ * scale, and optionally how many milliseconds the follower's ledger lags.
  */
 public final class DeskSpeed implements Clock {
     private static final long MS = 1_000_000;
     private static final int SECONDS = 6;
     private static final int FLUSH_MS = 2;
 
+    private record Committed(long atNs, long number, Epoch epoch) {}
+
     private final Site leader = new Site(0);
     private final Site follower = new Site(1);
     private final List<Site> sites = List.of(leader, follower);
     private final List<byte[]> proposed = new ArrayList<>();
     private final Queue<Runnable> mail = new ArrayDeque<>();
+    private final Queue<Committed> unapplied = new ArrayDeque<>();
+    private final long lagNs;
     private long elapsedNs;
     private long epoch;
     private long ticks;
     private long marks;
 
-    private DeskSpeed() {}
+    private DeskSpeed(long lagNs) {
+        this.lagNs = lagNs;
+    }
 
     public static void main(String[] args) {
-        new DeskSpeed().run(new Workload(new BookShape(Double.parseDouble(args[0]), 1, false)));
+        new DeskSpeed(args.length > 1 ? Long.parseLong(args[1]) * MS : 0)
+                .run(new Workload(new BookShape(Double.parseDouble(args[0]), 1, false)));
     }
 
     private void run(Workload workload) {
@@ -107,7 +115,12 @@ public final class DeskSpeed implements Clock {
             Epoch next = (Epoch) Body.decode(body);
             marks += next.marks().size();
             epoch++;
-            sites.forEach(site -> site.desk.committed(epoch, next));
+            leader.desk.committed(epoch, next);
+            unapplied.add(new Committed(elapsedNs, epoch, next));
+        }
+        while (!unapplied.isEmpty() && elapsedNs - unapplied.element().atNs >= lagNs) {
+            Committed next = unapplied.remove();
+            follower.desk.committed(next.number, next.epoch);
         }
         proposed.clear();
     }
