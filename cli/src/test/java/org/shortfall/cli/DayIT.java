@@ -65,6 +65,7 @@ class DayIT {
     private DayFigures figures;
     private UpCluster cluster;
     private WanProxy wan;
+    private String token;
     private Counterparty futuresVenue;
     private List<DaySite> litSites = sites;
 
@@ -119,8 +120,7 @@ class DayIT {
         cluster.output("load", "accounts", FILES.resolve("accounts.csv"));
         cluster.output(
                 onBrokersFile("load", "positions", FILES.resolve("friday-positions.csv"), "--column=book=Strategy"));
-        String token =
-                cluster.output("token", "issue", "venues", "--roles", "fills").strip();
+        token = cluster.output("token", "issue", "venues", "--roles", "fills").strip();
         for (String name : UpCluster.SITES) {
             sites.add(closedAtTheEnd(new DaySite(wan.folder(), name)));
             stockCopies.put(sites.getLast(), closedAtTheEnd(new Counterparty(wan.folder(), name + 1, STOCKS, token)));
@@ -240,6 +240,9 @@ class DayIT {
         sender.destroyForcibly().waitFor();
         cluster.signalShard(2, "CONT");
         Shell.await("shard 2's splits", () -> sites.getFirst().splitsIn(2) == 2);
+        // The futures' only drop copy was frozen too, which rightly flags its accounts if that took 4 s.
+        awaitSaved();
+        Shell.await("the sessions to catch up", () -> !cluster.output("doubts").contains("gap "));
         expect("splits");
 
         report(buying("FUND", "ACME").onSide(SELL).fill("S7", 800, "21.05"));
@@ -258,6 +261,11 @@ class DayIT {
     private DaySite loseTheLeadersSite() throws Exception {
         DaySite dark = sites.get(UpCluster.SITES.indexOf(cluster.leader().substring(0, 1)));
         litSites = sites.stream().filter(site -> !site.equals(dark)).toList();
+        if (dark.name.equals("c")) {
+            // DarkDropCopyIT loses a venue's only copy.
+            futuresVenue = closedAtTheEnd(futuresVenue.moveTo(wan.folder(), "a2", FUTURES, token));
+            futuresVenue.awaitSaved();
+        }
         Messages selling = buying("FUND", "ACME").onSide(SELL);
         for (int fill = 0; fill < 25; fill++) {
             if (fill == 10) {
@@ -298,14 +306,7 @@ class DayIT {
     /** A vector is for the marks of the moment at which it is journaled. */
     private void awaitTicks() throws Exception {
         Thread.sleep(FRESHNESS);
-        freshAnswer(sites.getFirst(), "HEDGER");
-    }
-
-    private static JsonNode freshAnswer(DaySite site, String account) throws Exception {
-        return Shell.await(
-                "a fresh answer at " + site.name,
-                () -> site.get("/v1/accounts/" + account),
-                any -> !any.get("stale").asBoolean());
+        sites.getFirst().freshAnswer("HEDGER");
     }
 
     /** All that was saved shows in a read without a token, and all ticks 250 ms old in one that isn't stale. */
@@ -315,7 +316,7 @@ class DayIT {
         answers.put(moment, first);
         for (DaySite site : litSites) {
             for (Row row : figures.at(moment)) {
-                JsonNode answer = freshAnswer(site, row.account());
+                JsonNode answer = site.freshAnswer(row.account());
                 assertThat(csv(answer)).as(moment + " at " + site.name).isEqualTo(row.csv());
                 assertThat(doubts(answer)).as(moment + " of " + row.account()).isEqualTo(row.reason());
                 first.putIfAbsent(row.account(), answer);

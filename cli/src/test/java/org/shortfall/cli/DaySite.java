@@ -115,6 +115,13 @@ final class DaySite implements AutoCloseable {
         return untilAnswered(request(path));
     }
 
+    JsonNode freshAnswer(String account) throws Exception {
+        return Shell.await(
+                "a fresh answer at " + name,
+                () -> get("/v1/accounts/" + account),
+                any -> !any.get("stale").asBoolean());
+    }
+
     JsonNode post(String path, String body) throws Exception {
         return untilAnswered(request(path).POST(HttpRequest.BodyPublishers.ofString(body)));
     }
