@@ -475,7 +475,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/Booking"}}
+            schema: {type: array, maxItems: 250000, items: {$ref: "#/components/schemas/LateBooking"}}
       responses:
         "200": {$ref: "#/components/responses/Saved"}
         "422": {$ref: "#/components/responses/Refused"}
@@ -1035,7 +1035,7 @@ components:
         side: {type: string, enum: [buy, sell]}
         instrument: {$ref: "#/components/schemas/Name"}
         cause: {$ref: "#/components/schemas/Name"}
-    Booking:
+    LateBooking:
       type: object
       additionalProperties: false
       required: [account, position, operator, reason]
