@@ -36,9 +36,36 @@ remembered by that id, and its bust would have reached the next owner. So a free
 
 A special dividend moves each strike onto the next one's symbol. Sorting the file would serve only CSV, so a row waits for its symbol instead.
 
+## A name has a span at both ends
+
+Version 3 ended an option's old symbol at the renaming, but gave it the new one for all time. That passed every test, because each defined the whole chain, and
+the neighbour's lost symbol covered the past. A firm defines only what it holds. A clearing house's list then walked one option down the chain, to a strike of 60 for 90, and
+the old 50 put's fills and quotes reached the old 100 put.
+
+| Option | Verdict |
+|---|---|
+| Refuse a second adjustment of one option at one time | It mends the list, and nothing else |
+| Give every option a span from its definition | Each new option on a stock that ever split would keep a record for good. Comparing an input's time with the stock's splits gives the same answer |
+| When an option takes a name, close the span of whatever the name meant before, defined or not | Chosen. An earlier input finds an undefined contract, and waits or is refused as for any other |
+
+An input with no time of its own, such as an opening that waits, goes by its journal position, so a span records that too.
+
+An adjustment that waits used to be filed under its option, one each. But the option is not known until the row's time: a second list, sent ahead, names the
+contracts as the first will leave them. So rows are kept by name and time, and the name is read when the row takes effect.
+
+FIX and files find an option by its strike, outside the ledger. Fetching the catalogue as of each report's time would cost a call for each, so the catalogue carries the
+past terms of the few options that have any.
+
+`NameSpansTest` sends random chains, lists and trades in random orders, to a shard that has the lists ahead and one that gets them late. It found two faults in my first
+version. A row for an undefined series flagged the neighbour that was about to give up that symbol. And an execution that was busted while it waited
+came back under today's symbol, so its repeat was a conflict (seed 134).
+
+The code did not get shorter, as I had hoped. The old readings must stay for old tags, and the guess that stops a reloaded file of positions from opening a symbol's next owner is still needed, since such a file has no time. It is
+narrower now: it had also dropped the second of two equal positions in neighbouring strikes.
+
 ## What is left
 
+- A change of symbol or an alias has no time, so a late fill under a reused ticker goes to its new owner.
+- A feed's names are read as they are at its site, which hears of a renaming a commit later. A quote in between reaches the old owner, and only the checks on prices can flag it.
 - What reached the wrong contract before a late split is flagged, and not moved.
-- A fill that is dated over a second ahead waits for its split, and is then booked rightly. But it is remembered under the contract that had its symbol
-  when it came, so its bust would reach that one.
 - A renamed option is never forgotten after it expires.

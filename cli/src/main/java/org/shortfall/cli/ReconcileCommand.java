@@ -76,6 +76,7 @@ final class ReconcileCommand extends Subcommand {
 
     @Override
     protected void run() throws IOException {
+        csv.readNamesAsOf(asOf);
         Optional<Instant> given = Optional.ofNullable(asOf).map(csv::cutOff);
         if (apply && cash == null && !positionsOnly) {
             throw new InvalidInputException("--apply needs --cash, or a missed purchase would be booked for nothing."

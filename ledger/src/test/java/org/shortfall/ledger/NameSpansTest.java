@@ -187,6 +187,7 @@ class NameSpansTest {
 
         assertThat(doubts(desk, "A")).isEmpty();
         assertThat(doubts(desk, "B")).contains(LATE_SPLIT);
+        assertThat(desk.tick(symbol(40), "60", 9)).isEqualTo(REFUSED);
     }
 
     @Test

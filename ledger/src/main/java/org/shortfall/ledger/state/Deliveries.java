@@ -7,7 +7,6 @@ import java.math.RoundingMode;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.identity.IdentityMatch;
 import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.Decimals;
@@ -157,7 +156,7 @@ final class Deliveries {
             throw new InvalidInputException(
                     delivery.option() + " can't deliver its underlying, which is an option or in another currency");
         }
-        Instrument terms = termsAt(option, delivery.timeNs());
+        Instrument terms = state.adjustments.of(option).termsAt(delivery.timeNs(), state.instruments.given(option));
         BigDecimal bought = terms.kind() == Kind.CALL
                 ? delivery.contracts().toBigDecimal()
                 : delivery.contracts().toBigDecimal().negate();
@@ -183,12 +182,5 @@ final class Deliveries {
         }
         return new UnderlyingTrade(
                 present.underlying(), quantity, price, remainder.setScale(Decimals.PLACES, RoundingMode.HALF_EVEN));
-    }
-
-    private Instrument termsAt(int option, long timeNs) {
-        SplitHistory splits = state.adjustments.of(option).splits();
-        return splits == null || splits.eraAt(timeNs) == splits.presentEra()
-                ? state.instruments.given(option)
-                : splits.conversions().get(splits.eraAt(timeNs)).before();
     }
 }

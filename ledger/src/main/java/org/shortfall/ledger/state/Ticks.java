@@ -51,6 +51,9 @@ public final class Ticks {
         if (!instruments.isListed(id)) {
             return Verdict.refused(names.undefined(tick.instrument(), id));
         }
+        if (state.versions.has(RuleChange.NAMES_HAVE_SPANS) && splits.missedOneSince(id, tick.timeNs())) {
+            return Verdict.refused(tick.instrument() + " was defined after a split, and this price is from before it");
+        }
         if (instruments.refusesPrice(id, tick.price())) {
             return instruments.negativePrice(id);
         }

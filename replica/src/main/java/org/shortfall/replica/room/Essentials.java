@@ -76,6 +76,16 @@ final class Essentials {
         };
     }
 
+    /** The exception: these keep a record for each holder. */
+    static boolean convertHoldings(Body body) {
+        List<Input> inputs = switch (body) {
+            case Records records -> records.inputs();
+            case Carried carried -> carried.inputs();
+            default -> List.of();
+        };
+        return inputs.stream().anyMatch(input -> input instanceof Split || input instanceof OptionAdjustment);
+    }
+
     private static boolean has(NameIds known, NameSpace space, String name) {
         return known.idOf(space, name) != NameIds.UNKNOWN;
     }

@@ -12,13 +12,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.state.NameTables;
 import org.shortfall.model.Input;
-import org.shortfall.model.OptionAdjustment;
-import org.shortfall.model.Split;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
-import org.shortfall.protocol.Carried;
-import org.shortfall.protocol.Records;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.NameIds;
 
@@ -75,19 +71,10 @@ public final class ShardRoom {
         Failure lackOfRoom = refusal;
         if (lackOfRoom != null
                 && (!Essentials.include(body, (space, name) -> known.of(space).id(name))
-                        || (!takesSplits && convertsHoldings(body)))) {
+                        || (!takesSplits && Essentials.convertHoldings(body)))) {
             return lackOfRoom;
         }
         return NameLimits.STATED.refusalOf(body, known);
-    }
-
-    private static boolean convertsHoldings(Body body) {
-        List<Input> inputs = switch (body) {
-            case Records records -> records.inputs();
-            case Carried carried -> carried.inputs();
-            default -> List.of();
-        };
-        return inputs.stream().anyMatch(input -> input instanceof Split || input instanceof OptionAdjustment);
     }
 
     /** Why these inputs should go no further in this process, whichever shard they are for. Safe on any thread. */
