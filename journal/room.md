@@ -42,6 +42,10 @@ These come from filling heaps of 384 MiB in five ways: sparse numbers, suspense,
 - **Light queries were not light.** With every account flagged, a list of one shortfall kept an object for each. A page of 100,000 inputs in
   suspense also stopped a node. Every long result is now weighed before it is encoded.
 - **A follower that was sent a snapshot** would have held two ledgers at once. That one was found by reading.
+- **Splits were thought to add little.** Each keeps what every holder had before it, for late fills. That was a tree node and a `BigDecimal` for each lot, and a
+  boxed holder. In full heaps of 512 MiB, with 165,000 lots to a split, the 15th split stopped a node, and the shard did not start again. A lot's records are now packed into one array, about 6 bytes each.
+  That only moves the end, so splits and adjustments are refused once two thirds of the reserve have gone. The same shard then took 61 splits, with waits of 8 to 29 s from the 40th on,
+  refused the next, and went on answering. Each was run once, on a busy machine.
 
 ## Queries and subscribers
 

@@ -42,7 +42,7 @@ final class OptionAdjuster {
         String name = sent.instrument();
         boolean isDated = sent.effectiveNs() != OptionAdjustment.UNSTATED;
         int option = isDated ? foreseen(sent) : names.id(name);
-        if (isDated && hasSpans()
+        if ((isDated && hasSpans())
                 ? hasHad(option, sent)
                 : names.everyMeaning(name).anyMatch(id -> hasHad(id, sent))) {
             return Verdict.DUPLICATE;
