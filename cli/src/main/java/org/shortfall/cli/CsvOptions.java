@@ -73,12 +73,12 @@ final class CsvOptions {
         }
     }
 
-    /** The value of {@code --as-of}, which is read as a file's column would be. */
     /** Files that are opened from now on name their contracts as of this cut-off, if there is one. */
     void readNamesAsOf(@Nullable String text) {
         namesNs = text == null ? Long.MAX_VALUE : Times.toNs(cutOff(text));
     }
 
+    /** The value of {@code --as-of}, which is read as a file's column would be. */
     Instant cutOff(String text) {
         return Times.toInstant(spelling().cutOffNs("--as-of", text));
     }
