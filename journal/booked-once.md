@@ -32,7 +32,7 @@ The comparison must know what each dividend paid each account.
 Without ending the notes, an account of 75 stocks always has a recent dividend, and every fee would be held back. So the adjustment names
 those that its statement included, and an account that agrees now gets an empty adjustment for that.
 
-Holding back an exact match, with a flag, would flag most of a firm for weeks. It is no break, as with a bust. The search for the unpaid ones
+Holding back an exact match, with a flag, would flag most of a firm for weeks. At first it was no break at all, as with a bust, but that hid a dividend that is never paid. So it is listed, and neither booked nor flagged. The search for the unpaid ones
 tries small sets and their complements, since few are paid in a day. A break that a dividend would only make smaller is held back.
 
 Two cases stay wrong. An unpaid dividend that is netted with a difference the other way, of over half its size, looks like a plain break and is

@@ -110,12 +110,14 @@ final class ReconcileCommand extends Subcommand {
     }
 
     private void summarise(List<Break> breaks, Instant cutOff) {
-        List<String> heldBack = breaks.stream()
-                .filter(Break::heldBack)
-                .map(Break::account)
-                .distinct()
-                .toList();
-        long count = breaks.stream().filter(each -> !apply || !each.heldBack()).count();
+        List<String> heldBack = Break.accountsOf(breaks, Break::heldBack);
+        long unpaid = breaks.stream().filter(Break::unpaidDividends).count();
+        if (unpaid > 0) {
+            err().println("Balances that lack only dividends that are not paid yet, and are held back: " + unpaid);
+        }
+        long count = breaks.stream()
+                .filter(each -> !each.unpaidDividends() && !(apply && each.heldBack()))
+                .count();
         String found = String.format(Locale.ROOT, count == 1 ? "%,d break" : "%,d breaks", count)
                 + (apply ? " booked" : "") + " as of " + cutOff;
         if (!heldBack.isEmpty()) {

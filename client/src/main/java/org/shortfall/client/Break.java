@@ -2,6 +2,8 @@ package org.shortfall.client;
 
 import java.math.BigDecimal;
 import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * A position or a balance on which the cluster and a statement disagree, as of the statement's cut-off.
@@ -10,6 +12,7 @@ import java.util.Comparator;
  * @param currency empty for a position
  * @param heldBack none of its account's breaks can be booked, as the statement may or may not allow for a bust or
  *     correction that came after its cut-off, or for a recent dividend
+ * @param unpaidDividends the balance lacks only dividends that are not paid yet, so this break is never booked
  */
 public record Break(
         String account,
@@ -18,7 +21,8 @@ public record Break(
         String currency,
         BigDecimal booked,
         BigDecimal stated,
-        boolean heldBack) {
+        boolean heldBack,
+        boolean unpaidDividends) {
     static final Comparator<Break> ORDER = Comparator.comparing(Break::account)
             .thenComparing(Break::currency)
             .thenComparing(Break::instrument)
@@ -30,8 +34,25 @@ public record Break(
         this(account, book, instrument, currency, booked, stated, false);
     }
 
+    /** One that is not a matter of unpaid dividends alone. */
+    public Break(
+            String account,
+            String book,
+            String instrument,
+            String currency,
+            BigDecimal booked,
+            BigDecimal stated,
+            boolean heldBack) {
+        this(account, book, instrument, currency, booked, stated, heldBack, false);
+    }
+
+    /** The accounts that have such a break, each once. */
+    public static List<String> accountsOf(List<Break> breaks, Predicate<Break> chosen) {
+        return breaks.stream().filter(chosen).map(Break::account).distinct().toList();
+    }
+
     Break asHeldBack() {
-        return new Break(account, book, instrument, currency, booked, stated, true);
+        return new Break(account, book, instrument, currency, booked, stated, true, unpaidDividends);
     }
 
     /** What an adjustment adds. */

@@ -33,7 +33,7 @@ import org.shortfall.protocol.service.Inventory.Use;
 /**
  * One account as it is booked and as it is stated: the breaks, and what would mend them. A bust or correction that came
  * after the cut-off may be in the statement all the same. Where it explains a difference exactly, that is no break.
- * Nor is a recent dividend that the statement's cash still lacks.
+ * A recent dividend that the statement's cash still lacks is a break, but needs no adjustment.
  */
 final class Comparison {
     private static final int CENTS = 2;
@@ -209,11 +209,22 @@ final class Comparison {
         List<Accrued> paid = unpaid.paid(lacked -> roundsTo(booked.subtract(lacked), stated)
                 || roundsTo(booked.subtract(lacked).add(amended), stated));
         Objects.requireNonNullElse(paid, unpaid.all()).forEach(each -> paidDividends.add(each.accrual()));
-        if (paid != null) {
+        boolean isExplained = paid != null;
+        if (paid == null || paid.size() < unpaid.all().size()) {
+            breaks.add(new Break(
+                    account,
+                    "",
+                    "",
+                    currency,
+                    Decimals.shortest(booked),
+                    Decimals.shortest(stated),
+                    false,
+                    isExplained));
+        }
+        if (isExplained) {
             return;
         }
         heldBack |= amended.signum() != 0 || unpaid.mayExplainPartOf(change);
-        breaks.add(new Break(account, "", "", currency, Decimals.shortest(booked), Decimals.shortest(stated)));
         if (toAdjust) {
             if (!currency.equals(Instrument.BASE_CURRENCY)
                     && articles.apply(currency).use() != Use.CURRENCY) {

@@ -108,13 +108,8 @@ record StatementEndpoints(
                 .toList();
         return HttpReply.ok(Json.object("as_of", sent.cutOff.toString())
                 .with("breaks", objects)
-                .with(
-                        "held_back",
-                        breaks.value().stream()
-                                .filter(Break::heldBack)
-                                .map(Break::account)
-                                .distinct()
-                                .toList())
+                .with("held_back", Break.accountsOf(breaks.value(), Break::heldBack))
+                .with("unpaid_dividends", Break.accountsOf(breaks.value(), Break::unpaidDividends))
                 .with("token", call.after().merge(breaks.token())));
     }
 

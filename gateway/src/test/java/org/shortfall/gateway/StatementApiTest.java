@@ -219,8 +219,10 @@ class StatementApiTest {
         post("fills", fill.formatted(2, 100, hoursAgo(95)));
         String owed = "-45750";
 
-        assertThat(reconcileDividends(70, "-45000")).isEmpty();
-        assertThat(reconcileDividends(60, "-44950")).isEmpty();
+        assertThat(reconcileDividends(70, "-45000").findValuesAsText("difference"))
+                .containsExactly("750");
+        assertThat(reconcileDividends(60, "-44950").findValuesAsText("difference"))
+                .containsExactly("800");
         assertThat(cashOfDividends()).isEqualTo(owed);
         assertThat(get("accounts/DIV").findValuesAsText("reason")).doesNotContain("half_loaded");
 

@@ -1210,9 +1210,13 @@ components:
         reason: {$ref: "#/components/schemas/Name", description: Required to book}
     Breaks:
       type: object
-      required: [as_of, breaks, held_back, token]
+      required: [as_of, breaks, held_back, unpaid_dividends, token]
       properties:
         as_of: {type: string, format: date-time}
+        unpaid_dividends:
+          type: array
+          description: The accounts with a balance that lacks only dividends that are not paid yet. That break is not booked
+          items: {$ref: "#/components/schemas/Name"}
         held_back:
           type: array
           description: The accounts whose breaks are not booked, as a later bust or correction, or an unpaid dividend, may explain part of them
