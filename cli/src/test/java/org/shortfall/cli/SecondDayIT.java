@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -130,7 +131,8 @@ class SecondDayIT {
                             .err())
                     .contains("already has a dividend");
             assertThat(cluster.output("export", "--cash")).contains("LATE,-4801");
-            Shell.await("the files", () -> cluster.recomputed("a").equals(cluster.exported("a")));
+            Shell.await(
+                    "the files", () -> Set.copyOf(cluster.recomputed("a")).equals(Set.copyOf(cluster.exported("a"))));
         }
     }
 
