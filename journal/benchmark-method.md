@@ -105,6 +105,50 @@ The product had been tuned to this benchmark's traffic. The default now draws it
 The first run on three sites showed what no test had: [late ticks](late-ticks.md) that flooded the books, a [heap](garbage.md#a-heap-that-shrank) that
 grew in pauses of most of a second, and exports that can't be fresh.
 
+## Telling a spoiled run
+
+Hosts took up to three of a node's eight cores, clocks drifted by 140 ms in 90 minutes, and the report showed neither.
+
+- **Stolen CPU** is the hypervisor's share in `/proc/stat`. Other processes on the same machine do not show in it, so a local run on a busy machine is not called disturbed.
+- **Clocks.** A node's own `clock_error` can't see an error under half the far round trip, and a load host's clock may be the wrong one. So each load process times every
+  node, by the quickest of ten round trips, and takes offsets from their median. It does so before and after the run, since a status waits in the ledger's queue under load.
+  Nodes that shared one clock read within 0.5 ms on a quiet machine, within 5 on a busy one, and once 12 when it was swamped.
+- **CPU.** The kernel already counts each thread's time, which costs the hot path nothing. Only an epoch's slices read that clock, twice each, and the rest is charged to fills.
+  Timing runs of fills instead would have missed the work that they defer. The price is that wake-ups, reads and cold code count too: at scale 0.1 a text fill showed as 29 µs
+  at 20,000 a second, and 8 µs at 129,000. Compare builds only at the same rates.
+
+## Fills as a broker sends them
+
+Neither HTTP nor FIX returns an answer with a fill, so the account is read once the fill is saved. HTTP gives a token for that read. FIX gives nothing: a TestRequest
+shows that all before it is saved, and a confirmed read then gives the token. That adds a far round trip at the far site. A local read would have been quicker, but nothing
+promises that it holds the fill once the session and the client use different nodes.
+
+The senders write bytes themselves, to keep the generator small beside the node. On one thread a fill took 0.5 to 0.7 µs to make, and then 0.2 to 0.4 to write as JSON or 0.8 to 1.2 as FIX.
+So 400,000 a second take under one core, before TLS and the reads. A FIX session that loses its node keeps its numbering, moves to the next, and resends. Starting a new numbering would have been
+less code, but a node rightly takes that for lost fills.
+
+These ran at scale 0.1 with `--fills 20k,200k --seconds 5`, before any work on these paths. The machine's load average was 60 or more, and in the rows marked * over 150, so they
+show that each route falls behind and stays right, and not what it can do. `wrong` was 0 in all.
+
+| Route | Fills a second, of 20,000 | Fill to answer, p99 | Of 200,000 | p99 |
+|---|---|---|---|---|
+| `--ids text` | 20,003 | 27 ms | 129,000 | 3.5 s |
+| `--via http` | 25,700, with the warm-up's backlog | 8.2 s | 14,200 | 6.5 s |
+| `--via http` * | 64 | 55 s | 0 | 45 s |
+| `--via fix` | 9,400 | 28 s | 14,700 | 43 s |
+| `--via fix` * | 395 | 45 s | 1,800 | 90 s |
+
+It was 0 too at scale 0.02 with `--outage kill` by HTTP and by FIX, and with `--outage dark` by FIX. HTTP gives up on a request after 4 s, and the sender repeats it. So overload feeds itself:
+in the starred run 306,000 fills were answered as duplicates, where the traffic has 59,000.
+
+## Five million ticks
+
+With `--wide --scale 0.5 --ticks 5M` the generator gave 3.2 to 4.6 million. A feed had one thread, and a seed may draw a single feed, as 5302 does. A tick of that book takes 50 ns to draw and 125 to price,
+before it is published. Splitting the feed would have changed the traffic. Chunks are now drawn in turn and priced on any threads, ahead of their time, and the feed's own thread takes about 80 ns a tick.
+That seed then gave all 5 million at each of three sites, with `--share 10`.
+
+Fills are made up to 100 ms ahead for a like reason: a burst of ten times the mean outran the thread that made them, and its delay was counted in the product's wait.
+
 ## Limits
 
 A local run has no packet loss, and its WAN proxy shares a process with the generator, so a pause there delays the links
