@@ -23,8 +23,8 @@ public interface LedgerListener {
     /** A split or an expiry date waits for an epoch of this time or later, however quiet the shard. None does if it is the largest long. */
     default void epochNeededAt(long timeNs) {}
 
-    /** The instruments that their own feeds have never named are now these. It comes before the epoch that changed them. */
-    default void unmentioned(BitSet instruments) {}
+    /** The instruments that their own feeds do not name, and those that are settled. It comes before the epoch that changed them. */
+    default void unmentioned(BitSet instruments, BitSet settled) {}
 
     /** An epoch's sweep has ended. Called for every epoch that was valued, also when nothing crossed. */
     default void swept(Crossings crossings) {}

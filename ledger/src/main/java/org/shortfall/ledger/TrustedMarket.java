@@ -17,7 +17,7 @@ import org.shortfall.model.Reason;
 
 /**
  * The market with each suspect mark put back to its trusted price. Unlike a shock it moves no other mark: a stock's
- * misprint is not in its options' quotes. An option has no trusted price, so it gets the most that it could pay.
+ * misprint is not in its options' quotes. An option gets no more than it could pay.
  */
 public record TrustedMarket(FrozenMarket real) implements SupposedMarket {
     /** How far each suspect mark moves the account's equity, in USD, by instrument. Those that it does not use are absent. */
@@ -53,8 +53,8 @@ public record TrustedMarket(FrozenMarket real) implements SupposedMarket {
             return listing.withMark(real.trustedPrice(instrument));
         }
         MarkedTerms underlying = listing(listing.terms().underlying());
-        return listing.withMark(
-                Math.min(listing.mark(), Anchor.ceiling(listing.terms(), underlying.terms(), underlying.mark())));
+        return listing.withMark(Math.min(
+                real.trustedPrice(instrument), Anchor.ceiling(listing.terms(), underlying.terms(), underlying.mark())));
     }
 
     private boolean isSuspect(int instrument) {

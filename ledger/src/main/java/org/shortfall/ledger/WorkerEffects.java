@@ -249,8 +249,8 @@ final class WorkerEffects implements Effects {
     }
 
     @Override
-    public void unmentioned(BitSet instruments) {
-        listener.unmentioned(instruments);
+    public void unmentioned(BitSet instruments, BitSet settled) {
+        listener.unmentioned(instruments, settled);
     }
 
     private void toEveryMarket(Consumer<Book> change) {

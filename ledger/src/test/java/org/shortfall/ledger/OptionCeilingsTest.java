@@ -44,7 +44,7 @@ class OptionCeilingsTest {
         OIL + "-37, kind=call strike=10, 15"
     })
     void aMarkOrAFillIsSuspectJustAboveTheCeiling(String underlying, String option, String ceiling) {
-        market = new PortfolioDesk("X " + underlying, "OPT price=2 underlying=X " + option);
+        market = new PortfolioDesk("X " + underlying, "OPT price=" + ceiling + " underlying=X " + option);
         String holder = market.open("rules", "OPT=-1");
         quote(ceiling);
         market.desk.fill("A", "OPT", 1, ceiling, market.nowS);
@@ -92,9 +92,9 @@ class OptionCeilingsTest {
         market.desk.fill("A", "CALL", 1, "12", market.nowS);
         market.tick("X=100");
         market.save(Split.now("actions", 1, "X", 10, 1, ++market.nowS * SECOND));
-        market.desk.fill("A", "OPT", 1, "20", market.nowS - 1);
+        market.desk.fill("A", "OPT", 1, "2", market.nowS - 1);
         assertThat(causes("A")).isEmpty();
-        market.desk.fill("A", "OPT", 1, "20", market.nowS + 1);
+        market.desk.fill("A", "OPT", 1, "2", market.nowS + 1);
         assertThat(causes("A")).containsExactly(SUSPECT_FILL);
     }
 
@@ -112,6 +112,7 @@ class OptionCeilingsTest {
     @Test
     void aConfirmationOfAZeroQuoteIsRefusedWithTheWaysToEndItsDoubt() {
         String seller = market.open("portfolio", "OPT=-1");
+        quote("0.5");
         quote("0");
         assertThat(market.desk.refusal(confirmation())).contains("override it, or give the option a volatility");
         assertThat(causes(seller)).containsExactly(NO_MODEL_PRICE);

@@ -20,6 +20,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.shortfall.ledger.state.Repeats;
 import org.shortfall.ledger.state.Suspended;
+import org.shortfall.margin.rules.Anchor;
 import org.shortfall.margin.rules.Holdings;
 import org.shortfall.margin.rules.MarkedTerms;
 import org.shortfall.margin.rules.Market;
@@ -86,14 +87,10 @@ public final class PlainShard {
         @Override
         public List<Reason> doubts(int id) {
             Long tooHigh = vectors.aboveCeiling.get(id);
-            return tooHigh == null
+            String why = tooHigh == null ? vectors.quotes.jumpOf(id) : PlainSuspicions.aboveCeiling(tooHigh);
+            return why == null
                     ? suspicions.ofInstrument(INSTRUMENTS.get(id))
-                    : List.of(new Reason(
-                            Reason.Cause.SUSPECT_MARK,
-                            INSTRUMENTS.get(id),
-                            "",
-                            "",
-                            PlainSuspicions.aboveCeiling(tooHigh)));
+                    : List.of(new Reason(Reason.Cause.SUSPECT_MARK, INSTRUMENTS.get(id), "", "", why));
         }
     };
 
@@ -137,7 +134,12 @@ public final class PlainShard {
                         List.of(f.account(), f.book(), f.instrument(), f.exactQuantity(), f.price()));
             case CashMovement cash -> identified(cash, cash.source(), cash.sequence(), cash);
             case OpeningPosition o -> opening(o);
-            case Tick tick -> tick(tick);
+            case Tick tick -> {
+                Tick old = ticks.get(tick.instrument());
+                yield old != null && old.timeNs() == tick.timeNs() && old.price() != tick.price()
+                        ? REFUSED
+                        : tick(tick);
+            }
             case CloseSource close -> seen.add(close) ? SAVED : DUPLICATE;
             case SettledRange range -> {
                 LongStream.rangeClosed(range.first(), range.last()).forEach(n -> seen.add(List.of(range.source(), n)));
@@ -228,7 +230,7 @@ public final class PlainShard {
             if (suspicions
                     .ofAccount(o.account())
                     .noneMatch(reason -> reason.input().equals(row))) {
-                suspicions.booked(o.account(), row, instruments.get(o.instrument()), o.price(), mark, null);
+                suspicions.booked(o.account(), row, instruments.get(o.instrument()), o.price(), mark, null, null);
             }
         }
     }
@@ -282,6 +284,9 @@ public final class PlainShard {
             case Instrument i
             when isCurrency(i.currency()) && (i.underlying() == null || admits(i.underlying(), 0)) -> {
                 if (!i.equals(instruments.put(i.instrument(), i))) {
+                    if (!ticks.containsKey(i.instrument())) {
+                        vectors.quotes.openingPriceChanged(INSTRUMENTS.indexOf(i.instrument()));
+                    }
                     vectors.defined(INSTRUMENTS.indexOf(i.instrument()));
                 }
             }
@@ -303,7 +308,10 @@ public final class PlainShard {
                         terms,
                         f.price(),
                         listing(judgedBy).mark(),
-                        lossAgainstMark(f, id).abs().setScale(2, RoundingMode.UP));
+                        lossAgainstMark(f, id).abs().setScale(2, RoundingMode.UP),
+                        terms.kind().isOption() && !vectors.quotes.admitsFill(id, Anchor.of(market, id), f.price())
+                                ? listing(id).mark()
+                                : null);
                 accounts.compute(
                         f.account(),
                         (_, held) -> held.withFill(0, id, listing(id).terms(), f.exactQuantity(), f.price()));

@@ -40,8 +40,18 @@ final class PlainSuspicions {
         return kind == Kind.PUT ? strike : underlyingMark == 0 ? Long.MAX_VALUE : underlyingMark;
     }
 
-    /** For an option, {@code mark} is its underlying's. Only a fill has an amount at stake. */
-    void booked(String account, String input, Instrument terms, long price, long mark, @Nullable BigDecimal atStake) {
+    /**
+     * For an option, {@code mark} is its underlying's, and {@code jumpedFrom} is its own if the price is too far from that. Only a
+     * fill has an amount at stake.
+     */
+    void booked(
+            String account,
+            String input,
+            Instrument terms,
+            long price,
+            long mark,
+            @Nullable BigDecimal atStake,
+            @Nullable Long jumpedFrom) {
         Kind kind = terms.kind();
         String judgedBy = kind.isOption() ? terms.underlying() : terms.instrument();
         long trusted = jumpedTo.containsKey(judgedBy) ? references.get(judgedBy) : mark;
@@ -49,10 +59,11 @@ final class PlainSuspicions {
                 .anyMatch(other -> kind.isOption()
                         ? price <= ceiling(kind, terms.strike(), other)
                         : isAtMostTimes(2, other, price) || isSmallMove(kind, other, price));
-        if (!believed) {
-            String detail = kind.isOption()
+        if (!believed || jumpedFrom != null) {
+            String detail = kind.isOption() && !believed
                     ? aboveCeiling(price)
-                    : "at " + Decimals.format(price) + " with the mark at " + Decimals.format(mark);
+                    : "at " + Decimals.format(price) + " with the mark at "
+                            + Decimals.format(jumpedFrom == null ? mark : jumpedFrom);
             String size = atStake == null ? "" : atStake + " USD at stake: ";
             Reason reason = new Reason(Reason.Cause.SUSPECT_FILL, terms.instrument(), "", input, size + detail);
             ofFills.computeIfAbsent(account, _ -> new TreeMap<>())

@@ -25,6 +25,8 @@ final class PlainVectors {
     /** The marks at which options were priced above the most that they could pay. */
     final Map<Integer, Long> aboveCeiling = new HashMap<>();
 
+    final PlainQuotes quotes = new PlainQuotes();
+
     RiskVector of(int option) {
         return vectors.get(option);
     }
@@ -73,6 +75,7 @@ final class PlainVectors {
         long ceiling = PlainSuspicions.ceiling(at.option().kind(), at.option().strike(), at.underlyingMark());
         aboveCeiling.compute(option, (_, _) -> at.mark() > ceiling ? at.mark() : null);
         require(option, mark -> (mark > ceiling) == (at.mark() > ceiling));
+        require(option, quotes.judge(option, at, ceiling));
         if (!stands) {
             require(underlying, mark -> Math.abs(mark - at.underlyingMark()) <= at.underlyingBand());
             require(option, mark -> Math.abs(mark - at.mark()) <= at.markBand());

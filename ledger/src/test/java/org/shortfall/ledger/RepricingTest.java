@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.shortfall.model.Input;
+import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Split;
 import org.shortfall.model.Version;
@@ -222,6 +223,7 @@ class RepricingTest {
         String buyer = market.open("portfolio", "PUT=1");
         String byRules = market.open("rules", "PUT=-1");
         market.tick("PUT=0");
+        market.save(new PriceConfirmation("PUT", "kim", "no bid", market.nowS * Desk.SECOND));
         assertCharged(100 * 15);
         assertThat(market.margin(seller).reasons()).singleElement().satisfies(reason -> {
             assertThat(reason.cause()).isEqualTo(Reason.Cause.NO_MODEL_PRICE);

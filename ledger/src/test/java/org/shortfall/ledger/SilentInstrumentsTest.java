@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.shortfall.ledger.state.FrozenMarket;
+import org.shortfall.ledger.state.PriceChain;
 import org.shortfall.model.Expiry;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
@@ -42,6 +43,18 @@ class SilentInstrumentsTest {
         mention("main");
         desk.restart();
         desk.send(stock("X", 99));
+        assertThat(staleReasons("A")).isEmpty();
+    }
+
+    @Test
+    void anInstrumentThatItsFeedsImageDropsIsUnpricedUntilItIsNamed() {
+        mention("main");
+        drop("opra");
+        assertThat(staleReasons("A")).isEmpty();
+        drop("main");
+        desk.restart();
+        assertThat(staleReasons("A")).map(Reason::cause).containsExactly(Reason.Cause.NEVER_PRICED);
+        mention("main");
         assertThat(staleReasons("A")).isEmpty();
     }
 
@@ -142,6 +155,12 @@ class SilentInstrumentsTest {
     private void mention(String feed) {
         desk.rig.apply(new Epoch(
                 0, 0, 0, Epoch.KEEP_DATES, Marks.NONE, List.of(), List.of(new Mentions(feed, List.of(0, 999)))));
+    }
+
+    private void drop(String feed) {
+        List<Mentions> drops = List.of(new Mentions(feed, List.of(0, 999)));
+        desk.rig.apply(new PriceChain()
+                .encode(new Epoch(0, 0, 0, Epoch.KEEP_DATES, Marks.NONE, List.of(), List.of(), drops), true));
     }
 
     private List<Reason> staleReasons(String account) {

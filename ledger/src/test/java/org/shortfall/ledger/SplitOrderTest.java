@@ -121,7 +121,11 @@ class SplitOrderTest {
         rig.apply(account("LATE"));
         for (Input input : day) {
             rig.apply(clock(timeNs(input)));
-            rig.apply(input);
+            if (input instanceof Tick tick && isTied(tick, day)) {
+                rig.apply(Epoch.of(tick.timeNs(), marks(tick)));
+            } else {
+                rig.apply(input);
+            }
         }
         return finalState(rig);
     }
@@ -133,7 +137,7 @@ class SplitOrderTest {
             Input input = day.get(i);
             Applied receipt = switch (input) {
                 case Fill fill when random.nextBoolean() -> rig.apply(Inputs.fills(List.of(fill)));
-                case Tick tick when random.nextBoolean() -> rig.apply(Epoch.of(0, marks(tick)));
+                case Tick tick when random.nextBoolean() || isTied(tick, day) -> rig.apply(Epoch.of(0, marks(tick)));
                 default -> rig.apply(input);
             };
             assertThat(receipt.outcomes()).doesNotContain(Outcome.REFUSED, Outcome.CONFLICT);
@@ -246,6 +250,15 @@ class SplitOrderTest {
             ticks.add(new Tick(pick(INSTRUMENTS, random), price(random), random.nextLong(20) * 5 * SECOND));
         }
         return ticks;
+    }
+
+    /** Only a feed may give two prices for one time. */
+    private static boolean isTied(Tick tick, List<Input> day) {
+        return day.stream()
+                .anyMatch(input -> input instanceof Tick other
+                        && other.instrument().equals(tick.instrument())
+                        && other.timeNs() == tick.timeNs()
+                        && other.price() != tick.price());
     }
 
     private static Marks marks(Tick tick) {

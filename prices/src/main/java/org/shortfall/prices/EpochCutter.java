@@ -22,6 +22,7 @@ final class EpochCutter {
     private final EpochPacer pacer;
     private final PriceDesk.Output output;
     private final MentionTracker mentions;
+    private final Omissions omissions;
     private final Watermarks proposed;
     private final Watermarks journaled;
     private final Marks.Builder marks = new Marks.Builder(1_024);
@@ -39,6 +40,7 @@ final class EpochCutter {
         output = desk.output;
         journaled = desk.journaled;
         mentions = desk.mentions;
+        omissions = desk.omissions;
         proposed = new Watermarks(desk.catalogue.assignments, time);
         datesLastPlausibleAtNs = nowNs;
         pacer.beginTerm(nowNs);
@@ -116,6 +118,8 @@ final class EpochCutter {
     private void propose(long undateAfterNs, List<Watermark> watermarks, List<Mentions> named, long nowNs) {
         long wallNs = time.bounds().earlyNs(nowNs);
         pacer.proposed(nowNs);
-        output.propose(term, new Epoch(wallNs, boot, nowNs, undateAfterNs, marks.build(), watermarks, named));
+        output.propose(
+                term,
+                new Epoch(wallNs, boot, nowNs, undateAfterNs, marks.build(), watermarks, named, omissions.take()));
     }
 }

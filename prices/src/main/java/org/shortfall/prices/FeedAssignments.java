@@ -44,6 +44,11 @@ final class FeedAssignments {
         return members[feed].isEmpty();
     }
 
+    /** A copy. */
+    BitSet membersOf(int feed) {
+        return (BitSet) members[feed].clone();
+    }
+
     /** Those of the instruments that are on this feed. */
     BitSet among(BitSet ids, int feed) {
         BitSet found = (BitSet) ids.clone();

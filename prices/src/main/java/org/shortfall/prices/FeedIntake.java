@@ -38,6 +38,13 @@ final class FeedIntake {
                     : Stream.concat(feeds.stream(), other.feeds.stream()).toList();
             return new HeldTick(later.price, later.timeNs, all);
         }
+
+        HeldTick without(String feed) {
+            return new HeldTick(
+                    price,
+                    timeNs,
+                    feeds.stream().filter(each -> !each.equals(feed)).toList());
+        }
     }
 
     private final FeedInstruments catalogue;
@@ -76,6 +83,10 @@ final class FeedIntake {
         }
         if (order == LocalFeed.Order.NEXT) {
             feeds.put(message.feed(), feed);
+            if (message.image() && message.part() == 0) {
+                mentions.forgetFeed(message.feed());
+                held.replaceAll((_, tick) -> tick.feeds.contains(message.feed()) ? tick.without(message.feed()) : tick);
+            }
             feed.advance(message, nowNs);
             time.feedReached(message.watermarkNs(), nowNs);
         }

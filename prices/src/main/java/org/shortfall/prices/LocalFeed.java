@@ -1,6 +1,7 @@
 package org.shortfall.prices;
 
 import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Timing;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.Watermark;
 
@@ -94,6 +95,11 @@ final class LocalFeed {
 
     boolean isSilentFor(long timeNs, long nowNs) {
         return nowNs - advancedAtNs >= timeNs;
+    }
+
+    /** Whether the watermark has moved lately enough to keep an answer fresh. */
+    boolean isLive(long nowNs) {
+        return watermarkNs != NEVER && nowNs - heardAtNs < Timing.FRESH_NS;
     }
 
     boolean isComplete() {

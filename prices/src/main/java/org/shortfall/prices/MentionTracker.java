@@ -11,11 +11,11 @@ import org.shortfall.protocol.FeedMessage.Ticks;
 import org.shortfall.protocol.Mentions;
 
 /**
- * Which instruments each feed has named, and which of those the journal has yet to hear of. A feed is remembered to have
+ * Which instruments each feed has named since its latest image began, and which of those the journal has yet to hear of. A feed is remembered to have
  * named even other feeds' instruments, since one of them may be moved to it and never tick again.
  */
 final class MentionTracker {
-    private static final int MOST_AT_ONCE = 16_384;
+    static final int MOST_AT_ONCE = 16_384;
 
     /** A report can be lost with a message or a term, so one that has had no effect by then is made again. */
     private static final long PATIENCE_NS = Timing.FRESH_NS;
@@ -23,9 +23,13 @@ final class MentionTracker {
     private final FeedInstruments catalogue;
     private final Map<String, BitSet> byFeed = new HashMap<>();
     private final Map<String, BitSet> routineByFeed = new HashMap<>();
+    private final Map<String, BitSet> byPeers = new HashMap<>();
+    private final BitSet everNamed = new BitSet();
     private final BitSet unreported = new BitSet();
     private final BitSet reported = new BitSet();
     private BitSet awaited = new BitSet();
+    private BitSet settled = new BitSet();
+    private long mutedFeeds;
     private boolean changed;
     private long firstReportedAtNs;
 
@@ -33,9 +37,11 @@ final class MentionTracker {
         this.catalogue = catalogue;
     }
 
-    /** Takes over the set of instruments that their own feeds have not mentioned, as far as the journal knows. */
-    void await(BitSet unmentioned) {
+    /** Takes over the sets of instruments that their own feeds have not mentioned in the journal, and that need no price. */
+    void await(BitSet unmentioned, BitSet nowSettled) {
         awaited = unmentioned;
+        settled = nowSettled;
+        byPeers.values().forEach(named -> named.and(awaited));
         reported.and(awaited);
         changed = true;
     }
@@ -69,10 +75,25 @@ final class MentionTracker {
         }
     }
 
-    /** From a peer, whose marks for them are in the table. */
+    /** From a peer, whose marks for them are in the table. It is kept only until it is journaled, as the peer's image may change. */
     void heard(Mentions mentions) {
-        BitSet named = namedBy(mentions.feed());
-        mentions.instruments().forEach(id -> note(named, id));
+        BitSet named = byPeers.computeIfAbsent(mentions.feed(), _ -> new BitSet());
+        mentions.instruments().stream().filter(this::isAwaited).forEach(id -> note(named, id));
+    }
+
+    /** The feed's instruments that the journal takes for named, and that this site has not heard it name. */
+    BitSet omitted(String feed, int bit) {
+        BitSet omitted = catalogue.assignments.membersOf(bit);
+        omitted.andNot(namedBy(feed));
+        omitted.andNot(awaited);
+        omitted.andNot(settled);
+        return omitted;
+    }
+
+    /** This site's copies of these feeds are dead, so what they once named must not pass under another site's watermark. */
+    void mute(long feeds) {
+        changed |= feeds != mutedFeeds;
+        mutedFeeds = feeds;
     }
 
     void reportAllAgain() {
@@ -113,19 +134,19 @@ final class MentionTracker {
 
     /** The id has passed to another instrument. Returns whether any feed had named the old one. */
     boolean forget(int id) {
-        boolean wasNamed = false;
-        for (BitSet named : byFeed.values()) {
-            wasNamed |= named.get(id);
-            named.clear(id);
-        }
+        boolean wasNamed = everNamed.get(id);
+        everNamed.clear(id);
+        byFeed.values().forEach(named -> named.clear(id));
+        byPeers.values().forEach(named -> named.clear(id));
         moved(id);
         return wasNamed;
     }
 
-    /** The feed has gone, and starts afresh if it returns. */
+    /** The feed has gone, or has begun an image. Either way it starts afresh. */
     void forgetFeed(String feed) {
         byFeed.remove(feed);
         routineByFeed.remove(feed);
+        changed = true;
     }
 
     /** An instrument has changed its feed. */
@@ -143,6 +164,7 @@ final class MentionTracker {
     private void note(BitSet named, int id) {
         if (!named.get(id)) {
             named.set(id);
+            everNamed.set(id);
             changed |= awaited.get(id);
         }
     }
@@ -154,7 +176,12 @@ final class MentionTracker {
         if (changed) {
             changed = false;
             unreported.clear();
-            catalogue.feeds().forEach((name, feed) -> unreported.or(catalogue.assignments.among(namedBy(name), feed)));
+            catalogue.feeds().forEach((name, feed) -> {
+                unreported.or(catalogue.assignments.among(byPeers.getOrDefault(name, new BitSet()), feed));
+                if ((mutedFeeds & 1L << feed) == 0) {
+                    unreported.or(catalogue.assignments.among(namedBy(name), feed));
+                }
+            });
             unreported.and(awaited);
             unreported.andNot(reported);
         }

@@ -1,5 +1,6 @@
 package org.shortfall.prices;
 
+import java.util.BitSet;
 import java.util.List;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.protocol.ByteReader;
@@ -17,6 +18,7 @@ sealed interface PeerMessage {
     int LATE_RELAY = 6;
     int OFFER = 7;
     int WANTED = 8;
+    int OMITTED = 12;
 
     record Ping(long boot, long sentAtNs) implements PeerMessage {}
 
@@ -46,6 +48,13 @@ sealed interface PeerMessage {
     /** The leader's reply to an {@link Offer}, if it is behind: a mask of the feeds to relay without waiting. */
     record Wanted(long feeds) implements PeerMessage {}
 
+    /** A mask of the feeds that are live at the sender's site, and their instruments that its latest images lack. */
+    record Omitted(long liveFeeds, BitSet instruments) implements PeerMessage {
+        boolean isLive(int feed) {
+            return (liveFeeds & 1L << feed) != 0;
+        }
+    }
+
     default byte[] encode() {
         ByteWriter out = new ByteWriter();
         switch (this) {
@@ -68,6 +77,7 @@ sealed interface PeerMessage {
             case LateRelay late -> late.marks.writeTo(out.u8(LATE_RELAY));
             case Offer offer -> Watermark.writeAll(offer.watermarks, 0, 0, out.u8(OFFER));
             case Wanted wanted -> out.u8(WANTED).i64(wanted.feeds);
+            case Omitted omitted -> out.u8(OMITTED).i64(omitted.liveFeeds).bytes(omitted.instruments.toByteArray());
             case Resend resend -> out.u8(RESEND).varint(resend.number);
         }
         return out.toArray();
@@ -90,6 +100,7 @@ sealed interface PeerMessage {
             case LATE_RELAY -> new LateRelay(Marks.read(in));
             case OFFER -> new Offer(Watermark.readAll(0, 0, in));
             case WANTED -> new Wanted(in.i64());
+            case OMITTED -> new Omitted(in.i64(), BitSet.valueOf(in.bytes()));
             case RESEND -> new Resend(in.varint());
             default -> throw new InvalidInputException("a peer's price message has the unknown code " + code);
         };

@@ -175,11 +175,11 @@ public final class PriceDesk {
     }
 
     /**
-     * Takes over the set of instruments that their own feeds have not mentioned in the journal. Call this whenever it
-     * changes, in journal order, and before {@link #committed} for the epoch that changed it.
+     * Takes over the sets of instruments that their own feeds have not mentioned in the journal, and that are settled. Call
+     * this whenever either changes, in journal order, and before {@link #committed} for the epoch that changed it.
      */
-    public void unmentioned(BitSet instruments) {
-        executor.execute(() -> state.mentions.await(instruments));
+    public void unmentioned(BitSet instruments, BitSet settled) {
+        executor.execute(() -> state.mentions.await(instruments, settled));
     }
 
     /** Calls back once the journal has the late ticks noticed by this monotonic time, or after a commit or so without. */

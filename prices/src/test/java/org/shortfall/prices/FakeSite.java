@@ -145,7 +145,7 @@ final class FakeSite implements Clock, PriceDesk.Output {
                         unmentioned.set(id, !terms.feed().equals(Instrument.MANUAL_FEED));
                     }
                     desk.listed(id, terms, feed, mark.price, mark.timeNs);
-                    desk.unmentioned((BitSet) unmentioned.clone());
+                    desk.unmentioned((BitSet) unmentioned.clone(), new BitSet());
                     desk.inputsJournaled();
                 }
                 default -> desk.inputsJournaled();
@@ -164,9 +164,10 @@ final class FakeSite implements Clock, PriceDesk.Output {
                 marks.put(changed.instrument(row), new Mark(changed.price(row), changed.timeNs(row)));
             }
         }
-        if (!next.mentions().isEmpty()) {
+        if (!next.mentions().isEmpty() || !next.drops().isEmpty()) {
+            next.drops().forEach(each -> each.instruments().forEach(unmentioned::set));
             next.mentions().forEach(each -> each.instruments().forEach(unmentioned::clear));
-            desk.unmentioned((BitSet) unmentioned.clone());
+            desk.unmentioned((BitSet) unmentioned.clone(), new BitSet());
         }
         desk.committed(++epoch, next);
         desk.epochTook(epochWorkNs);

@@ -24,6 +24,8 @@ public sealed interface Body
     int EPOCH = 4;
     int EPOCH_WITH_MENTIONS = 20;
     int DELTA_EPOCH = 21;
+    int EPOCH_WITH_DROPS = 22;
+    int DELTA_EPOCH_WITH_DROPS = 23;
     int ACTIVATION = 5;
     int COMPARISONS = 40;
     int HELD_DELIVERIES = 45;
@@ -55,7 +57,11 @@ public sealed interface Body
     /** Whether these bytes, if they are a body at all, are an epoch. */
     static boolean isEpoch(ByteBuffer encoded) {
         int code = encoded.hasRemaining() ? encoded.get(encoded.position()) : 0;
-        return code == EPOCH || code == EPOCH_WITH_MENTIONS || code == DELTA_EPOCH;
+        return code == EPOCH
+                || code == EPOCH_WITH_MENTIONS
+                || code == EPOCH_WITH_DROPS
+                || code == DELTA_EPOCH
+                || code == DELTA_EPOCH_WITH_DROPS;
     }
 
     /** Whether they are fills, or postings that may be. */
@@ -109,8 +115,9 @@ public sealed interface Body
             case OPENING_POSITIONS, OPENING_POSITIONS + FRACTIONAL ->
                 PostingsCodec.read(new Postings(Postings.Type.OPENING_POSITIONS, 0), code, in);
             case RECORDS -> Records.read(in);
-            case EPOCH, EPOCH_WITH_MENTIONS -> Epoch.read(in, MarksCodec.Prices.WHOLE, code == EPOCH_WITH_MENTIONS);
-            case DELTA_EPOCH -> DeltaEpoch.read(in);
+            case EPOCH, EPOCH_WITH_MENTIONS, EPOCH_WITH_DROPS ->
+                Epoch.read(in, MarksCodec.Prices.WHOLE, code != EPOCH, code == EPOCH_WITH_DROPS);
+            case DELTA_EPOCH, DELTA_EPOCH_WITH_DROPS -> DeltaEpoch.read(in, code == DELTA_EPOCH_WITH_DROPS);
             case COMPARISONS -> Comparisons.read(in);
             case HELD_DELIVERIES -> HeldDeliveries.read(in);
             case ACTIVATION -> Activation.read(in);

@@ -17,8 +17,9 @@ public record DeltaEpoch(boolean startsChain, int check, Epoch deltas) implement
 
     @Override
     public void writeTo(ByteWriter out) {
-        deltas.writeFields(out.u8(DELTA_EPOCH).bool(startsChain).i32(check), MarksCodec.Prices.DELTAS);
-        Mentions.writeAll(deltas.mentions(), out);
+        int code = deltas.drops().isEmpty() ? DELTA_EPOCH : DELTA_EPOCH_WITH_DROPS;
+        deltas.writeFields(out.u8(code).bool(startsChain).i32(check), MarksCodec.Prices.DELTAS);
+        deltas.writeMentionsAndDrops(out);
     }
 
     /** A mark takes about three bytes. */
@@ -29,7 +30,7 @@ public record DeltaEpoch(boolean startsChain, int check, Epoch deltas) implement
         return out.toArray();
     }
 
-    static DeltaEpoch read(ByteReader in) {
-        return new DeltaEpoch(in.bool(), in.i32(), Epoch.read(in, MarksCodec.Prices.DELTAS, true));
+    static DeltaEpoch read(ByteReader in, boolean withDrops) {
+        return new DeltaEpoch(in.bool(), in.i32(), Epoch.read(in, MarksCodec.Prices.DELTAS, true, withDrops));
     }
 }

@@ -5,8 +5,8 @@ import java.util.List;
 import org.shortfall.model.Limits;
 
 /**
- * A site's word that a feed has named these instruments, in ticks or in an image. A feed's watermark vouches only for
- * instruments that it has been heard to name.
+ * A site's word that a feed has named these instruments, in ticks or in an image, or that it has ceased to. A feed's
+ * watermark vouches only for instruments that it names.
  *
  * @param instruments their ids, ascending
  */

@@ -15,8 +15,10 @@ final class EpochEncoder {
         this.progress = progress;
     }
 
-    byte[] encode(long term, Epoch epoch) {
+    byte[] encode(long term, Epoch cut) {
         Ledger ledger = progress.latest();
+        // The desk repeats a drop until it takes effect.
+        Epoch epoch = ledger != null && ledger.version().has(RuleChange.WHOLE_IMAGES) ? cut : cut.withoutDrops();
         if (ledger == null || !ledger.version().has(RuleChange.PRICES_AS_DELTAS)) {
             return epoch.encode();
         }

@@ -108,9 +108,9 @@ final class Ledgers {
         }
 
         @Override
-        public void unmentioned(BitSet instruments) {
+        public void unmentioned(BitSet instruments, BitSet settled) {
             if (equals(newest)) {
-                desk.unmentioned(instruments);
+                desk.unmentioned(instruments, settled);
             }
         }
 

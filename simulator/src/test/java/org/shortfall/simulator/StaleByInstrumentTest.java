@@ -7,6 +7,7 @@ import static org.shortfall.simulator.Timeline.MS;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -38,6 +39,7 @@ class StaleByInstrumentTest {
     private static final int STOCKS = 30;
     private static final long OPENING = 1_000;
 
+    private final Map<Machine, Long> sequences = new HashMap<>();
     private long requests = 100;
 
     @Test
@@ -154,13 +156,22 @@ class StaleByInstrumentTest {
     }
 
     @Test
-    void mentionsOutlastARestartOfEveryNodeThoughTheFeedNeverRepeatsThem() {
+    void mentionsOutlastARestartOfEveryNodeUntilAnImageLeavesThemOut() {
         Scenario.play(s -> {
             open(s);
             s.awaitSnapshots(s.b, 1);
             s.cutAllPower();
             s.simulation.awaitServing();
             s.run(500);
+            assertThat(read(s, s.c, "all").staleReasons()).map(Reason::cause).containsOnly(Reason.Cause.LATE_FEED);
+
+            sendImages(s, 1);
+            s.run(200);
+            assertThat(read(s, s.c, "one").stale()).isFalse();
+            assertThat(read(s, s.c, "all").staleReasons()).map(Reason::cause).containsOnly(Reason.Cause.NEVER_PRICED);
+
+            sendImages(s, STOCKS);
+            s.run(200);
             assertThat(read(s, s.c, "all").stale()).isFalse();
         });
     }
@@ -180,13 +191,11 @@ class StaleByInstrumentTest {
     private void open(Scenario s) {
         List<Input> book =
                 new ArrayList<>(List.of(account("one", 0), account("all", 0), new OpeningPosition("one", "", "S0", 1)));
-        List<Tick> image = new ArrayList<>();
         for (int id = 0; id < STOCKS; id++) {
             book.add(stock("S" + id, "quiet"));
             book.add(new OpeningPosition("all", "", "S" + id, 1));
-            image.add(new Tick("S" + id, OPENING * ONE, 0));
         }
-        s.simulation.machines.forEach(machine -> publish(s, machine, image));
+        sendImages(s, STOCKS);
         s.simulation.timeline.every(
                 5 * MS, 5 * MS + 1, () -> s.simulation.machines.forEach(machine -> publish(s, machine, List.of())));
         submit(s, book.toArray(Input[]::new));
@@ -201,8 +210,20 @@ class StaleByInstrumentTest {
         return Inputs.instrument(name, Kind.STOCK, OPENING, Rates.DEFAULT, "USD", feed);
     }
 
-    private static List<FeedOutcome> publish(Scenario s, Machine machine, List<Tick> ticks) {
-        FeedMessage message = FeedMessage.whole("quiet", 0, true, nowNs(s), Feed.columns(ticks));
+    private void sendImages(Scenario s, int stocks) {
+        List<Tick> image = IntStream.range(0, stocks)
+                .mapToObj(id -> new Tick("S" + id, OPENING * ONE, 0))
+                .toList();
+        s.simulation.machines.forEach(machine -> publish(s, machine, true, image));
+    }
+
+    private List<FeedOutcome> publish(Scenario s, Machine machine, List<Tick> ticks) {
+        return publish(s, machine, false, ticks);
+    }
+
+    private List<FeedOutcome> publish(Scenario s, Machine machine, boolean isImage, List<Tick> ticks) {
+        long sequence = sequences.merge(machine, 1L, Long::sum);
+        FeedMessage message = FeedMessage.whole("quiet", sequence, isImage, nowNs(s), Feed.columns(ticks));
         List<FeedOutcome> taken = new ArrayList<>();
         machine.call(service -> service.publish(message, taken::add));
         return taken;

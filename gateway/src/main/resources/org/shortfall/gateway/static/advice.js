@@ -20,6 +20,7 @@ const ENDINGS = {
   unsettled_expiry: "Load the contract's settlement (shortfall load expiries), or correct its expiry date.",
   awaited_delivery:
     "Load its exercises and assignments. To let the rest lapse: shortfall confirm INSTRUMENT --reason TEXT",
+  lagging_option: "It ends with the option's next price, or by: shortfall confirm INSTRUMENT --reason TEXT",
   no_model_price: "Give the option a price above zero, a volatility or a vector.",
   unadjusted_option:
     "Load its new terms (shortfall load adjustments). If they stand: shortfall confirm INSTRUMENT --reason TEXT",

@@ -35,10 +35,12 @@ public final class InstrumentDoubts implements Section {
 
     /**
      * Whether a doubt is only worth listing while it flags somebody. Every market has options that are marked at zero and
-     * that nobody is short of, and every expiry has options in the money that nobody holds any more.
+     * that nobody is short of, or that are seldom quoted. Every expiry has options in the money that nobody holds any more.
      */
     public static boolean isRoutine(Reason.Cause cause) {
-        return cause == Reason.Cause.NO_MODEL_PRICE || cause == Reason.Cause.AWAITED_DELIVERY;
+        return cause == Reason.Cause.NO_MODEL_PRICE
+                || cause == Reason.Cause.AWAITED_DELIVERY
+                || cause == Reason.Cause.LAGGING_OPTION;
     }
 
     /** Whether the doubt counts toward the alert on incomplete values, which knows nothing of holders. */

@@ -78,7 +78,7 @@ public record StoredReason(Reason.Cause cause, String instrument, String feed, P
         return order != 0 ? order : detail.compareTo(other.detail);
     }
 
-    ByteWriter writeTo(ByteWriter out) {
+    public ByteWriter writeTo(ByteWriter out) {
         if (input.wording() == null && detail.wording() == null) {
             return writeNames(out).string(input.value()).string(detail.value());
         }
@@ -92,7 +92,7 @@ public record StoredReason(Reason.Cause cause, String instrument, String feed, P
         return out.string(cause.label()).string(instrument).string(feed);
     }
 
-    static StoredReason read(ByteReader in) {
+    public static StoredReason read(ByteReader in) {
         String first = in.string();
         return first.equals(CODED)
                 ? new StoredReason(

@@ -10,7 +10,7 @@ import org.shortfall.model.Version;
 /** Whether a price is believable beside another. Doubles are exact enough here, and give the same bits on every machine. */
 public final class Plausibility {
     /** A move of this size is small in itself: it is a few price steps of a penny stock or a defaulted bond. */
-    private static final long SMALL_MOVE = Decimals.ONE / 10;
+    public static final long SMALL_MOVE = Decimals.ONE / 10;
 
     private static final long LARGEST_SMALL_MOVE_OF_A_FUTURE = 5 * Decimals.ONE;
 

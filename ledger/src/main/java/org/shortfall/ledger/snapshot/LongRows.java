@@ -32,6 +32,11 @@ public final class LongRows {
         pageToWrite(id)[start(id) + field] = value;
     }
 
+    /** To get several fields of a row, which is at {@link #start} in it. */
+    public long[] pageToRead(int id) {
+        return pages.read(id >>> PAGE_BITS);
+    }
+
     /** To set several fields of a row, which is at {@link #start} in it. */
     public long[] pageToWrite(int id) {
         return pages.write(id >>> PAGE_BITS);

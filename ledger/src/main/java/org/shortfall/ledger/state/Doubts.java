@@ -117,7 +117,7 @@ public final class Doubts {
         return state.instruments
                 .frozenMarket()
                 .withDoubts(id -> reasons.getOrDefault(id, List.of()))
-                .withTrustedPrices(state.prices.suspectMarks.table.referencesOfSuspects());
+                .withTrustedPrices(state.prices.trustedPrices());
     }
 
     /** How many doubts are open that make a value incomplete, or would. */

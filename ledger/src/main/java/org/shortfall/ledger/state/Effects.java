@@ -102,8 +102,8 @@ public interface Effects {
     /** The next split takes effect, or the next day begins, with the first epoch of this time or later. */
     default void epochNeededAt(long timeNs) {}
 
-    /** Hands over the set of instruments that their own feeds have never named. */
-    default void unmentioned(BitSet instruments) {}
+    /** Hands over the sets of instruments that their own feeds do not name, and that are settled. */
+    default void unmentioned(BitSet instruments, BitSet settled) {}
 
     /** An account from a snapshot, as {@link org.shortfall.margin.engine.Book#write} gave it. */
     void restored(int account, ByteBuffer holdings);

@@ -15,9 +15,12 @@ import org.shortfall.model.RuleChange;
 record Lapses(Sections state, Effects effects) {
     /** Whether the positions must stay open if the instrument is settled at this price. */
     boolean isDoubtful(int id, long price) {
-        return state.versions.has(RuleChange.CHECKED_DELIVERIES)
-                && state.instruments.isOption(id)
-                && Anchor.of(state.instruments.presentMarket(), id).isFarUnderIntrinsic(price);
+        if (!state.versions.has(RuleChange.CHECKED_DELIVERIES) || !state.instruments.isOption(id)) {
+            return false;
+        }
+        Anchor anchor = Anchor.of(state.instruments.presentMarket(), id);
+        return anchor.isFarUnderIntrinsic(price)
+                || (state.versions.has(RuleChange.EXERCISE_FROM_A_CENT) && anchor.isFarUnderExercise(price));
     }
 
     void raise(int option) {

@@ -1,15 +1,25 @@
 package org.shortfall.ledger.state;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Adjustment;
+import org.shortfall.model.Limits;
 import org.shortfall.model.RuleChange;
 import org.shortfall.protocol.Epoch;
 
 /** Tells each kind of doubt about an instrument's price of the changes that concern it. The first version had none. */
 final class PriceDoubts {
+    /** How long an option's price may wait for a live feed's tick that would bear it out, before it is doubted. */
+    static final long TICKS_OVERDUE_NS = TimeUnit.MILLISECONDS.toNanos(2L * Limits.FRESH_MS);
+
     final SuspectMarks suspectMarks;
-    final OptionCeilings ceilings;
+    final OptionJumps jumps;
+    final LaggingOptions lagging;
+    final SuspectOptions options;
+    final EarlyFills earlyFills;
     final ManualPrices manual;
     final Lapses lapses;
     final Unmentioned unmentioned;
@@ -20,7 +30,10 @@ final class PriceDoubts {
     PriceDoubts(Sections state, Effects effects) {
         this.state = state;
         suspectMarks = new SuspectMarks(state);
-        ceilings = new OptionCeilings(state);
+        jumps = new OptionJumps(state);
+        lagging = new LaggingOptions(state);
+        options = new SuspectOptions(state, jumps, lagging);
+        earlyFills = new EarlyFills(state);
         manual = new ManualPrices(state);
         lapses = new Lapses(state, effects);
         unmentioned = new Unmentioned(state, effects);
@@ -42,12 +55,28 @@ final class PriceDoubts {
         return Verdict.refused("the price is 0, which the currency " + name + " can't have");
     }
 
+    /** The price that is trusted in place of each mark that has jumped, by instrument. */
+    Map<Integer, Long> trustedPrices() {
+        Map<Integer, Long> prices = new HashMap<>(suspectMarks.table.referencesOfSuspects());
+        prices.putAll(jumps.trustedPrices());
+        return prices;
+    }
+
+    /** A tick that came as a record is now the instrument's latest. */
+    void ticked(int id) {
+        manual.ticked(id);
+        lagging.review(id);
+    }
+
     /** Follows an epoch's marks. The journal's time was {@code beforeNs} until then. */
     void afterEpoch(Epoch epoch, long beforeNs) {
         if (state.doubts.isInForce()) {
             expiries.timeMovedFrom(beforeNs);
             manual.afterEpoch(epoch, beforeNs);
+            lagging.afterEpoch();
+            earlyFills.afterEpoch();
             state.calendar.needEpochAt(Math.min(expiries.tomorrowNs(), manual.nextReviewNs()));
+            unmentioned.drop(epoch.drops());
             unmentioned.take(epoch.mentions());
             unmentioned.tellDesk();
         }
@@ -63,6 +92,7 @@ final class PriceDoubts {
         }
         if (old != null) {
             suspectMarks.redefined(id, old.terms());
+            jumps.redefined(id, old);
             redefinedHoldings.defined(id, old.terms());
         }
         if (old != null && old.openingPrice() != state.instruments.get(id).openingPrice()) {
@@ -74,13 +104,14 @@ final class PriceDoubts {
 
     private void adjusted(Adjustment old, int id) {
         suspectMarks.adjusted(id, old);
+        jumps.adjusted(id, old);
         Adjustment now = state.adjustments.of(id);
         if (now.settlement() != null || !Objects.equals(old.override(), now.override())) {
-            ceilings.lookAgain(id);
+            options.lookAgain(id);
             manual.follow(id);
         }
         if (now.settlement() != null) {
-            unmentioned.end(id);
+            unmentioned.settled(id);
             expiries.review(id);
             if (!state.instruments.get(id).terms().kind().isOption()) {
                 state.instruments.optionsOn(id).forEach(expiries::review);

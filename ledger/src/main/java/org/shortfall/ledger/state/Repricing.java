@@ -117,12 +117,14 @@ final class Repricing implements Section {
         }
         for (int i = 0; i < ids.length; i++) {
             if (i % FETCHED_AT_ONCE == 0) {
-                instruments.fetch(ids, i, Math.min(ids.length, i + FETCHED_AT_ONCE));
+                int end = Math.min(ids.length, i + FETCHED_AT_ONCE);
+                instruments.fetch(ids, i, end);
+                state.prices.options.fetch(ids, i, end);
             }
             if (instruments.isOption(ids[i])) {
                 toTell(ids[i], anchor(ids[i]));
             }
-            state.prices.ceilings.anchored(ids[i]);
+            state.prices.options.anchored(ids[i]);
         }
     }
 
@@ -207,7 +209,7 @@ final class Repricing implements Section {
         if (instruments.isOption(id)) {
             toTell(id, instruments.presentMarket().vector(id));
         }
-        state.prices.ceilings.restored(id);
+        state.prices.options.restored(id);
         unpriced.set(id, state.doubts.isOnInstrument(id, Reason.Cause.NO_MODEL_PRICE));
     }
 }

@@ -128,6 +128,9 @@ public final class Sections {
         sections.put(Part.INSTRUMENT_DOUBTS, doubts.onInstruments);
         sections.put(Part.SESSION_LEASES, leases);
         sections.put(Part.TRUSTED_MARKS, prices.suspectMarks.table);
+        sections.put(Part.TRUSTED_QUOTES, prices.jumps.table);
+        sections.put(Part.LAGGING_OPTIONS, prices.lagging);
+        sections.put(Part.EARLY_FILLS, prices.earlyFills);
         sections.put(Part.MANUAL_PRICES, prices.manual);
         sections.put(Part.SUPPLIED_VECTORS, repricing.supplied);
         sections.put(Part.ANCHORS, repricing);

@@ -2,7 +2,6 @@ package org.shortfall.ledger.state;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import org.shortfall.ledger.actions.Adjustment;
 import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.StoredReason;
@@ -19,7 +18,7 @@ import org.shortfall.model.Version;
 
 /**
  * Doubts an account that has traded at a price far from the mark. An option's price can honestly be any share of its mark,
- * so it is compared with the most that the option could pay.
+ * so it is judged by its underlying's move, and by the most that the option could pay.
  */
 final class SuspectFills {
     private final Sections state;
@@ -37,23 +36,19 @@ final class SuspectFills {
      * test.
      */
     boolean isSuspect(int instrument, long price, long timeNs) {
-        OptionCeilings ceilings = state.prices.ceilings;
         boolean isOption = instruments.isOption(instrument);
         if (!adjustments.has(instrument)
                 && (isOption
-                        ? ceilings.isWellUnder(instrument, price)
+                        ? state.prices.options.surelyAdmits(instrument, price)
                         : Plausibility.isWithinTwofold(instruments.latestPrice(instrument), price))) {
             return false;
         }
-        Adjustment adjustment = adjustments.of(instrument);
-        long present = adjustment.splits() == null ? price : adjustment.splits().inPresentShares(price, timeNs);
+        long present = inPresentShares(instrument, price, timeNs);
         Terms terms = instruments.get(instrument).terms();
         // The fill is believed if it suits either the mark in force or the last trusted market price. The mark may be
         // a misprint or an override, and neither is a reason to doubt a fill at the market's real price.
         if (isOption) {
-            return ceilings.isInForce()
-                    && present > ceilings.at(instrument, adjustments.markInForce(terms.underlying()))
-                    && present > ceilings.at(instrument, trustedMarketMark(terms.underlying()));
+            return isAboveCeiling(instrument, present) || !state.prices.jumps.admitsFill(instrument, present);
         }
         long mark = adjustments.markInForce(instrument);
         boolean isUnpriced = mark == 0 && instruments.latestTick(instrument).timeNs() == ListedInstrument.NEVER_TICKED;
@@ -63,21 +58,39 @@ final class SuspectFills {
                 && !Plausibility.ofFill(terms, trustedMarketMark(instrument), present, version);
     }
 
+    private long inPresentShares(int instrument, long price, long timeNs) {
+        SplitHistory splits = adjustments.of(instrument).splits();
+        return splits == null ? price : splits.inPresentShares(price, timeNs);
+    }
+
+    private boolean isAboveCeiling(int option, long price) {
+        SuspectOptions options = state.prices.options;
+        int underlying = instruments.get(option).terms().underlying();
+        return options.isInForce()
+                && price > options.ceiling(option, adjustments.markInForce(underlying))
+                && price > options.ceiling(option, trustedMarketMark(underlying));
+    }
+
     /** Reads what {@link #isSuspect} will need first. */
     long touch(int instrument) {
         return instruments.latestPrice(instrument)
-                + state.prices.ceilings.touch(instrument)
+                + state.prices.options.touch(instrument)
                 + (instruments.isOption(instrument) ? 1 : 0);
     }
 
     void raise(int account, ReportId id, int instrument, long millionths, long price, long timeNs) {
-        Phrase detail = describe(instrument, price);
-        SplitHistory splits = adjustments.of(instrument).splits();
-        boolean isInPresentShares = splits == null || splits.inPresentShares(Decimals.ONE, timeNs) == Decimals.ONE;
+        Phrase detail = describe(instrument, price, timeNs);
+        boolean isInPresentShares = inPresentShares(instrument, Decimals.ONE, timeNs) == Decimals.ONE;
         if (isInPresentShares && state.versions.has(RuleChange.CODED_REASONS)) {
             detail = Phrase.of(Wording.AT_STAKE, atStake(instrument, millionths, price), detail);
         }
-        raise(account, Phrase.of(id), instrument, detail);
+        StoredReason reason = reason(Phrase.of(id), instrument, detail);
+        boolean isEarly = isInPresentShares
+                && instruments.isOption(instrument)
+                && state.prices.earlyFills.defer(account, instrument, price, timeNs, reason);
+        if (!isEarly) {
+            state.doubts.raise(account, reason);
+        }
     }
 
     /** How far the fill moved its account's equity, which a fill at the mark would have left as it was. */
@@ -101,13 +114,14 @@ final class SuspectFills {
             Phrase input = Phrase.of(
                     Wording.CARRIED_PRICE, state.names.instruments().name(instrument), Decimals.format(price));
             if (!state.doubts.onAccounts.knows(account, Reason.Cause.SUSPECT_FILL, input)) {
-                raise(account, input, instrument, describe(instrument, price));
+                state.doubts.raise(account, reason(input, instrument, describe(instrument, price, timeNs)));
             }
         }
     }
 
-    private Phrase describe(int instrument, long price) {
+    private Phrase describe(int instrument, long price, long timeNs) {
         return instruments.isOption(instrument)
+                        && isAboveCeiling(instrument, inPresentShares(instrument, price, timeNs))
                 ? Phrase.of(Wording.ABOVE_CEILING, Decimals.format(price))
                 : Phrase.of(
                         Wording.FILL_AND_MARK,
@@ -115,18 +129,17 @@ final class SuspectFills {
                         Decimals.format(adjustments.markInForce(instrument)));
     }
 
-    private void raise(int account, Phrase input, int instrument, Phrase detail) {
-        state.doubts.raise(
-                account,
-                StoredReason.of(Reason.Cause.SUSPECT_FILL)
-                        .withInput(input)
-                        .withInstrument(state.names.instruments().name(instrument))
-                        .withDetail(detail));
+    private StoredReason reason(Phrase input, int instrument, Phrase detail) {
+        return StoredReason.of(Reason.Cause.SUSPECT_FILL)
+                .withInput(input)
+                .withInstrument(state.names.instruments().name(instrument))
+                .withDetail(detail);
     }
 
     /** The fill was busted, or is about to be booked again as corrected. */
     void reversed(int account, ReportId id) {
         state.doubts.end(account, Reason.Cause.SUSPECT_FILL, Phrase.of(id));
+        state.prices.earlyFills.reversed(account, Phrase.of(id));
     }
 
     private long trustedMarketMark(int instrument) {

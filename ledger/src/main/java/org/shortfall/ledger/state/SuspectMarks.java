@@ -20,7 +20,7 @@ import org.shortfall.model.RuleChange;
 
 /**
  * Doubts a mark that has moved too far from the trusted one of about a minute before. It follows the market's mark,
- * also while an override hides that. An option's can honestly move by any share: see {@link OptionCeilings}.
+ * also while an override hides that. An option's can honestly move by any share: see {@link SuspectOptions}.
  */
 final class SuspectMarks {
     /**
@@ -93,8 +93,9 @@ final class SuspectMarks {
         int doubts = state.doubts.onInstruments.of(id).size();
         if (table.get(id) instanceof TrustedMark.Suspect suspect && suspect.jumpedAtNs() <= confirmation.timeNs()) {
             put(id, null);
-        } else {
+        } else if (!state.prices.options.confirm(id, confirmation.timeNs())) {
             state.prices.lapses.end(id);
+            state.prices.lagging.end(id);
             state.doubts.endOnInstrument(id, Reason.Cause.LATE_SPLIT);
             state.doubts.endOnInstrument(id, Reason.Cause.LATE_DIVIDEND);
             state.doubts.endOnInstrument(id, Reason.Cause.UNADJUSTED_OPTION);
@@ -109,7 +110,7 @@ final class SuspectMarks {
 
     /** An operator's word can't end these doubts, and must not seem to have. */
     private @Nullable String obstacleToConfirming(int id) {
-        if (state.prices.ceilings.isExceeded(id)) {
+        if (state.prices.options.isAboveCeiling(id)) {
             return "it is more than the option could ever pay: correct its price or its terms, or override it";
         }
         return state.versions.has(RuleChange.REFUSED_CONFIRMATIONS)

@@ -1,12 +1,15 @@
 package org.shortfall.ledger.state;
 
+import java.util.List;
 import java.util.function.BiConsumer;
 import org.shortfall.ledger.actions.Adjustment;
 import org.shortfall.ledger.actions.Quote;
 import org.shortfall.ledger.actions.SplitHistory;
+import org.shortfall.model.Dividend;
 import org.shortfall.model.Limits;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Tick;
+import org.shortfall.model.Times;
 import org.shortfall.protocol.Epoch;
 import org.shortfall.protocol.Marks;
 
@@ -77,7 +80,7 @@ public final class Ticks {
         boolean isLatest = instruments.takeIfLatest(id, tick.price(), tick.timeNs());
         if (isLatest) {
             instruments.announceTick(id);
-            state.prices.manual.ticked(id);
+            state.prices.ticked(id);
         }
         SplitHistory splitsBefore = adjustments.of(id).splits();
         boolean isLatestOfItsEra =
@@ -90,8 +93,40 @@ public final class Ticks {
         return isLatest || isLatestOfItsEra ? Verdict.SAVED : Verdict.DUPLICATE;
     }
 
-    /** A price from before a dividend that has been paid still has the dividend in it. */
+    /**
+     * Takes a tick that came as a record. Two prices for one time are a price and its correction, and nothing says which is
+     * which: a file may be loaded again. The shard that decides on the tick has the only say.
+     */
     Verdict take(Tick tick) {
+        int id = names.idAt(tick.instrument(), tick.timeNs());
+        if (state.versions.has(RuleChange.ONE_PRICE_AT_A_TIME)
+                && !state.propagation.isTaking()
+                && instruments.isListed(id)
+                && !names.isOfBoughtStock(tick.instrument())
+                && contradictsLatest(id, tick)) {
+            return Verdict.refused(
+                    "%s already has another price for %s. To correct it, send the right price with a later time, such as a second later"
+                            .formatted(tick.instrument(), Times.toInstant(tick.timeNs())));
+        }
+        return takeAndLower(tick);
+    }
+
+    /** Each dividend since the latest tick has lowered it, and has dated it a nanosecond later. */
+    private boolean contradictsLatest(int id, Tick tick) {
+        Quote latest = instruments.latestTick(id);
+        long laterByNs = latest.timeNs() - tick.timeNs();
+        if (tick.timeNs() < 0 || laterByNs <= 0) {
+            return tick.timeNs() >= 0 && laterByNs == 0 && latest.price() != tick.price();
+        }
+        List<Dividend> since = state.dividends.paid(id).stream()
+                .filter(dividend -> dividend.exTimeNs() > tick.timeNs())
+                .toList();
+        long lowered = tick.price() - since.stream().mapToLong(Dividend::amount).sum();
+        return laterByNs == since.size() && latest.price() != Math.max(0, lowered);
+    }
+
+    /** A price from before a dividend that has been paid still has the dividend in it. */
+    private Verdict takeAndLower(Tick tick) {
         Verdict verdict = tick(tick);
         int id = names.idAt(tick.instrument(), tick.timeNs());
         if (verdict.equals(Verdict.SAVED) && state.dividends.anyPaidAfter(id, tick.timeNs())) {
@@ -128,7 +163,7 @@ public final class Ticks {
         }
         for (int row = 0; row < changed.size(); row++) {
             if (state.dividends.anyPaidAfter(changed.instrument(row), changed.timeNs(row)) && isUsable(changed, row)) {
-                take(new Tick(names.name(changed.instrument(row)), changed.price(row), changed.timeNs(row)));
+                takeAndLower(new Tick(names.name(changed.instrument(row)), changed.price(row), changed.timeNs(row)));
             }
         }
         for (int from = 0; from < changed.size(); from += MARKS_AT_ONCE) {

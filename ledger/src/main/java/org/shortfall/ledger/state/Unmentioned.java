@@ -2,14 +2,17 @@ package org.shortfall.ledger.state;
 
 import java.util.BitSet;
 import java.util.List;
+import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
 import org.shortfall.protocol.Mentions;
 
 /**
- * Doubts the age of each instrument that its own feed has never named. A live feed's silence about such a one proves
- * nothing: it may know it by another symbol, or not at all.
+ * Doubts the age of each instrument that its own feed has never named, or has left out of its latest image. A live feed's
+ * silence about such a one proves nothing: it may know it by another symbol, or not at all.
  */
 final class Unmentioned {
     private final Sections state;
@@ -17,6 +20,9 @@ final class Unmentioned {
 
     /** The same as the doubts, in the form that the price desk needs. */
     private final BitSet ids = new BitSet();
+
+    /** The desk does not miss these in an image. */
+    private final BitSet settled = new BitSet();
 
     private boolean untold;
 
@@ -27,18 +33,44 @@ final class Unmentioned {
 
     /** The instrument is new to its feed. */
     void joinedFeed(int id) {
-        String feed = state.feeds.name(feedOf(id));
-        if (feed.equals(Instrument.MANUAL_FEED) || state.adjustments.isSettled(id)) {
+        settled.set(id, state.adjustments.isSettled(id));
+        if (settled.get(id) || feedOf(id) == state.feeds.id(Instrument.MANUAL_FEED)) {
             end(id);
-            return;
+        } else {
+            raise(id, Phrase.NONE);
         }
+    }
+
+    void settled(int id) {
+        settled.set(id);
+        untold = true;
+        end(id);
+    }
+
+    /** As with a mention, the instrument may have changed while the epoch was on its way. */
+    void drop(List<Mentions> drops) {
+        for (Mentions each : state.versions.has(RuleChange.WHOLE_IMAGES) ? drops : List.<Mentions>of()) {
+            int feed = state.feeds.id(each.feed());
+            for (int id : each.instruments()) {
+                if (state.instruments.isListed(id)
+                        && feedOf(id) == feed
+                        && isFed(id)
+                        && !state.adjustments.isSettled(id)) {
+                    raise(id, Phrase.of(Wording.NOT_IN_IMAGE));
+                }
+            }
+        }
+    }
+
+    private void raise(int id, Phrase detail) {
         ids.set(id);
         untold = true;
         state.doubts.raiseOnInstrument(
                 id,
                 StoredReason.of(Reason.Cause.NEVER_PRICED)
                         .withInstrument(state.names.instruments().name(id))
-                        .withFeed(feed));
+                        .withFeed(state.feeds.name(feedOf(id)))
+                        .withDetail(detail));
     }
 
     /** An instrument may have changed its feed while the epoch was on its way. */
@@ -58,7 +90,7 @@ final class Unmentioned {
         return !ids.get(id) && feedOf(id) != state.feeds.id(Instrument.MANUAL_FEED);
     }
 
-    void end(int id) {
+    private void end(int id) {
         if (ids.get(id)) {
             ids.clear(id);
             untold = true;
@@ -70,6 +102,7 @@ final class Unmentioned {
         state.doubts.onInstruments.all().stream()
                 .filter(doubt -> doubt.reason().cause() == Reason.Cause.NEVER_PRICED)
                 .forEach(doubt -> ids.set(doubt.instrument()));
+        state.adjustments.all().keySet().forEach(id -> settled.set(id, state.adjustments.isSettled(id)));
         untold = true;
         tellDesk();
     }
@@ -77,7 +110,7 @@ final class Unmentioned {
     void tellDesk() {
         if (untold) {
             untold = false;
-            effects.unmentioned((BitSet) ids.clone());
+            effects.unmentioned((BitSet) ids.clone(), (BitSet) settled.clone());
         }
     }
 

@@ -33,6 +33,8 @@ public record Anchor(Terms option, Terms underlying, long underlyingMark, long m
 
     private static final long MOST_BOUNCE = ONE / 50;
 
+    private static final long EXERCISED_FROM = ONE / 100;
+
     private static final double DAYS_IN_YEAR = 365;
 
     /** The date has no hours, so this much of an option's last day is taken to be left throughout it. */
@@ -68,6 +70,15 @@ public record Anchor(Terms option, Terms underlying, long underlyingMark, long m
     /** Whether the price is under half of what the option is in the money by, after allowing for a lag of the mark. */
     public boolean isFarUnderIntrinsic(long price) {
         return 2 * price < Rules.leastOptionValue(option, underlyingMark);
+    }
+
+    /**
+     * Whether a clearing house would exercise the option unasked, and the price is under half of what that yields. An index
+     * can't be delivered, and is often settled at another value than its last mark.
+     */
+    public boolean isFarUnderExercise(long price) {
+        long inTheMoney = Rules.inTheMoney(option, Rules.delivered(option, underlyingMark));
+        return underlying.kind() != Kind.INDEX && inTheMoney >= EXERCISED_FROM && 2 * price < inTheMoney;
     }
 
     /** How far the underlying's mark may move either way. */

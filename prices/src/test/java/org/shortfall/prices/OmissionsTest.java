@@ -1,0 +1,152 @@
+package org.shortfall.prices;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.prices.Durations.MS;
+import static org.shortfall.prices.FakeShard.A;
+import static org.shortfall.prices.FakeShard.B;
+import static org.shortfall.prices.FakeShard.C;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.shortfall.model.Answer;
+import org.shortfall.protocol.FeedMessage;
+import org.shortfall.protocol.FeedMessage.Ticks;
+
+/** An instrument that a feed's new image leaves out. */
+class OmissionsTest {
+    private static final int OLD = 0;
+    private static final int OTHER = 1;
+
+    private final FakeShard shard = new FakeShard(7);
+    private final long[] sequences = new long[3];
+    private final BitSet silent = new BitSet();
+
+    @BeforeEach
+    void startAFeed() {
+        shard.define(OLD, FakeFeed.stock("OLD", "main"), 0);
+        shard.define(OTHER, FakeFeed.stock("OTHER", "main"), 0);
+        shard.time.runMs(50);
+        imageEverywhere("OLD", "OTHER");
+        shard.time.every(
+                2 * MS,
+                () -> IntStream.range(0, 3).filter(site -> !silent.get(site)).forEach(site -> send(site, false)));
+        shard.time.runMs(300);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {A, B, C})
+    void itIsUnpricedOnceNoSiteHasItAndUntilOneDoes(int namer) {
+        imageEverywhere("NEW", "OTHER");
+        shard.time.runMs(120);
+        assertDropped(true);
+        shard.time.runMs(1_000);
+        assertDropped(true);
+
+        send(namer, false, "OLD");
+        shard.time.runMs(400);
+        assertDropped(false);
+
+        send(namer, true, "OTHER");
+        shard.time.runMs(120);
+        assertDropped(true);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {A, B, C})
+    void oneSitesImageIsEnoughThroughAFailoverWhileItsFeedIsLive(int namer) {
+        IntStream.range(0, 3).filter(site -> site != namer).forEach(site -> send(site, true, "OTHER"));
+        shard.time.runMs(500);
+        shard.elect(B, 80);
+        shard.time.runMs(500);
+        assertNothingWasDropped();
+
+        silent.set(namer);
+        shard.time.runMs(400);
+        for (int ms = 0; ms < 500; ms++, shard.time.runMs(1)) {
+            assertDropped(true);
+        }
+
+        silent.clear();
+        shard.time.runMs(300);
+        assertDropped(false);
+    }
+
+    @Test
+    void aDarkSiteDoesNotVouchForIt() {
+        shard.site(C).dark = true;
+        send(A, true, "OTHER");
+        send(B, true, "OTHER");
+        shard.time.runMs(200);
+        assertDropped(true);
+    }
+
+    @Test
+    void anImageIsJudgedOnlyWhenAllItsPartsHaveCome() {
+        silent.set(0, 3);
+        long watermarkNs = shard.time.nowNs;
+        for (FakeSite site : shard.sites) {
+            site.publish(
+                    new FeedMessage("main", ++sequences[site.number], true, 0, false, watermarkNs, ticks("OTHER")));
+        }
+        shard.time.runMs(200);
+        for (FakeSite site : shard.sites) {
+            site.publish(new FeedMessage("main", sequences[site.number], true, 1, true, watermarkNs, ticks("OLD")));
+        }
+        silent.clear();
+        shard.time.runMs(300);
+        assertNothingWasDropped();
+    }
+
+    @Test
+    void aSettledInstrumentIsNotMissed() {
+        shard.sites.forEach(site -> site.desk.unmentioned(new BitSet(), BitSet.valueOf(new long[] {1L << OLD})));
+        imageEverywhere("OTHER");
+        shard.time.runMs(300);
+        assertNothingWasDropped();
+    }
+
+    @Test
+    void aTickFromBeforeTheImageDoesNotNameAnInstrumentThatIsDefinedLater() {
+        imageEverywhere("OLD", "OTHER", "LATER");
+        imageEverywhere("OLD", "OTHER");
+        shard.define(2, FakeFeed.stock("LATER", "main"), 0);
+        shard.time.runMs(400);
+        assertThat(shard.site(A).holdersAgeMs(2)).isEqualTo(Answer.UNKNOWN_AGE);
+    }
+
+    private void assertDropped(boolean isDropped) {
+        for (FakeSite site : shard.sites.stream().filter(site -> !site.dark).toList()) {
+            assertThat(site.holdersAgeMs(OLD) == Answer.UNKNOWN_AGE).isEqualTo(isDropped);
+            assertThat(site.holdersAgeMs(OTHER)).isLessThan(250);
+        }
+    }
+
+    private void assertNothingWasDropped() {
+        assertThat(shard.epochs()).allMatch(epoch -> epoch.drops().isEmpty());
+        assertDropped(false);
+    }
+
+    private void imageEverywhere(String... instruments) {
+        IntStream.range(0, 3).forEach(site -> send(site, true, instruments));
+    }
+
+    private void send(int site, boolean isImage, String... instruments) {
+        shard.site(site)
+                .publish(FeedMessage.whole("main", ++sequences[site], isImage, shard.time.nowNs, ticks(instruments)));
+    }
+
+    private Ticks ticks(String... instruments) {
+        long[] prices = new long[instruments.length];
+        long[] timesNs = new long[instruments.length];
+        Arrays.fill(prices, 100);
+        Arrays.fill(timesNs, shard.time.nowNs);
+        return new Ticks(
+                IntStream.range(0, prices.length).map(row -> ~row).toArray(), List.of(instruments), prices, timesNs);
+    }
+}
