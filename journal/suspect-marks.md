@@ -36,6 +36,58 @@ Comparing each tick with the option's terms would add a cache miss to most marks
 the band in which its option need not be priced again. That band now ends at the ceiling, so only a tick that crosses it does any more work. A fill
 reads one float, as a stock's fill reads its mark. Neither cost has been measured.
 
+## Option prices under the ceiling
+
+The ceiling let most misprints through. A put at 2.50 on a stock at 500 ticked as 250, and turned a shortfall of 237,970 into an excess of
+2,104,816. A put of 30 that ticked as 0 turned one of 200,000 into an excess of 100,000. A bound that needs no model closes the gap: an option moves by no more than its underlying.
+So a trusted quote is a pair, the mark and the underlying at that moment, and the references move on every 30 s as a stock's do.
+
+| Choice | Why |
+|---|---|
+| Judge when the option is anchored, with its band cut to 0.5% of the underlying | An ordinary tick does no new work |
+| Pair a small move with the underlying as it was before | The move may have passed unseen. Paired with the new underlying, a lagging quote would be suspect when it caught up |
+| Let a live fill wait half a second for the ticks that could explain it | See below |
+
+A fill's doubt lasts until an operator ends it, and in a crash fills run ahead of the marks. I replayed the benchmark's crash at scale 1 with the epochs held back:
+
+| Epochs held back by | 50 ms | 100 ms | 200 ms | 400 ms |
+|---|---|---|---|---|
+| Honest fills flagged, if each is judged at once | 0 | 16 | 1,540 | Not run |
+| With the wait | Not run | 0 | 0 | 0 |
+
+A wider allowance for every fill would have passed real misprints all day. The wait applies only to a price that a move of 1% for each 10 ms since the underlying's last tick could explain.
+
+The `ledger` thread's CPU, in ns, with all three builds taking turns by the second in one process, over 18 s of the benchmark at scale 1. The machine's load was 70 or more on 32 cores.
+
+| | 0.3.0 | This build, at version 3 | At version 4 |
+|---|---|---|---|
+| Peak: a fill; a mark | 215; 99.8 | 239; 100.3 | 221; 99.7 |
+| Crash | 229; 192 | 244; 173 | 210; 184 |
+| Crash again | 225; 188 | 226; 170 | 220; 184 |
+| A mark in the crash's worst second | 560 and 580 | 429 and 450 | 575 and 567 |
+
+The first version took 237 for a crash's mark against 205, since a crash anchors every option in every epoch. Narrowing the band once, and working out the ceiling once, paid for the checks.
+Version 3 shares only part of that saving, so the checks alone cost at least 6 to 9% of a crash's marks, and a quarter or more in its worst second.
+
+## Index options that lag
+
+Version 3 took the floor from index options, since a call on a volatility index really trades under it. A put of 20 then stayed at 20 as its index fell 12%, and an excess of
+-720,000 read as 240,000. Only a quote can tell the two cases apart, so the option keeps its mark and flags its holders until one comes, even at the same price.
+
+The benchmark's crash raised this flag. I guessed that quotes trailed the index, and twice changed how long a live feed may take. The options were in fact among those that the
+benchmark never ticks, so the flag was right, and the benchmark now expects it of those alone. The half second stays, as quotes do trail, but no run has shown that it is needed.
+
+## Two prices for one time
+
+The higher price wins a tie, so that the order of a feed's ticks never matters. That lost every downward correction of a close, as a duplicate. Letting the last one win would
+undo the correction whenever the first file was loaded again. So outside a feed the second price is refused.
+
+## Whole images
+
+A feed's silence about an instrument counted as proof that it had not moved, even after the feed had dropped its symbol. One site's image can't decide that, as another site
+may have the instrument. So a site that lacks one tells its peers, they answer, and the leader journals a drop if no live copy of the feed has it. An ordinary day sends nothing.
+At first a site whose copy had died went on mentioning what it once had, which undid each drop. It is now silent while another copy is live.
+
 ## Confirmations
 
 A confirmation can be delayed, and shards see ticks at different moments. Naming a price would make the operator chase a
@@ -67,5 +119,6 @@ mark. Reading a batch's cells ahead in a short loop removed most of it. Some cos
 ## What remains
 
 A misprint of less than `max_move` is trusted, and if it stands for a minute the true price may then be the suspect one.
-A missed 3 for 2 split is within a stock's default. An option that is priced for a whole contract passes if that is still under its ceiling.
+A missed 3 for 2 split is within a stock's default. An option's misprint of under 5% of its underlying passes, such as 20 for 0.20 on a stock at 500.
+An honest fill from hours ago is flagged if the option has moved that far since. A correction of a price that a later one has replaced is still a duplicate.
 A fill that was doubted only because a split had not been sent yet stays flagged until it is dismissed.

@@ -11,6 +11,7 @@ import org.shortfall.harness.workload.Day;
 import org.shortfall.harness.workload.DoubtsDay;
 import org.shortfall.harness.workload.PatchyDay;
 import org.shortfall.harness.workload.Probes;
+import org.shortfall.harness.workload.SilentIndexOptions;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Margin;
 import org.shortfall.model.Outcome;
@@ -35,7 +36,9 @@ final class AnswerCheck {
     AnswerCheck(Stage stage) {
         this.stage = stage;
         patchy = new PatchyDay(stage.workload(), stage.schedule());
-        isExpected = stage.schedule().day() == Day.DOUBTS ? new DoubtsDay(stage.workload())::explains : _ -> false;
+        isExpected = stage.schedule().day() == Day.DOUBTS
+                ? new DoubtsDay(stage.workload())::explains
+                : new SilentIndexOptions(stage.workload(), stage.schedule().day())::explains;
         hasSessions = stage.run().route() == FillRoute.FIX;
         meter = Meter.of(stage.schedule());
         samplePeriodNs = stage.schedule().endNs() / SAMPLES;

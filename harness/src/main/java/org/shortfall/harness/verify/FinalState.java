@@ -11,6 +11,7 @@ import org.shortfall.harness.workload.DoubtsDay;
 import org.shortfall.harness.workload.OpeningBook;
 import org.shortfall.harness.workload.PricePaths;
 import org.shortfall.harness.workload.Schedule;
+import org.shortfall.harness.workload.SilentIndexOptions;
 import org.shortfall.harness.workload.TermsDay;
 import org.shortfall.harness.workload.Valuer;
 import org.shortfall.harness.workload.Workload;
@@ -25,6 +26,7 @@ import org.shortfall.model.Margin;
 public final class FinalState {
     private final WorkloadAccounts accounts;
     private final List<Margin> margins;
+    private final SilentIndexOptions silent;
 
     /** {@code runs} are all that the book has had since it was loaded, the latest last. See {@link Valuer} for the order. */
     public FinalState(Workload workload, List<Run> runs, List<String> definedInOrder) {
@@ -37,6 +39,7 @@ public final class FinalState {
                 definedInOrder,
                 TermsDay.of(workload, last));
         IntPredicate isInDoubt = last.day() == Day.DOUBTS ? new DoubtsDay(workload)::concerns : _ -> false;
+        silent = new SilentIndexOptions(workload, last.day());
         OpeningBook opening = new OpeningBook(workload);
         CashRecord cash = new CashRecord(workload, runs);
         margins = accounts.mapInParallel(account -> {
@@ -52,10 +55,16 @@ public final class FinalState {
         Map<String, Margin> exported = export.stream().collect(Collectors.toMap(Answer::account, Answer::margin));
         for (int account = 0; account < accounts.count(); account++) {
             Margin found = exported.get(accounts.name(account));
-            if (found == null || !margins.get(account).equals(found.withReasons(List.of()))) {
+            if (found == null || !margins.get(account).equals(withoutReasons(found))) {
                 wrongs.add(accounts.name(account) + " ended at site " + site + " as " + found
                         + ", but the fills that were sent make it " + margins.get(account));
             }
         }
+    }
+
+    private Margin withoutReasons(Margin found) {
+        boolean isExplained =
+                !found.reasons().isEmpty() && found.reasons().stream().allMatch(silent::explains);
+        return new Margin(found.equity(), found.requirement(), found.incomplete() && !isExplained, found.overridden());
     }
 }
