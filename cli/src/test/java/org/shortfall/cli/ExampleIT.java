@@ -161,8 +161,8 @@ class ExampleIT {
         // At 80 each needs 20,000, and they have 0 and 6,000.
         assertThat(cluster.output("stress", "--move", "-20%"))
                 .contains("2 of 3 accounts would be in shortfall, by 34,000.00");
-        for (String other : List.of("ALPHA=60", "alpha=60")) {
-            assertThat(cluster.run("stress", "--price", "ALPHA=70", "--price", other)
+        for (String other : List.of("ACME=60", "acme=60")) {
+            assertThat(cluster.run("stress", "--price", "ACME=70", "--price", other)
                             .err())
                     .contains("is given two prices");
         }
