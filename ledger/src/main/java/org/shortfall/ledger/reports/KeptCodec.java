@@ -88,11 +88,26 @@ final class KeptCodec {
         if (trade instanceof Fill) {
             out.varint(names.accounts().id(trade.account()));
         }
-        out.varint(names.books().id(trade.book()))
-                .varint(instrumentCode(names.instruments().id(trade)))
-                .signed(QuantityCode.of(trade.exactQuantity()))
-                .signed(trade.price())
-                .i64(trade.timeNs());
+        writeFigures(
+                out,
+                names.books().id(trade.book()),
+                names.instruments().id(trade),
+                QuantityCode.of(trade.exactQuantity()),
+                trade.price(),
+                trade.timeNs());
+    }
+
+    /** What {@link #encode} gives for an execution that nothing has amended. */
+    void writeNewTrade(ByteWriter to, int book, int instrument, long quantityCode, long price, long timeNs) {
+        writeFigures(to.u8(UNCHANGED), book, instrument, quantityCode, price, timeNs);
+    }
+
+    private void writeFigures(ByteWriter to, int book, int instrument, long quantityCode, long price, long timeNs) {
+        to.varint(book)
+                .varint(instrumentCode(instrument))
+                .signed(quantityCode)
+                .signed(price)
+                .i64(timeNs);
     }
 
     /** The generation goes with the id, so that a report never comes to name the id's next owner. */

@@ -122,9 +122,24 @@ public final class KeptReports implements Section {
     }
 
     public void put(ReportId id, Kept kept) {
-        byte[] key = codec.key(id);
-        open(logKey(id)).put(key, codec.encode(kept));
-        noteAccount(logKey(id), key);
+        put(logKey(id), codec.key(id), codec.encode(kept));
+    }
+
+    /** A new, empty batch, which is meant to be used again and again. */
+    public ExecutionKeys newBatch() {
+        return new ExecutionKeys(this, codec);
+    }
+
+    boolean isFree(long day, byte[] key) {
+        KeyedLog log = logs.get(day);
+        return log == null
+                ? dates.size() < ExecutionId.KEPT_TRADE_DATES || day > dates.firstKey()
+                : !log.isFull() && log.get(key) == null;
+    }
+
+    void put(long logKey, byte[] key, byte[] value) {
+        open(logKey).put(key, value);
+        noteAccount(logKey, key);
     }
 
     /** Earlier versions kept a trade capture without its ExecID, so a gateway must know which trades may be among them. */
