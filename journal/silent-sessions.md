@@ -29,10 +29,21 @@ Heartbeats find it after more than a minute, and meanwhile the venue's Logons we
 kernel of a hung venue or of a proxy answers it. So a quiet counterparty is sent TestRequests. Scripts that play a venue ignore those, and
 would be flagged whenever idle, so silence counts only once a counterparty has answered one.
 
+## A new numbering at another node
+
+A node that has never had the session took a Logon with reset numbers for caught up, which ended the flag with the fills gone. So each renewal carries the
+session's next number, and the journal compares each Logon with it. A lower one opens a gap that only an operator ends.
+
+A second copy begins with a low number too. Flagging it would raise an alarm each morning, and passing it would miss a venue that reconnects within the
+lease. So the overtaken lease runs on: a renewal that has seen the Logon proves that the first copy is alive, and its end proves the loss.
+
+## One doubt for a gap
+
+At first each account had a doubt of its own, in three sorted trees and an index. On a busy machine, with cold code, raising 101,000 took 2.2 to 2.3 s and ending them
+1.3 to 1.7 s, just as a site went dark. Now a gap is one doubt with a bit for each account, and two runs raised 101,000 flags in 0.21 and 0.25 s, and ended them in 0.04 and 0.07 s.
+The set is stored, and not looked up from the source's reports, since those are forgotten in time and the flag must not be.
+
 ## Wrong guesses, and what is left
 
 - I assumed that every shard has epochs. One with no feed has none unless it asks, so the leases ask.
-- A shard merges its doubts past 100,000 into ones that only an operator ends. These flags are exempt, or a large venue's would not end by themselves.
-- Each account has a doubt of its own. In a test on a busy machine, with cold code and 100,000 other doubts open, raising 101,000 took 2.2 to 2.3 s and ending them
-  1.3 to 1.7 s. One doubt for the source, which answers look up, would avoid that.
-- A node that has never had the session can't tell a new numbering after a drop from a second copy, and takes either as caught up.
+- A new numbering that has already passed the old one's last number is noticed only by a node that had the old one.

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Reason;
 import org.shortfall.model.Tag;
 import org.shortfall.protocol.service.DoubtList;
 import org.shortfall.protocol.service.DoubtList.Item;
@@ -51,9 +52,10 @@ public record FirmDoubts(List<Doubt> doubts, int total, List<Tag> tags) {
 
     /** The shards may word the details differently, since they see ticks at different moments. */
     private static boolean isShared(Item item) {
+        Reason reason = item.reason();
+        boolean isGap = reason.cause() == Reason.Cause.REJECTED_REPORT;
         return item.account() == null
-                && !(item.reason().instrument().isEmpty()
-                        && item.reason().feed().isEmpty());
+                && (isGap || !reason.instrument().isEmpty() || !reason.feed().isEmpty());
     }
 
     private static Item sum(Item first, Item next, int holders) {

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.fix.reports.Booker;
+import org.shortfall.model.SessionReport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quickfix.Application;
@@ -52,8 +53,8 @@ final class DropCopy implements AutoCloseable {
                         .create(id, settings));
         pipeline = new Pipeline("fix-" + config.senderCompId(), this::save);
         GapWatch gaps = new GapWatch(config.senderCompId(), node, pipeline);
-        Presence presence = new Presence(pipeline, state -> {
-            var _ = booker.tell(node, state);
+        Presence presence = new Presence(pipeline, next -> {
+            var _ = booker.tell(node, SessionReport.State.CAUGHT_UP, next);
         });
         receiver = new FixReceiver(config, engine, store, pipeline, counts, gaps, presence);
     }
@@ -79,7 +80,7 @@ final class DropCopy implements AutoCloseable {
                 case Pipeline.Book book -> messages.add(book.message());
                 case Pipeline.OpenGap open -> notes.add(booker.openGap(open.gap(), open.cause()));
                 case Pipeline.CloseGap close -> notes.add(booker.closeGap(close.gap()));
-                case Pipeline.Tell tell -> notes.add(booker.tell(node, tell.state()));
+                case Pipeline.Tell tell -> notes.add(booker.tell(node, tell.state(), tell.number()));
                 case Pipeline.Then _ -> {}
             }
         }

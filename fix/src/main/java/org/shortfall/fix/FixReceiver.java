@@ -156,7 +156,7 @@ final class FixReceiver {
         if (!isCaughtUp(nowNs)) {
             return false;
         }
-        presence.onCaughtUp(pulse.aliveNs(nowNs));
+        presence.onCaughtUp(pulse.aliveNs(nowNs), numbering.next());
         return pulse.takeProbe(nowNs);
     }
 
@@ -235,11 +235,13 @@ final class FixReceiver {
         early.releaseAll();
         link = from;
         pulse = new Pulse(System.nanoTime());
-        presence.onLogon();
         refusal = "";
         resends = new Resends();
         unanswered.clear();
-        numbering.onLogon(logon.number(), logon.flag(ResetSeqNumFlag.FIELD), loggedOn);
+        boolean reset = logon.flag(ResetSeqNumFlag.FIELD);
+        boolean isAccountedFor = loggedOn || numbering.wouldLoseMessages(logon.number(), reset);
+        presence.onLogon(isAccountedFor ? 0 : reset ? 1 : logon.number());
+        numbering.onLogon(logon.number(), reset, loggedOn);
         from.pass(logon.text());
     }
 

@@ -73,7 +73,7 @@ final class Numbering {
 
     /** @param connected whether it came on a connection that was logged on already, which loses nothing */
     void onLogon(int number, boolean reset, boolean connected) {
-        if (reset || number == 1 || number < next) {
+        if (beginsAnew(number, reset)) {
             restart(1, loggedOut || connected);
         } else {
             recovery.afterDrop |= !loggedOut;
@@ -82,6 +82,15 @@ final class Numbering {
         missing.add(next, number);
         next = number + 1;
         loggedOut = false;
+    }
+
+    /** Whether this Logon, on a new connection, will be reported as a loss. */
+    boolean wouldLoseMessages(int number, boolean reset) {
+        return beginsAnew(number, reset) && (hasGap() || !loggedOut);
+    }
+
+    private boolean beginsAnew(int number, boolean reset) {
+        return reset || number == 1 || number < next;
     }
 
     /** One past the highest number seen. */

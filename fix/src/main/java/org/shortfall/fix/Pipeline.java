@@ -39,7 +39,7 @@ final class Pipeline implements AutoCloseable {
     record CloseGap(String gap) implements Step {}
 
     /** The session has logged on or out. */
-    record Tell(SessionReport.State state) implements Step {}
+    record Tell(SessionReport.State state, int number) implements Step {}
 
     /** Runs once all before it is saved. */
     record Then(Runnable action) implements Step {}

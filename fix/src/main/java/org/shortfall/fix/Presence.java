@@ -1,7 +1,7 @@
 package org.shortfall.fix;
 
 import java.time.Duration;
-import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.shortfall.model.SessionReport;
 import org.shortfall.model.SessionReport.State;
 
@@ -13,36 +13,36 @@ final class Presence {
     private static final long MOST_BEHIND_NS = Duration.ofMillis(2500).toNanos();
 
     private final Pipeline pipeline;
-    private final Consumer<State> sendOnce;
+    private final IntConsumer sendOnce;
     private long renewedNs = System.nanoTime() - RENEW_AFTER_NS;
     private boolean isRenewing;
     private int logons;
 
     /** A renewal goes by {@code sendOnce}. The next one replaces it if it is lost, and no fill waits for it. */
-    Presence(Pipeline pipeline, Consumer<State> sendOnce) {
+    Presence(Pipeline pipeline, IntConsumer sendOnce) {
         this.pipeline = pipeline;
         this.sendOnce = sendOnce;
     }
 
-    synchronized void onLogon() {
+    synchronized void onLogon(int number) {
         logons++;
-        pipeline.add(new Pipeline.Tell(State.LOGGED_ON));
+        pipeline.add(new Pipeline.Tell(State.LOGGED_ON, number));
     }
 
     /** Called many times a second while nothing is missing, with the time at which the counterparty was last there. */
-    synchronized void onCaughtUp(long aliveNs) {
+    synchronized void onCaughtUp(long aliveNs, int next) {
         long nowNs = System.nanoTime();
         if (!isRenewing && aliveNs - renewedNs > 0 && nowNs - renewedNs >= RENEW_AFTER_NS) {
             isRenewing = true;
             renewedNs = nowNs;
-            pipeline.add(new Pipeline.Then(this::renew));
+            pipeline.add(new Pipeline.Then(() -> renew(next)));
         }
     }
 
-    private synchronized void renew() {
+    private synchronized void renew(int next) {
         isRenewing = false;
         if (System.nanoTime() - renewedNs < MOST_BEHIND_NS) {
-            sendOnce.accept(State.CAUGHT_UP);
+            sendOnce.accept(next);
         }
     }
 
@@ -54,7 +54,7 @@ final class Presence {
 
     private synchronized void logOutIfStill(int ending, Runnable confirm) {
         if (ending == logons) {
-            pipeline.add(new Pipeline.Tell(State.LOGGED_OUT));
+            pipeline.add(new Pipeline.Tell(State.LOGGED_OUT, 0));
         }
         pipeline.add(new Pipeline.Then(confirm));
     }

@@ -7,6 +7,7 @@ import static org.shortfall.fix.RawVenue.fill;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -15,6 +16,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.shortfall.cluster.FixHealth.State;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.cluster.NodeConfig;
+import org.shortfall.model.GapDismissal;
+import org.shortfall.model.SessionReport;
 
 /** Connections that end or go dead, on a shard with no feed. Each session's source is also its account. */
 class SilenceTest {
@@ -24,7 +27,7 @@ class SilenceTest {
 
     @BeforeAll
     static void start(@TempDir Path folder) {
-        var sessions = Stream.of("CLOSED", "DEAD", "LEFT", "IDLE", "DEAF")
+        var sessions = Stream.of("CLOSED", "DEAD", "LEFT", "IDLE", "DEAF", "MOVED")
                 .map(SilenceTest::session)
                 .toList();
         cluster = new FixCluster(folder, false, sessions);
@@ -73,6 +76,26 @@ class SilenceTest {
             venue.send(3, "8", "43=Y|" + fill("CLOSED", "1"));
             FixCluster.await(() -> !isFlagged("CLOSED"));
             assertThat(cluster.margin("CLOSED").equity()).isEqualByComparingTo("2");
+        }
+    }
+
+    @Test
+    void aResetHereAfterTheSessionWasLostAtAnotherNodeFlagsUntilItIsDismissed() throws Exception {
+        cluster.client
+                .submit(new SessionReport("MOVED", "MOVED", "b1", SessionReport.State.CAUGHT_UP, 90, List.of()))
+                .join();
+        try (Counterparty venue = cluster.logOn(session("MOVED"))) {
+            venue.send(Messages.buying("4.4", "MOVED", "ACME").fill("1", 1, "49"));
+            assertFlaggedInTime("MOVED");
+            Thread.sleep(1500);
+            assertThat(cluster.margin("MOVED").reasons())
+                    .singleElement()
+                    .asString()
+                    .contains("gap reset-MOVED");
+            cluster.client
+                    .submit(new GapDismissal("reset-MOVED", "ann", "loaded"))
+                    .join();
+            assertThat(isFlagged("MOVED")).isFalse();
         }
     }
 

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.doubts.AccountDoubts;
+import org.shortfall.ledger.doubts.GapDoubts;
 import org.shortfall.ledger.doubts.InstrumentDoubts;
 import org.shortfall.ledger.state.Names;
 import org.shortfall.ledger.state.Sections;
@@ -39,6 +40,7 @@ public final class OpenDoubts {
     private final List<Suspended> suspended;
     private final List<AccountDoubts.Open> onAccounts;
     private final List<InstrumentDoubts.Open> onInstruments = new ArrayList<>();
+    private final List<DoubtList.Item> gaps = new ArrayList<>();
 
     /** How many of those in suspense or on accounts were not copied. */
     private final int leftOut;
@@ -102,6 +104,7 @@ public final class OpenDoubts {
             waiting = state.suspense.size();
             suspended = state.suspense.oldest(query.limit(), state.instruments::isListed);
             onInstruments.addAll(state.doubts.onInstruments.all());
+            state.doubts.ofGaps.all().forEach(gap -> gaps.add(ofGap(gap)));
             local.all().stream()
                     .distinct()
                     .forEach(doubt ->
@@ -109,6 +112,9 @@ public final class OpenDoubts {
         } else {
             int account = accounts.id(query.account());
             own = state.doubts.onAccounts.allOf(account);
+            state.doubts.ofGaps.all().stream()
+                    .filter(gap -> account != Names.UNKNOWN && gap.accounts().get(account))
+                    .forEach(gap -> gaps.add(onAccount(gap.reason(), gap.position(), accounts.name(account), null)));
             waiting = state.suspense.sizeFor(account);
             suspended = state.suspense.oldestFor(account, query.limit(), state.instruments::isListed);
         }
@@ -138,7 +144,7 @@ public final class OpenDoubts {
     /** Adds {@code ofNode}, which flag every account. Call it once. */
     public DoubtList list(List<Reason> ofNode) {
         Map<Integer, DoubtList.Stake> sizes = stakes == null ? Map.of() : stakes.take(query.holders());
-        List<DoubtList.Item> items = new ArrayList<>();
+        List<DoubtList.Item> items = new ArrayList<>(gaps);
         for (Suspended waiting : suspended) {
             items.add(
                     waiting.input() instanceof Input.ForAccount named
@@ -176,6 +182,16 @@ public final class OpenDoubts {
                         .limit(query.limit())
                         .toList(),
                 items.size() + leftOut);
+    }
+
+    private DoubtList.Item ofGap(GapDoubts.Open gap) {
+        List<String> holders = gap.accounts().stream()
+                .limit(query.holders())
+                .mapToObj(accounts::name)
+                .sorted()
+                .toList();
+        return new DoubtList.Item(
+                gap.reason(), gap.position(), null, holders, gap.accounts().cardinality());
     }
 
     private DoubtList.Item onAccount(Reason reason, long position, String account, @Nullable BigDecimal atStake) {

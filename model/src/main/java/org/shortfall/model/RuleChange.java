@@ -13,6 +13,8 @@ public enum RuleChange {
     DIVIDENDS_PAID_ONCE(V4, "A dividend with the instrument, ex date and amount of another is refused."),
     ACCRUED_DIVIDENDS(V4, "An account keeps what each recent dividend paid it, until a statement includes that."),
     EVERY_UNDATED_INPUT(V4, "Cash or a split with no time flags an account whose cut-off may cover it."),
+    ONE_DOUBT_FOR_A_GAP(V4, "A gap in a source's reports is one doubt, however many accounts it flags."),
+    REUSED_NAMES(V4, "A name goes from one instrument to another at a stated time."),
     BREAKS_BY_SIZE(V4, "A bust or correction is flagged only by a break that is large enough to include it."),
     NAMES_HAVE_SPANS(V4, "An option has a new name only from its renaming on, and keeps every adjustment that waits."),
     // Prices and marks.

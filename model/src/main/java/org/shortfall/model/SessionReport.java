@@ -7,9 +7,10 @@ import java.util.List;
  * again, until it logs out. If the reports stop, each shard opens a {@linkplain SourceGap gap} of the session's name by
  * itself, since the node that knew may be gone.
  *
+ * @param number of a Logon, or else of the next message that is due. Zero for a Logon that the node has accounted for
  * @param seen the position that the node had seen of each shard, which tells a new report from one that was held up
  */
-public record SessionReport(String source, String session, String node, State state, List<Long> seen)
+public record SessionReport(String source, String session, String node, State state, int number, List<Long> seen)
         implements Input.ForEveryShard {
     /** Journals hold these names. */
     public enum State {

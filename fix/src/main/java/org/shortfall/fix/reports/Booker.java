@@ -95,11 +95,11 @@ public final class Booker {
     }
 
     /** Until version 4 takes effect this is refused, and the first renewal after that starts the lease. */
-    public CompletableFuture<?> tell(String node, SessionReport.State state) {
+    public CompletableFuture<?> tell(String node, SessionReport.State state, int number) {
         List<Long> seen = IntStream.rangeClosed(1, client.cluster().shardCount())
                 .mapToObj(client.token()::position)
                 .toList();
-        return submit(List.of(new SessionReport(source, sessionName, node, state, seen)));
+        return submit(List.of(new SessionReport(source, sessionName, node, state, number, seen)));
     }
 
     /** An operator types it to dismiss the session's gap. */

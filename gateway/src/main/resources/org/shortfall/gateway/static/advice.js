@@ -15,8 +15,6 @@ const ENDINGS = {
   conflict: "Ask its source which copy is right. If it is the second, correct the first.",
   half_loaded: "It ends when the account's load or statement has been finished.",
   undated_opening: "Reconcile the account with a statement (shortfall reconcile).",
-  lagging_option:
-    "It ends with the option's next price. If none comes: shortfall override INSTRUMENT PRICE --reason TEXT",
   unsettled_expiry: "Load the contract's settlement (shortfall load expiries), or correct its expiry date.",
   awaited_delivery:
     "Load its exercises and assignments. To let the rest lapse: shortfall confirm INSTRUMENT --reason TEXT",
@@ -42,6 +40,12 @@ const DISMISS_ONLY_IF = {
 };
 
 export function adviseOnDoubt({ reason, flag, instrument = "", input = "", account, position }) {
+  if (input.startsWith("gap ")) {
+    return (
+      "Get the session caught up at any node. If it can't resend, load the source's trades (shortfall load executions).\n" +
+      `Only once none is missing: shortfall dismiss --gap ${quoted(input.slice("gap ".length))} --reason TEXT`
+    );
+  }
   const known = ENDINGS[reason]?.replace(/INSTRUMENT|KIND/g, (slot) => {
     if (slot === "INSTRUMENT") return quoted(instrument);
     return input.startsWith("execution ") ? "execution-" : "";

@@ -105,7 +105,8 @@ public final class AccountDoubts implements Section {
     }
 
     public boolean has(int account) {
-        return !of(account).isEmpty();
+        Key first = open.ceilingKey(new Key(account, LEAST));
+        return first != null && first.account == account;
     }
 
     /** By cause, and then the largest first. It steps, because a stream over part of a tree would first count that part. */
@@ -140,10 +141,7 @@ public final class AccountDoubts implements Section {
         return true;
     }
 
-    /**
-     * A load or a silent session doubts all of its accounts at once, and must be able to end that. No account has more
-     * than a few such doubts.
-     */
+    /** A load doubts all of its accounts at once, and must be able to end that. No account has more than a few such doubts. */
     private boolean hasRoomFor(StoredReason reason, Version version) {
         return version.has(RuleChange.LOADS_OF_ANY_SIZE)
                 ? isWholesale(reason) || open.size() - wholesaleCount < MOST_OPEN
@@ -151,7 +149,7 @@ public final class AccountDoubts implements Section {
     }
 
     private static boolean isWholesale(StoredReason reason) {
-        return reason.cause() == Reason.Cause.HALF_LOADED || reason.detail().wording() == Wording.SILENT_SESSION;
+        return reason.cause() == Reason.Cause.HALF_LOADED;
     }
 
     public boolean end(int account, Reason.Cause cause, Phrase input) {

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.doubts.AccountDoubts;
 import org.shortfall.ledger.doubts.Awaited;
+import org.shortfall.ledger.doubts.GapDoubts;
 import org.shortfall.ledger.doubts.InstrumentDoubts;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.StoredReason;
@@ -28,6 +29,8 @@ public final class Doubts {
 
     /** The accounts whose reasons the books have yet to hear. */
     private final BitSet untold = new BitSet();
+
+    public final GapDoubts ofGaps = new GapDoubts(untold::or);
 
     Doubts(Sections state, Effects effects) {
         this.state = state;
@@ -67,6 +70,7 @@ public final class Doubts {
     }
 
     void endAllOf(int account) {
+        changedIf(ofGaps.dismiss(account, _ -> true), account);
         List.copyOf(onAccounts.allOf(account))
                 .forEach(doubt ->
                         end(account, doubt.stored().cause(), doubt.stored().input()));
@@ -102,13 +106,17 @@ public final class Doubts {
 
     /** The account's own reasons, as an answer gives them. */
     List<Reason> ofAccount(int account) {
-        return Stream.concat(
+        if (!state.suspense.holdsFor(account) && !onAccounts.has(account)) {
+            return ofGaps.reasons(account);
+        }
+        List<Reason> own = Stream.concat(
                         state.suspense.oldestFor(account, Reason.MOST_PER_FLAG, state.instruments::isListed).stream()
                                 .map(Suspended::reason),
                         onAccounts.reasons(account))
                 .limit(Reason.MOST_PER_FLAG)
                 .distinct()
                 .toList();
+        return Reason.join(own, ofGaps.reasons(account));
     }
 
     /** The market as it stands, with the doubts on its marks and the prices that are trusted in place of suspect ones. */
@@ -122,7 +130,7 @@ public final class Doubts {
 
     /** How many doubts are open that make a value incomplete, or would. */
     public int incompleteCount() {
-        return state.suspense.size() + onAccounts.all().size() + onInstruments.incompleteCount();
+        return state.suspense.size() + onAccounts.all().size() + ofGaps.all().size() + onInstruments.incompleteCount();
     }
 
     /** Follows each change to an account's doubts, or to what it has in suspense. */

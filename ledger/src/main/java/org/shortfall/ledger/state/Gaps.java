@@ -1,5 +1,6 @@
 package org.shortfall.ledger.state;
 
+import java.util.BitSet;
 import java.util.List;
 import org.shortfall.ledger.doubts.AccountDoubts;
 import org.shortfall.ledger.doubts.Awaited;
@@ -9,32 +10,58 @@ import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.model.Execution;
 import org.shortfall.model.GapDismissal;
 import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.SourceGap;
 
-/**
- * Doubts the accounts that trade on a source while some of its reports are missing. Each gap also has a doubt under the
- * empty name, from which an account that first trades later takes its own.
- */
+/** Doubts the accounts that trade on a source while some of its reports are missing. */
 record Gaps(Sections state) {
     private static final Reason.Cause CAUSE = Reason.Cause.REJECTED_REPORT;
 
+    /** Every execution is compared with each of these. Further gaps are doubts on accounts, which have a limit. */
+    private static final int MOST_SHARED = 64;
+
     Verdict open(SourceGap gap) {
-        return open(gap.source(), gap.gap(), Phrase.value(gap.cause()));
+        StoredReason reason = reason(gap.gap(), Phrase.value(gap.cause()));
+        if (state.doubts.ofGaps.isOpen(reason)) {
+            return Verdict.DUPLICATE;
+        } else if (!state.versions.has(RuleChange.ONE_DOUBT_FOR_A_GAP)
+                || state.doubts.ofGaps.all().size() >= MOST_SHARED) {
+            return openOnEachAccount(gap.source(), reason);
+        }
+        open(gap.source(), gap.gap(), reason.detail());
+        return Verdict.SAVED;
     }
 
-    Verdict open(String source, String gap, Phrase cause) {
-        StoredReason reason =
-                StoredReason.of(CAUSE).withInput(Phrase.of(Wording.GAP, gap)).withDetail(cause);
+    void open(String source, String gap, Phrase cause) {
+        state.doubts.ofGaps.raise(source, reason(gap, cause), state.progress.position(), accountsOf(source));
+    }
+
+    private static StoredReason reason(String gap, Phrase cause) {
+        return StoredReason.of(CAUSE).withInput(Phrase.of(Wording.GAP, gap)).withDetail(cause);
+    }
+
+    private BitSet accountsOf(String source) {
+        BitSet owned = new BitSet();
+        state.reports.accountsOf(source).stream().filter(state.ownership::owns).forEach(owned::set);
+        return owned;
+    }
+
+    /** There is also a doubt under the empty name, from which an account that first trades later takes its own. */
+    private Verdict openOnEachAccount(String source, StoredReason reason) {
         if (!state.doubts.raise(state.names.accounts().intern(""), reason, Awaited.gapsOf(source))) {
             return Verdict.DUPLICATE;
         }
-        state.reports.accountsOf(source).stream()
-                .filter(account -> state.ownership.owns(state.names.accounts().name(account)))
-                .forEach(account -> state.doubts.raise(account, reason));
+        accountsOf(source).stream().forEach(account -> state.doubts.raise(account, reason));
         return Verdict.SAVED;
     }
 
     void afterSaved(Execution execution) {
+        if (!state.doubts.ofGaps.all().isEmpty()) {
+            int account = state.names.accounts().id(execution.account());
+            if (state.doubts.ofGaps.join(execution.id().source(), account)) {
+                state.doubts.ownDoubtsChanged(account);
+            }
+        }
         for (AccountDoubts.Open gap :
                 state.doubts.onAccounts.awaiting(Awaited.gapsOf(execution.id().source()))) {
             state.doubts.raise(state.names.accounts().id(execution.account()), gap.stored());
@@ -52,6 +79,6 @@ record Gaps(Sections state) {
                 .filter(doubt -> doubt.stored().input().equals(input))
                 .toList();
         open.forEach(doubt -> state.doubts.end(doubt.account(), CAUSE, input));
-        return open.isEmpty() ? Verdict.DUPLICATE : Verdict.SAVED;
+        return state.doubts.ofGaps.end(input) || !open.isEmpty() ? Verdict.SAVED : Verdict.DUPLICATE;
     }
 }

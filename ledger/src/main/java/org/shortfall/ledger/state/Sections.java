@@ -127,6 +127,7 @@ public final class Sections {
         sections.put(Part.ACCOUNT_DOUBTS, doubts.onAccounts);
         sections.put(Part.INSTRUMENT_DOUBTS, doubts.onInstruments);
         sections.put(Part.SESSION_LEASES, leases);
+        sections.put(Part.GAP_DOUBTS, doubts.ofGaps);
         sections.put(Part.TRUSTED_MARKS, prices.suspectMarks.table);
         sections.put(Part.TRUSTED_QUOTES, prices.jumps.table);
         sections.put(Part.LAGGING_OPTIONS, prices.lagging);

@@ -7,12 +7,15 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
+import org.shortfall.model.Limits;
 import org.shortfall.model.SessionReport;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
@@ -20,6 +23,9 @@ import org.shortfall.protocol.ByteWriter;
 /**
  * Opens a gap for a session that has neither logged out nor been vouched for lately. Each node that has the session
  * holds a lease on it, which its reports renew. The journal alone ends a lease, so no node has to notice another's death.
+ *
+ * <p>A Logon with a lower number than the session had reached has begun a new numbering, in which nothing that was missed
+ * will be resent. That opens a gap which only an operator ends, unless another copy of the session proves to be alive.
  *
  * <p>Epochs both date the leases and end them, so that only one clock is involved.
  */
@@ -44,6 +50,17 @@ final class SessionLeases implements Section {
 
         /** The position at which it last logged out or fell silent. */
         long endedAt;
+
+        /** The number that each of those nodes expected next. It outlasts the leases while the gap is open. */
+        final Map<String, Long> nextNumbers = new TreeMap<>();
+
+        /** The last time that it was vouched for, while the gap is open. */
+        long silentSinceNs;
+
+        /** The leases that a new numbering has overtaken, until one of their nodes shows that its copy goes on. */
+        final Map<String, Long> overtakenNs = new TreeMap<>();
+
+        long overtakenAt;
     }
 
     SessionLeases(Sections state) {
@@ -55,7 +72,7 @@ final class SessionLeases implements Section {
         Session session = sessions.computeIfAbsent(report.session(), _ -> new Session());
         session.source = report.source();
         switch (report.state()) {
-            case LOGGED_ON -> logOn(session, report.node());
+            case LOGGED_ON -> logOn(session, report);
             case CAUGHT_UP -> {
                 // A report that waited out a partition says nothing about the fills that were made meanwhile.
                 if (!session.renewedNs.containsKey(report.node())
@@ -63,14 +80,23 @@ final class SessionLeases implements Section {
                     return Verdict.DUPLICATE;
                 }
                 session.renewedNs.put(report.node(), UNDATED);
+                session.nextNumbers.put(report.node(), (long) report.number());
+                if (session.overtakenNs.replace(report.node(), UNDATED) != null
+                        && report.hadSeen(state.progress.tag().shard(), session.overtakenAt)) {
+                    session.overtakenNs.clear();
+                }
                 closeGap(report.session(), session);
             }
             case LOGGED_OUT -> {
                 session.renewedNs.remove(report.node());
+                if (session.overtakenNs.containsKey(report.node())) {
+                    session.overtakenNs.clear();
+                }
                 session.endedAt = state.progress.position();
                 closeGap(report.session(), session);
             }
         }
+        forgetEndedCopies(session);
         askForEpoch();
         return Verdict.SAVED;
     }
@@ -79,11 +105,52 @@ final class SessionLeases implements Section {
      * The session may have moved, so the node takes over the others' leases. A node that has a second copy gets its own
      * back with its next report. No lease is lengthened, or Logons that never catch up could put off the gap for ever.
      */
-    private static void logOn(Session session, String node) {
+    private void logOn(Session session, SessionReport report) {
+        String node = report.node();
+        long reached = session.nextNumbers.values().stream()
+                .filter(next -> next > 0)
+                .min(Long::compare)
+                .orElse(0L);
+        boolean goesOn = report.number() >= reached;
+        if (!goesOn && report.number() > 0) {
+            beginAnew(session, report);
+        }
+        session.nextNumbers.clear();
+        session.nextNumbers.put(node, goesOn ? reached : 0);
         if (!session.isGapOpen) {
             long latestNs = session.renewedNs.isEmpty() ? UNDATED : Collections.max(session.renewedNs.values());
             session.renewedNs.clear();
             session.renewedNs.put(node, latestNs);
+        }
+    }
+
+    /** While a node's own lease lasts, it knows best how its last connection ended. */
+    private void beginAnew(Session session, SessionReport report) {
+        if (session.isGapOpen) {
+            lose(report.session(), session, session.silentSinceNs);
+        } else if (session.overtakenNs.isEmpty()) {
+            session.overtakenNs.putAll(session.renewedNs);
+            session.overtakenNs.remove(report.node());
+            session.overtakenAt = state.progress.position();
+        }
+    }
+
+    /** The gap has a name of its own, so that catching up does not end it. */
+    private void lose(String name, Session session, long sinceNs) {
+        String gap = "reset-" + name;
+        gaps.open(
+                session.source,
+                gap.substring(0, Math.min(gap.length(), Limits.MAX_NAME_LENGTH)),
+                Phrase.of(Wording.RENUMBERED_SESSION, session.source, secondOf(sinceNs)));
+    }
+
+    private static Instant secondOf(long timeNs) {
+        return Instant.EPOCH.plusNanos(timeNs).truncatedTo(ChronoUnit.SECONDS);
+    }
+
+    private static void forgetEndedCopies(Session session) {
+        if (!session.isGapOpen) {
+            session.nextNumbers.keySet().retainAll(session.renewedNs.keySet());
         }
     }
 
@@ -99,6 +166,7 @@ final class SessionLeases implements Section {
         Session session = sessions.get(gap);
         if (session != null) {
             session.isGapOpen = false;
+            forgetEndedCopies(session);
         }
     }
 
@@ -110,25 +178,33 @@ final class SessionLeases implements Section {
     }
 
     private void expire(String name, Session session, long nowNs) {
-        if (session.renewedNs.isEmpty()) {
-            return;
-        }
-        // This dates the new leases, and keeps a clock that has stepped back from lengthening the others.
-        session.renewedNs.replaceAll((_, timeNs) -> Math.min(timeNs, nowNs));
-        long latestNs = Collections.max(session.renewedNs.values());
-        session.renewedNs.values().removeIf(timeNs -> nowNs - timeNs >= LEASE_NS);
-        if (session.renewedNs.isEmpty()) {
+        expire(session.overtakenNs, nowNs).ifPresent(sinceNs -> lose(name, session, sinceNs));
+        expire(session.renewedNs, nowNs).ifPresent(sinceNs -> {
             session.isGapOpen = true;
             session.endedAt = state.progress.position();
-            Instant since = Instant.EPOCH.plusNanos(latestNs).truncatedTo(ChronoUnit.SECONDS);
-            gaps.open(session.source, name, Phrase.of(Wording.SILENT_SESSION, session.source, since));
+            session.silentSinceNs = sinceNs;
+            gaps.open(session.source, name, Phrase.of(Wording.SILENT_SESSION, session.source, secondOf(sinceNs)));
+        });
+        forgetEndedCopies(session);
+    }
+
+    /** Drops the leases that have run out. If that leaves none, it returns the time of the last renewal. */
+    private static OptionalLong expire(Map<String, Long> leases, long nowNs) {
+        if (leases.isEmpty()) {
+            return OptionalLong.empty();
         }
+        // This dates the new leases, and keeps a clock that has stepped back from lengthening the others.
+        leases.replaceAll((_, timeNs) -> Math.min(timeNs, nowNs));
+        long latestNs = Collections.max(leases.values());
+        leases.values().removeIf(timeNs -> nowNs - timeNs >= LEASE_NS);
+        return leases.isEmpty() ? OptionalLong.of(latestNs) : OptionalLong.empty();
     }
 
     /** A quiet shard has no epochs unless it asks. */
     private void askForEpoch() {
         state.calendar.needEpochForLeasesAt(sessions.values().stream()
-                .flatMap(session -> session.renewedNs.values().stream())
+                .flatMap(session ->
+                        Stream.concat(session.renewedNs.values().stream(), session.overtakenNs.values().stream()))
                 .mapToLong(timeNs -> timeNs == UNDATED ? 0 : timeNs + LEASE_NS)
                 .min()
                 .orElse(Long.MAX_VALUE));
@@ -141,10 +217,19 @@ final class SessionLeases implements Section {
             String source = session.source;
             boolean isGapOpen = session.isGapOpen;
             long endedAt = session.endedAt;
-            Map<String, Long> leases = new TreeMap<>(session.renewedNs);
+            long silentSinceNs = session.silentSinceNs;
+            long overtakenAt = session.overtakenAt;
+            List<Map<String, Long>> byNode = List.of(
+                    new TreeMap<>(session.renewedNs),
+                    new TreeMap<>(session.nextNumbers),
+                    new TreeMap<>(session.overtakenNs));
             items.add(out -> {
-                out.string(name).string(source).bool(isGapOpen).varint(endedAt).varint(leases.size());
-                leases.forEach((node, timeNs) -> out.string(node).i64(timeNs));
+                out.string(name).string(source).bool(isGapOpen).varint(endedAt);
+                out.i64(silentSinceNs).varint(overtakenAt);
+                for (Map<String, Long> values : byNode) {
+                    out.varint(values.size());
+                    values.forEach((node, value) -> out.string(node).i64(value));
+                }
             });
         });
         return Items.of(items, Consumer::accept);
@@ -157,8 +242,12 @@ final class SessionLeases implements Section {
         session.source = item.string();
         session.isGapOpen = item.bool();
         session.endedAt = item.varint();
-        for (long left = item.varint(); left > 0; left--) {
-            session.renewedNs.put(item.string(), item.i64());
+        session.silentSinceNs = item.i64();
+        session.overtakenAt = item.varint();
+        for (Map<String, Long> values : List.of(session.renewedNs, session.nextNumbers, session.overtakenNs)) {
+            for (long left = item.varint(); left > 0; left--) {
+                values.put(item.string(), item.i64());
+            }
         }
         askForEpoch();
     }

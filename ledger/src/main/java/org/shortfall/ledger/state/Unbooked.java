@@ -93,13 +93,17 @@ final class Unbooked {
                         doubt.account() == account && doubt.stored().cause().isDismissible())
                 .toList();
         ended.forEach(this::close);
+        boolean leftAGap = state.doubts.ofGaps.dismiss(account, gap -> gap.position() == dismissal.position());
+        if (leftAGap) {
+            state.doubts.ownDoubtsChanged(account);
+        }
         Input dropped = state.suspense.drop(account, dismissal.position());
         if (dropped instanceof Trade trade) {
             // It counts as busted, or a later bust would book the opposite of something that was never booked.
             Trade original = state.reports.get(trade.id()) instanceof Kept.Root root ? root.original() : trade;
             state.reports.put(trade.id(), new Kept.Root(original, null, Rank.ORIGINAL));
         }
-        return dropped != null || !ended.isEmpty() ? Verdict.SAVED : Verdict.DUPLICATE;
+        return dropped != null || leftAGap || !ended.isEmpty() ? Verdict.SAVED : Verdict.DUPLICATE;
     }
 
     Verdict dismiss(TermsDismissal dismissal) {

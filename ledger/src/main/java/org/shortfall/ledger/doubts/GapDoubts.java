@@ -1,0 +1,125 @@
+package org.shortfall.ledger.doubts;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.shortfall.ledger.snapshot.Items;
+import org.shortfall.ledger.snapshot.Section;
+import org.shortfall.model.Reason;
+import org.shortfall.protocol.ByteReader;
+
+/**
+ * One doubt for each gap in a source's reports, with the set of accounts that it flags. A gap opens just as a site goes
+ * dark, when the shard has no time to file a doubt for each of a venue's accounts.
+ */
+public final class GapDoubts implements Section {
+    /** @param dismissed the accounts that an operator has cleared, which a later trade does not flag again */
+    public record Open(
+            String source, StoredReason stored, Reason reason, long position, BitSet accounts, BitSet dismissed) {}
+
+    private final Map<StoredReason, Open> open = new TreeMap<>();
+    private final Consumer<BitSet> onChanged;
+
+    /** {@code onChanged} hears of the accounts whose reasons may have changed. */
+    public GapDoubts(Consumer<BitSet> onChanged) {
+        this.onChanged = onChanged;
+    }
+
+    public Collection<Open> all() {
+        return Collections.unmodifiableCollection(open.values());
+    }
+
+    public boolean isOpen(StoredReason reason) {
+        return open.containsKey(reason);
+    }
+
+    public List<Reason> reasons(int account) {
+        List<Reason> reasons = new ArrayList<>(1);
+        for (Open gap : open.values()) {
+            if (gap.accounts.get(account) && reasons.size() < Reason.MOST_PER_FLAG) {
+                reasons.add(gap.reason);
+            }
+        }
+        return List.copyOf(reasons);
+    }
+
+    public void raise(String source, StoredReason reason, long position, BitSet accounts) {
+        file(new Open(source, reason, reason.worded(), position, accounts, new BitSet()));
+    }
+
+    private void file(Open gap) {
+        open.put(gap.stored, gap);
+        onChanged.accept(gap.accounts);
+    }
+
+    /** The account has traded on the source. Returns whether that gives it a new reason. */
+    public boolean join(String source, int account) {
+        boolean isNew = false;
+        for (Open gap : open.values()) {
+            if (gap.source.equals(source) && !gap.accounts.get(account) && !gap.dismissed.get(account)) {
+                gap.accounts.set(account);
+                isNew = true;
+            }
+        }
+        return isNew;
+    }
+
+    /** Takes one account out of the chosen gaps for good, and says whether it was in any. */
+    public boolean dismiss(int account, Predicate<Open> chosen) {
+        boolean any = false;
+        for (Open gap : open.values()) {
+            if (gap.accounts.get(account) && chosen.test(gap)) {
+                gap.accounts.clear(account);
+                gap.dismissed.set(account);
+                any = true;
+            }
+        }
+        return any;
+    }
+
+    /** Ends the gaps of this name, and says whether there were any. */
+    public boolean end(Phrase name) {
+        List<Open> ended = open.values().stream()
+                .filter(gap -> gap.stored.input().equals(name))
+                .toList();
+        for (Open gap : ended) {
+            open.remove(gap.stored);
+            onChanged.accept(gap.accounts);
+        }
+        return !ended.isEmpty();
+    }
+
+    @Override
+    public Items freeze() {
+        record Frozen(Open gap, byte[] accounts, byte[] dismissed) {}
+        return Items.of(
+                open.values().stream()
+                        .map(gap -> new Frozen(gap, gap.accounts.toByteArray(), gap.dismissed.toByteArray()))
+                        .toList(),
+                (each, out) -> each.gap
+                        .stored
+                        .writeTo(out)
+                        .string(each.gap.source)
+                        .varint(each.gap.position)
+                        .bytes(each.accounts)
+                        .bytes(each.dismissed));
+    }
+
+    @Override
+    public void restore(ByteReader item) {
+        StoredReason stored = StoredReason.read(item);
+        file(new Open(
+                item.string(),
+                stored,
+                stored.worded(),
+                item.varint(),
+                BitSet.valueOf(item.bytes()),
+                BitSet.valueOf(item.bytes())));
+    }
+}
