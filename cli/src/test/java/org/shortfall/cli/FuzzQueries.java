@@ -79,6 +79,7 @@ record FuzzQueries(FuzzCluster cluster, FuzzValues values) {
                 new Query.Detail(account, limit),
                 new Query.Suspense(limit),
                 new Query.Propagation(number),
+                new Query.TermsSince(number),
                 new Query.Holdings(values.chance(0.5) ? null : List.of(account, account), number),
                 new Query.AsOf(
                         values.chance(0.2)

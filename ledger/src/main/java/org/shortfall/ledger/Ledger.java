@@ -44,6 +44,7 @@ import org.shortfall.protocol.InputBatch;
 import org.shortfall.protocol.service.AccountRefs;
 import org.shortfall.protocol.service.PropagationStatus;
 import org.shortfall.protocol.service.Query;
+import org.shortfall.protocol.service.TermsNews;
 
 /**
  * A shard's deterministic state machine: an apply thread that runs {@link ShardState}, and workers that hold the
@@ -283,6 +284,15 @@ public final class Ledger {
 
     public PastMeanings pastMeanings() {
         return new PastMeanings(state.sections);
+    }
+
+    /** Whether a copy of the catalogue as of this position may be out of date. Any thread may ask. */
+    public boolean hasTermsNews(long copiedAt) {
+        return state.sections.instruments.changes.anySince(copiedAt);
+    }
+
+    public void termsNews(long copiedAt, Consumer<TermsNews> done) {
+        applyThread.execute(() -> done.accept(pastMeanings().newsSince(copiedAt)));
     }
 
     /** The terms of the instrument with this id, or null if it is not defined. */

@@ -43,6 +43,7 @@ import org.shortfall.protocol.service.Reply;
 import org.shortfall.protocol.service.SightingList;
 import org.shortfall.protocol.service.Stress;
 import org.shortfall.protocol.service.SuspenseList;
+import org.shortfall.protocol.service.TermsNews;
 import org.shortfall.protocol.service.TokenList;
 import org.shortfall.replica.room.HeapRoom;
 
@@ -148,6 +149,7 @@ final class Queries {
             case Query.Instruments _ -> ledger.market(call.then(market -> catalogue(market, ledger)));
             case Query.Vet(List<Input> inputs) -> ledger.objections(inputs, call.then(Objections::new));
             case Query.Terms(List<String> instruments) -> call.finish(() -> terms(instruments, ledger));
+            case Query.TermsSince(long copiedAt) -> ledger.termsNews(copiedAt, call.then(news -> news));
             case Query.Suspense(int limit) -> ledger.suspense(Math.max(0, limit), call.then(Queries::suspense));
             case Query.Doubts doubts -> {
                 Answers.Aging aging = answers.now(call.unordered);
@@ -267,6 +269,12 @@ final class Queries {
 
     private void start(Query<?> query, ReadGates.Opening opening, Reply<Object> reply) {
         if (forks.passesToParent(query, opening.ledger(), reply)) {
+            return;
+        }
+        // Each batch of a drop copy asks this, so the usual answer waits for no thread.
+        if (query instanceof Query.TermsSince(long copiedAt)
+                && !opening.ledger().hasTermsNews(copiedAt)) {
+            reply.succeed(new TermsNews(copiedAt, List.of()));
             return;
         }
         if (!(query instanceof Query.Heavy)) {

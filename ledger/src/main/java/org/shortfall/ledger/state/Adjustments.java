@@ -108,6 +108,9 @@ public final class Adjustments implements Section {
     }
 
     private void put(int id, Adjustment adjustment) {
+        if (!adjustment.conversions().equals(of(id).conversions())) {
+            instruments.changes.onOtherChange();
+        }
         boolean isPlain = adjustment.equals(Adjustment.NONE);
         adjusted.set(id, !isPlain);
         adjustment.conversions().forEach(each -> latestConversionNs = Math.max(latestConversionNs, each.effectiveNs()));

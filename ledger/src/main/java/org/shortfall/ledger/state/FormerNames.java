@@ -33,6 +33,11 @@ final class FormerNames implements Section {
     private final Map<Integer, List<Former>> byInstrument = new ConcurrentHashMap<>();
     private final Map<Integer, Long> boughtUntilNs = new ConcurrentHashMap<>();
     private volatile long latestNs = Long.MIN_VALUE;
+    private Runnable onChanged = () -> {};
+
+    void onChanged(Runnable listener) {
+        onChanged = listener;
+    }
 
     boolean isEmpty() {
         return latestNs == Long.MIN_VALUE;
@@ -44,6 +49,7 @@ final class FormerNames implements Section {
         byInstrument.merge(name.instrument, List.of(name), FormerNames::join);
         boughtUntilNs.merge(name.buyer, name.untilNs, Math::max);
         latestNs = Math.max(latestNs, name.untilNs);
+        onChanged.run();
     }
 
     /** Oldest first. */

@@ -51,6 +51,8 @@ public final class InstrumentNames extends Names {
     private volatile int generation;
     private volatile int reusedGeneration;
 
+    private Runnable onChanged = () -> {};
+
     InstrumentNames() {
         this(new Names(), new FormerNames());
     }
@@ -58,6 +60,12 @@ public final class InstrumentNames extends Names {
     private InstrumentNames(Names spellings, FormerNames formerOwners) {
         this.formerOwners = formerOwners;
         this.spellings = spellings;
+    }
+
+    /** The listener hears whenever a name that is in use gets another meaning, or another past. */
+    void onChanged(Runnable listener) {
+        onChanged = listener;
+        formerOwners.onChanged(listener);
     }
 
     /** The names with their present meanings, whatever changes later. On the apply thread. */
@@ -109,6 +117,7 @@ public final class InstrumentNames extends Names {
             setGeneration(id, next);
         });
         generation = next;
+        onChanged.run();
     }
 
     void reuse(int id, String name) {
@@ -374,10 +383,12 @@ public final class InstrumentNames extends Names {
         int old = meaning(spelling);
         otherSpellings.move(spelling, old == spelling ? UNKNOWN : old, instrument == spelling ? UNKNOWN : instrument);
         meanings = with(meanings, spelling, instrument);
+        onChanged.run();
     }
 
     void setSymbol(int instrument, int spelling) {
         symbols = with(symbols, instrument, spelling);
+        onChanged.run();
     }
 
     private static IntStream changed(int[] meanings, int[] symbols) {

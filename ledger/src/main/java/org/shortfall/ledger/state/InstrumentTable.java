@@ -37,6 +37,8 @@ public final class InstrumentTable implements Section {
     /** {@link Repricing} keeps it. It is told here of each change to an instrument's mark or terms. */
     final AnchorTable anchors = new AnchorTable();
 
+    public final TermsChanges changes;
+
     private final Names names;
     private final Names feeds;
     private final Versions versions;
@@ -74,11 +76,13 @@ public final class InstrumentTable implements Section {
     /** The same array, written again after each change so that other threads see it. */
     private volatile @Nullable Definition[] published = definitions;
 
-    InstrumentTable(Names names, Names feeds, Versions versions, Effects effects) {
+    InstrumentTable(InstrumentNames names, Names feeds, Versions versions, Effects effects) {
         this.versions = versions;
         this.names = names;
         this.feeds = feeds;
         this.effects = effects;
+        changes = new TermsChanges(versions::position);
+        names.onChanged(changes::onOtherChange);
         versions.onActivation(RuleChange.RISK_TERMS, () -> forEachListed(this::reviseTerms));
         versions.onActivation(RuleChange.FUNDS_MOVE_WITH_THEIR_CLASS, () -> forEachListed(this::reviseFunds));
     }
@@ -99,6 +103,7 @@ public final class InstrumentTable implements Section {
             return false;
         }
         put(id, definition);
+        changes.onDefined(id);
         effects.listed(presentMarket().entry(id), definition.terms());
         restoreStandIn(id);
         return true;
@@ -253,6 +258,7 @@ public final class InstrumentTable implements Section {
             anchors.outdated.add(id);
         }
         reviseFunds(id);
+        changes.onDefined(id);
         onDefined.accept(old, id);
     }
 
@@ -484,6 +490,7 @@ public final class InstrumentTable implements Section {
         Definition definition = followingItsClass(Definition.read(id, item, names, feeds, versions.active()));
         put(id, definition);
         ticks.set(id, mark, timeNs);
+        changes.onOtherChange();
         effects.listed(presentMarket().entry(id), definition.terms());
         if (!definition.scenarios().isEmpty()) {
             announceScenarios(id);

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.naming.PastMeaning;
+import org.shortfall.protocol.service.TermsNews;
 
 /** Tells those who find an option by its terms what its name and terms were at a trade's time. Any thread may ask. */
 public record PastMeanings(Sections state) {
@@ -16,6 +17,24 @@ public record PastMeanings(Sections state) {
 
     public List<PastMeaning> of(List<String> names) {
         return of(names.stream().mapToInt(names().spellings()::id).distinct());
+    }
+
+    /** What a copy of the catalogue lacks. On the apply thread. */
+    public TermsNews newsSince(long copiedAt) {
+        List<Integer> defined = state.instruments.changes.definedSince(copiedAt);
+        boolean isEnough = defined != null && defined.stream().allMatch(this::hasNoPast);
+        return new TermsNews(
+                state.progress.position(),
+                defined != null && isEnough
+                        ? defined.stream().map(state.instruments::given).toList()
+                        : null);
+    }
+
+    /** Past terms are worked out from the present ones, so they change with them. */
+    private boolean hasNoPast(int id) {
+        return names().survives(id)
+                && names().formerOwners.ofInstrument(id, Long.MIN_VALUE) == null
+                && conversionTimes(id).findAny().isEmpty();
     }
 
     private List<PastMeaning> of(IntStream spellings) {

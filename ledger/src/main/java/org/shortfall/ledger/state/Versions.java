@@ -36,6 +36,10 @@ final class Versions implements Section {
         return active.has(change);
     }
 
+    long position() {
+        return progress.position();
+    }
+
     /** The step runs once, at the position where {@code change} takes effect. A restored snapshot has had it. */
     void onActivation(RuleChange change, Runnable step) {
         migrations.add(new Migration(change.since(), step));

@@ -163,6 +163,9 @@ public sealed interface Query<R> {
      */
     record Terms(List<String> instruments) implements Query<Catalogue> {}
 
+    /** What has changed in the {@link Instruments} since a copy was made as of this position. Zero stands for no copy. */
+    record TermsSince(long position) implements Query<TermsNews> {}
+
     /** The operator vouches that this node's disk is current, so that it may vote before its peers have checked it. */
     record Attest(String operator, String reason) implements Command<NodeStatus> {}
 
