@@ -33,10 +33,11 @@ Without ending the notes, an account of 75 stocks always has a recent dividend, 
 those that its statement included, and an account that agrees now gets an empty adjustment for that.
 
 Holding back an exact match, with a flag, would flag most of a firm for weeks. At first it was no break at all, as with a bust, but that hid a dividend that is never paid. So it is listed, and neither booked nor flagged. The search for the unpaid ones
-tries small sets and their complements, since few are paid in a day. A break that a dividend would only make smaller is held back.
+tries small sets and their complements, since few are paid in a day. At first only a break that a dividend would make smaller was held back, which
+missed one that is netted with a large fee the other way. Now any break is, unless it is under a tenth of each dividend.
 
-Two cases stay wrong. An unpaid dividend that is netted with a difference the other way, of over half its size, looks like a plain break and is
-booked. A payment that is also loaded as cash looks like an unpaid dividend for 90 days.
+A payment that is also loaded as cash looked like an unpaid dividend for 90 days. Now cash of the same amount ends the note, so the next statement takes it out.
+Until then it counts twice with no flag: only a worker knows the amount, and only the ledger's thread can flag. Leaving the cash out would swallow a true deposit of that size.
 
 ## No time
 
@@ -50,7 +51,7 @@ statement changed the holding. An opening that already had the new shares is not
 ## Booking what a cut-off held back
 
 A `Booking` names a position in suspense, as a dismissal does. The trade keeps its time, so it gets its splits and dividends. It is kept as an
-amendment, so applying the old statement again does not take it out. Cash and deliveries are not, and that statement would undo them. A delivery still waits for the check of its contracts.
+amendment, so applying the old statement again does not take it out. So are cash and deliveries. A delivery still waits for the check of its contracts.
 
 ## Which breaks can hide a bust
 

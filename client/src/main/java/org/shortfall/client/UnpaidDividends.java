@@ -47,8 +47,15 @@ record UnpaidDividends(List<Accrued> all) {
         return null;
     }
 
-    /** Whether the statement would be nearer to the booked balance without one of them. */
+    /**
+     * Whether a break may be a dividend netted with other differences, in either direction. One that is tiny beside each
+     * dividend is not, as the other differences would then have had to match the dividend by chance.
+     */
     boolean mayExplainPartOf(BigDecimal change) {
-        return all.stream().anyMatch(each -> change.add(each.amount()).abs().compareTo(change.abs()) < 0);
+        return all.stream()
+                .anyMatch(each -> change.abs()
+                                .multiply(BigDecimal.TEN)
+                                .compareTo(each.amount().abs())
+                        >= 0);
     }
 }

@@ -231,6 +231,10 @@ class StatementApiTest {
         assertThat(cashOfDividends()).isEqualTo(owed);
         assertThat(get("accounts/DIV").findValuesAsText("reason")).contains("half_loaded");
 
+        // Nor does it with a fee that outweighs the first, so that the break points the other way.
+        assertThat(reconcileDividends(45, "-45950")).hasSize(1);
+        assertThat(cashOfDividends()).isEqualTo(owed);
+
         assertThat(reconcileDividends(40, "-45751")).hasSize(1);
         assertThat(cashOfDividends()).isEqualTo("-45751");
         assertThat(get("accounts/DIV").findValuesAsText("reason")).doesNotContain("half_loaded");
@@ -238,6 +242,27 @@ class StatementApiTest {
         // Once it is paid, a break of its size is a break like any other.
         assertThat(reconcileDividends(30, "-44951")).hasSize(1);
         assertThat(cashOfDividends()).isEqualTo("-44951");
+    }
+
+    @Test
+    void aDividendsPaymentThatIsLoadedAsCashIsTakenOutByTheNextStatement() throws Exception {
+        String opened = "'account':'TWICE','as_of':'" + hoursAgo(100) + "'";
+        post("instruments", "[{'instrument':'D3','kind':'stock','price':'50'}]");
+        post("accounts", "[{'cash':'0'," + opened + "}]");
+        post("positions", "[{'instrument':'D3','quantity':333," + opened + "}]");
+        post(
+                "dividends",
+                "[{'source':'div','sequence':3,'instrument':'D3','amount':'0.125','ex_time':'%s'}]"
+                        .formatted(hoursAgo(90)));
+        post(
+                "cash",
+                "[{'source':'bank','sequence':1,'account':'TWICE','amount':'41.63','time':'%s'}]"
+                        .formatted(hoursAgo(20)));
+
+        post("reconcile/apply", """
+            {'positions':[{'account':'TWICE','instrument':'D3','quantity':333}],'cash':[{'account':'TWICE','amount':'41.63'}],
+             'as_of':'%s','operator':'ann','reason':'nightly'}""".formatted(hoursAgo(10)));
+        assertThat(get("accounts/TWICE").get("equity").asText()).isEqualTo("16691.63");
     }
 
     private static JsonNode reconcileDividends(int hours, String cash) {
@@ -268,7 +293,8 @@ class StatementApiTest {
         post("instruments", """
             [{'instrument':'X-C','kind':'call','price':'1','underlying':'X','strike':'10'},
              {'instrument':'X-P','kind':'put','price':'1','underlying':'X','strike':'10'}]""");
-        String account = "'account':'%s','as_of':'%s'".formatted(kind, hoursAgo(10));
+        Instant opened = hoursAgo(10);
+        String account = "'account':'%s','as_of':'%s'".formatted(kind, opened);
         post("accounts", "[{" + account + "}]");
         post(
                 "positions",
@@ -282,6 +308,11 @@ class StatementApiTest {
         post(
                 "bookings",
                 "[{'account':'%s','position':%s,'operator':'ann','reason':'late'}]".formatted(kind, command.group(1)));
+        String asOpened = """
+            {'positions':[{'account':'%s','instrument':'X-C','quantity':9},{'account':'%1$s','instrument':'X-P','quantity':-9}],
+             'cash':[{'account':'%1$s','amount':'0'}],'as_of':'%s'}""".formatted(kind, opened);
+        HttpCluster.await(() -> !get("accounts/" + kind).get("incomplete").asBoolean());
+        assertThat(post("reconcile", asOpened).get("breaks")).isEmpty();
         post(kind, row + "2,'time':'" + hoursAgo(9) + "'}]");
         assertThat(get("accounts/" + kind).findValuesAsText("reason")).doesNotContain("suspense", "undated_opening");
 

@@ -96,6 +96,14 @@ class OptionCeilingsTest {
         assertThat(causes("A")).isEmpty();
         market.desk.fill("A", "OPT", 1, "2", market.nowS + 1);
         assertThat(causes("A")).containsExactly(SUSPECT_FILL);
+
+        // Both are far from the mark, but only the later is above the ceiling of its own shares.
+        market.desk.fill("A", "OPT", 1, "20", market.nowS - 1);
+        market.desk.fill("A", "OPT", 1, "20", market.nowS + 1);
+        assertThat(market.desk.rig.margin("A").reasons())
+                .hasSize(3)
+                .filteredOn(reason -> reason.message().contains("could ever pay"))
+                .hasSize(1);
     }
 
     @Test

@@ -2,11 +2,13 @@ package org.shortfall.ledger.state;
 
 import static org.shortfall.ledger.snapshot.Hashes.mix;
 
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.identity.Identities;
 import org.shortfall.ledger.identity.IdentityMatch;
 import org.shortfall.ledger.state.DatedPostings.Paid;
+import org.shortfall.model.Accrual;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.Fill;
 import org.shortfall.model.NumberedId;
@@ -34,6 +36,7 @@ final class Bookings {
     private final SuspectFills suspectFills;
     private final Repeats repeats;
     private final OptionSymbols symbols;
+    private final Dividends dividends;
     private final Effects effects;
 
     @SuppressWarnings("unused") // Written so that the compiler keeps the reads that fetch memory ahead.
@@ -54,6 +57,7 @@ final class Bookings {
         trades = new Trades(state, effects);
         repeats = new Repeats(state);
         symbols = new OptionSymbols(state, effects);
+        dividends = state.dividends;
         this.effects = effects;
     }
 
@@ -293,11 +297,23 @@ final class Bookings {
         }
     }
 
-    void book(CashMovement cash) {
+    void bookLate(CashMovement cash) {
+        book(cash, paid -> new DatedPostings.PaidLate(paid, postings.presentNs()));
+    }
+
+    private void book(CashMovement cash) {
+        book(cash, paid -> paid);
+    }
+
+    private void book(CashMovement cash, Function<Paid, DatedPostings.Posting> posting) {
         int account = names.accounts().id(cash.account());
         int currency = instruments.currencyId(cash.currency());
         effects.cash(account, currency, cash.amount());
-        postings.add(new Paid(account, currency, cash.amount(), timeOf(cash)));
+        long timeNs = timeOf(cash);
+        postings.add(posting.apply(new Paid(account, currency, cash.amount(), timeNs)));
+        if (dividends.anyPaidAfter(timeNs - Accrual.LONGEST_NS)) {
+            effects.toAccount(account, (book, id) -> book.history().endAccrualPaidBy(id, cash.amount(), timeNs));
+        }
         newAccounts.paid(account, currency, cash.amount());
         undated.paid(account, timeOf(cash));
         undated.moved(account, currency, cash.timeNs() != 0);

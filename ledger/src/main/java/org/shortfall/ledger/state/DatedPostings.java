@@ -33,6 +33,7 @@ public final class DatedPostings implements Section {
     private static final int TRADE = 1;
     private static final int PAYMENT = 2;
     private static final int SETTLEMENT = 3;
+    private static final int LATE_PAYMENT = 4;
 
     /** A change to an account. */
     public sealed interface Posting {
@@ -65,6 +66,19 @@ public final class DatedPostings implements Section {
     }
 
     record Paid(int account, int currency, BigDecimal amount, long timeNs) implements Posting {
+        @Override
+        public boolean isAfter(long cutOffNs) {
+            return timeNs > cutOffNs;
+        }
+    }
+
+    /** Cash from before a cut-off that an operator has booked since. A statement from between the two times may lack it. */
+    record PaidLate(Paid paid, long timeNs) implements Posting {
+        @Override
+        public int account() {
+            return paid.account;
+        }
+
         @Override
         public boolean isAfter(long cutOffNs) {
             return timeNs > cutOffNs;
@@ -190,6 +204,7 @@ public final class DatedPostings implements Section {
                                 .unscaledValue()
                                 .toByteArray())
                         .i64(paid.timeNs);
+            case PaidLate late -> write(late.paid, out.u8(LATE_PAYMENT).i64(late.timeNs));
             case Traded _ -> throw new IllegalArgumentException("fills are kept elsewhere");
         }
     }
@@ -209,12 +224,20 @@ public final class DatedPostings implements Section {
                                 in.signed(),
                                 in.i64()),
                         in.i64()));
-            default ->
-                latest.add(new Paid(
-                        (int) in.varint(),
-                        (int) in.signed(),
-                        new BigDecimal(new BigInteger(in.bytes()), Decimals.PLACES),
-                        in.i64()));
+            case LATE_PAYMENT -> {
+                long timeNs = in.i64();
+                var _ = in.u8();
+                latest.add(new PaidLate(readPaid(in), timeNs));
+            }
+            default -> latest.add(readPaid(in));
         }
+    }
+
+    private static Paid readPaid(ByteReader in) {
+        return new Paid(
+                (int) in.varint(),
+                (int) in.signed(),
+                new BigDecimal(new BigInteger(in.bytes()), Decimals.PLACES),
+                in.i64());
     }
 }

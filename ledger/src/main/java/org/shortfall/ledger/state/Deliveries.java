@@ -34,6 +34,10 @@ final class Deliveries {
     /** @param remainder what the strike comes to, less the trade's value at a price of 8 decimals */
     private record UnderlyingTrade(int instrument, Quantity quantity, long price, BigDecimal remainder) {}
 
+    private interface Leg {
+        void book(int account, int book, int instrument, long millionths, long price, long timeNs);
+    }
+
     Deliveries(Sections state, Effects effects) {
         this.state = state;
         names = state.names;
@@ -106,11 +110,14 @@ final class Deliveries {
         int book = names.books().id(delivery.book());
         int option = names.instruments().idAt(delivery.option(), delivery.timeNs());
         UnderlyingTrade delivered = underlyingTrade(delivery, option);
-        if (isLetPast(account, position)) {
+        // One that was let past a cut-off is an amendment, so that the statement which lacked it does not take it out.
+        boolean isLate = isLetPast(account, position);
+        if (isLate) {
             state.cutOffs.pastChanged(account, state.progress.position());
         }
-        trades.trade(account, book, option, -delivery.contracts().millionths(), 0, delivery.timeNs());
-        trades.trade(
+        Leg leg = isLate ? trades::amend : trades::trade;
+        leg.book(account, book, option, -delivery.contracts().millionths(), 0, delivery.timeNs());
+        leg.book(
                 account,
                 book,
                 delivered.instrument,
@@ -120,8 +127,8 @@ final class Deliveries {
         if (delivered.remainder.signum() != 0) {
             int currency = state.instruments.get(option).terms().currency();
             effects.cash(account, currency, delivered.remainder.negate());
-            state.postings.add(
-                    new DatedPostings.Paid(account, currency, delivered.remainder.negate(), delivery.timeNs()));
+            var paid = new DatedPostings.Paid(account, currency, delivered.remainder.negate(), delivery.timeNs());
+            state.postings.add(isLate ? new DatedPostings.PaidLate(paid, state.postings.presentNs()) : paid);
         }
     }
 

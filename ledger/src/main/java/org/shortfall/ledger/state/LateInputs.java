@@ -34,7 +34,7 @@ record LateInputs(Sections state, Bookings bookings, Deliveries deliveries) {
         state.cutOffs.pastChanged(account, state.progress.position());
         switch (state.suspense.drop(account, waiting.position())) {
             case Trade trade -> bookings.bookLate(waiting.position(), trade);
-            case CashMovement cash -> bookings.book(cash);
+            case CashMovement cash -> bookings.bookLate(cash);
             case Delivery delivery -> {
                 List<Long> others = Objects.requireNonNullElse(state.lateDeliveries.get(account), List.of());
                 state.lateDeliveries.put(

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.shortfall.ledger.actions.Adjustment;
 import org.shortfall.ledger.actions.PaidDividends;
 import org.shortfall.ledger.actions.Payouts;
@@ -14,6 +15,7 @@ import org.shortfall.ledger.actions.Settlement;
 import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.state.DatedPostings.Amended;
 import org.shortfall.ledger.state.DatedPostings.Paid;
+import org.shortfall.ledger.state.DatedPostings.PaidLate;
 import org.shortfall.ledger.state.DatedPostings.Posting;
 import org.shortfall.ledger.state.DatedPostings.Traded;
 import org.shortfall.margin.accounts.PastLot;
@@ -45,6 +47,7 @@ public final class LaterPostings {
 
     private final Map<Integer, List<Traded>> inOldShares = new HashMap<>();
     private final Map<Integer, List<Traded>> amendments = new HashMap<>();
+    private final Map<Integer, List<Paid>> paidLate = new HashMap<>();
     private boolean hasInstruments;
 
     public LaterPostings(
@@ -73,7 +76,7 @@ public final class LaterPostings {
         int instrument = switch (posting) {
             case Traded trade -> trade.instrument();
             case Amended amended -> amended.trade().instrument();
-            case Paid _ -> Names.UNKNOWN;
+            case Paid _, PaidLate _ -> Names.UNKNOWN;
         };
         if (instrument == Names.UNKNOWN || then.generationOf(instrument) == names.generationOf(instrument)) {
             add(posting);
@@ -100,6 +103,13 @@ public final class LaterPostings {
                         .add(amended.trade());
             }
             case Paid paid -> net.addCash(paid.account(), paid.currency(), paid.amount());
+            case PaidLate(Paid paid, long _) -> {
+                net.addCash(paid.account(), paid.currency(), paid.amount());
+                if (!paid.isAfter(cutOffNs)) {
+                    paidLate.computeIfAbsent(paid.account(), _ -> new ArrayList<>())
+                            .add(paid);
+                }
+            }
         }
     }
 
@@ -129,9 +139,20 @@ public final class LaterPostings {
 
     /** The account's later busts and corrections, as a statement that knew of them would count them. */
     public List<Inventory.Amendment> amendmentsOf(int account, Names books) {
-        return amendments.getOrDefault(account, List.of()).stream()
-                .map(trade -> asOfTheCutOff(trade, books.name(trade.book())))
+        Stream<Inventory.Amendment> cash = paidLate.getOrDefault(account, List.of()).stream()
+                .map(paid -> {
+                    String currency = nameOfCurrency(paid.currency());
+                    return new Inventory.Amendment("", currency, BigDecimal.ZERO, currency, paid.amount());
+                });
+        return Stream.concat(
+                        amendments.getOrDefault(account, List.of()).stream()
+                                .map(trade -> asOfTheCutOff(trade, books.name(trade.book()))),
+                        cash)
                 .toList();
+    }
+
+    private String nameOfCurrency(int currency) {
+        return currency == Terms.USD ? Instrument.BASE_CURRENCY : names.name(currency);
     }
 
     private Inventory.Amendment asOfTheCutOff(Traded trade, String book) {
@@ -151,8 +172,7 @@ public final class LaterPostings {
             cash = cash.add(adjustment.settlement().proceeds(quantity));
             quantity = BigDecimal.ZERO;
         }
-        String currency = terms.currency() == Terms.USD ? Instrument.BASE_CURRENCY : names.name(terms.currency());
-        return new Inventory.Amendment(book, names.name(instrument), quantity, currency, cash);
+        return new Inventory.Amendment(book, names.name(instrument), quantity, nameOfCurrency(terms.currency()), cash);
     }
 
     public boolean wasSettled(int instrument) {

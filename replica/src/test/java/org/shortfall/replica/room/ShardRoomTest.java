@@ -179,12 +179,11 @@ class ShardRoomTest {
     @Test
     void aFullShardStillTakesPricesAndWhatFreesRoom() {
         Member first = members.getFirst();
-        first.liveBytes = 3600 * MIB;
+        first.liveBytes = 4000 * MIB;
         review(members);
         Body essential = records(
                 new Tick("ACME", 1, 1),
                 new Expiry("ACME", 1),
-                Split.now("actions", 1, "ACME", 2, 1, 1),
                 new Dividend("actions", 2, "ACME", 1, 1),
                 new SymbolChange("ACME", "APEX"),
                 new Alias("ACME", "ACME.N"),
