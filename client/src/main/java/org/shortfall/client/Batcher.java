@@ -8,11 +8,16 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Answer;
+import org.shortfall.model.Clock;
+import org.shortfall.model.Execution;
+import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Fill;
 import org.shortfall.model.Input;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.OrderFill;
 import org.shortfall.model.StatementAdjustment;
+import org.shortfall.model.Times;
 import org.shortfall.model.Validator;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.NameSpace;
@@ -46,6 +51,12 @@ final class Batcher {
      */
     private int adjustedLines;
 
+    /** Whether the gathered executions have a trade date after today, for which a node might refuse them all. */
+    private boolean datedAhead;
+
+    /** In days since 1970. It is brought up to date only when a trade date is later. */
+    private long today;
+
     private int expectedRows;
     private boolean sentInputs;
 
@@ -68,16 +79,15 @@ final class Batcher {
 
     /** {@code stampedBy} is null for an input that needs no stamp. */
     void submit(Input input, @Nullable Sending stampedBy, boolean answer, Handler<Ack> handler, int index) {
-        if (answer != withAnswers) {
-            sendInputs();
-            withAnswers = answer;
-        }
+        wantAnswers(answer);
         String account = input instanceof Input.ForAccount owned ? owned.account() : "";
         int number;
         try {
             number = account.isEmpty() ? NameNumbers.UNKNOWN : dictionary.accountNumber(account);
             switch (input) {
                 case Fill fill -> add(fill, number);
+                case Execution execution -> add(execution, "", number);
+                case OrderFill fill -> add(fill.execution(), Validator.name("order", fill.order()), number);
                 case OpeningPosition position -> add(position, number);
                 default -> addRecord(input);
             }
@@ -88,6 +98,30 @@ final class Batcher {
         if (stampedBy != null) {
             setsValues = stampedBy;
         }
+        await(handler, index, account, number);
+    }
+
+    void submit(TradeColumns rows, int row, boolean answer, Handler<Ack> handler, int index) {
+        wantAnswers(answer);
+        int number;
+        try {
+            number = dictionary.accountNumber(rows.accounts[row]);
+            add(rows, row, number);
+        } catch (InvalidInputException e) {
+            handler.onFailure(index, ShortfallException.invalid(e));
+            return;
+        }
+        await(handler, index, rows.accounts[row], number);
+    }
+
+    private void wantAnswers(boolean answer) {
+        if (answer != withAnswers) {
+            sendInputs();
+            withAnswers = answer;
+        }
+    }
+
+    private void await(Handler<Ack> handler, int index, String account, int number) {
         acks.add(handler, index, account, number);
         if (acks.size() == (postings == null ? MAX_RECORDS : Wire.MAX_POSTINGS)
                 || adjustedLines >= StatementAdjustment.MAX_LINES) {
@@ -95,9 +129,9 @@ final class Batcher {
         }
     }
 
-    /** A node refuses a batch of records whole, so two callers never share one. */
+    /** A node refuses a batch whole, so two callers never share one that it might refuse. */
     void endOfCaller() {
-        if (!records.isEmpty()) {
+        if (!records.isEmpty() || datedAhead) {
             sendInputs();
         }
     }
@@ -165,6 +199,57 @@ final class Batcher {
                 fill.timeNs());
     }
 
+    private void add(Execution execution, String order, int accountNumber) {
+        ExecutionId id = execution.id();
+        Validator.name("exec_id", id.execId());
+        long tradeDay = id.tradeDate().toEpochDay();
+        Postings batch = executions(tradeDay);
+        batch.addExecution(
+                ref(batch, NameSpace.SOURCE, id.source()),
+                tradeDay,
+                accountRef(batch, accountNumber),
+                id.side(),
+                ref(batch, NameSpace.BOOK, execution.book()),
+                ref(batch, NameSpace.INSTRUMENT, execution.instrument()),
+                id.side().signed(execution.exactSize().millionths()),
+                execution.price(),
+                execution.timeNs());
+        batch.executions().execIds().add(id.execId());
+        batch.executions().orders().add(order);
+    }
+
+    private void add(TradeColumns rows, int row, int accountNumber) {
+        long sequence = rows.sequences[row];
+        Postings batch = rows.isExecution(row) ? executions(sequence) : postings(Postings.Type.FILLS);
+        int source = ref(batch, NameSpace.SOURCE, rows.sources[row]);
+        int account = accountRef(batch, accountNumber);
+        int book = ref(batch, NameSpace.BOOK, rows.books[row]);
+        int instrument = ref(batch, NameSpace.INSTRUMENT, rows.instruments[row]);
+        long millionths = rows.millionths[row];
+        long price = rows.prices[row];
+        long timeNs = rows.timesNs[row];
+        if (rows.isExecution(row)) {
+            batch.addExecution(source, sequence, account, rows.side(row), book, instrument, millionths, price, timeNs);
+            batch.executions().execIds().add(rows.execIds, row);
+            batch.executions().orders().add(rows.orders, row);
+        } else {
+            batch.addFillOfMillionths(source, sequence, account, book, instrument, millionths, price, timeNs);
+        }
+    }
+
+    private Postings executions(long tradeDay) {
+        if (tradeDay > today) {
+            today = Clock.SYSTEM.wallNs() / Times.NS_PER_DAY;
+        }
+        boolean isAhead = tradeDay > today;
+        if (isAhead && !datedAhead) {
+            sendInputs();
+        }
+        Postings batch = postings(Postings.Type.EXECUTIONS);
+        datedAhead |= isAhead;
+        return batch;
+    }
+
     private void add(OpeningPosition position, int accountNumber) {
         Postings batch = postings(Postings.Type.OPENING_POSITIONS);
         batch.addOpeningPosition(
@@ -210,6 +295,7 @@ final class Batcher {
     private void sendInputs() {
         Postings batch = postings;
         postings = null;
+        datedAhead = false;
         if (acks.size() > 0) {
             List<Input> inputs = List.copyOf(records);
             Waiters<Ack> waiters = acks;

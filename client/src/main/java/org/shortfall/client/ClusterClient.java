@@ -62,19 +62,23 @@ final class ClusterClient implements ShortfallClient {
 
     @Override
     public void submitAll(List<? extends Input> all, boolean withAnswers, Handler<Ack> handler) {
-        submitAll(List.<Input>copyOf(all), Caller.now(), withAnswers, handler);
+        submitAll(all, Caller.now(), withAnswers, handler);
     }
 
     @Override
     public CompletableFuture<List<Ack>> submitAll(List<? extends Input> all, Caller caller) {
         return LoadNotices.around(
-                this,
-                all,
-                sent -> Gathered.acks(
-                        sent.size(), handler -> submitAll(List.<Input>copyOf(sent), caller, false, handler)));
+                this, all, sent -> Gathered.acks(sent.size(), handler -> submitAll(sent, caller, false, handler)));
     }
 
-    private void submitAll(List<Input> all, Caller caller, boolean withAnswers, Handler<Ack> handler) {
+    private void submitAll(List<? extends Input> given, Caller caller, boolean withAnswers, Handler<Ack> handler) {
+        if (given instanceof TradeColumns rows) {
+            rows.seal();
+            inputs.admit(
+                    rows.size(), handler, (from, to, acks) -> dispatcher.submit(rows, from, to, withAnswers, acks));
+            return;
+        }
+        List<Input> all = List.copyOf(given);
         Sending sending = new Sending(caller);
         BiConsumer<List<Input>, Handler<Ack>> send = (stretch, done) ->
                 inputs.admit(stretch, done, (run, acks) -> dispatcher.submit(run, sending, withAnswers, acks));

@@ -2,9 +2,10 @@ package org.shortfall.client;
 
 import java.util.Arrays;
 import java.util.List;
-import org.shortfall.model.Fill;
 import org.shortfall.model.Input;
 import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.OrderFill;
+import org.shortfall.model.Trade;
 import org.shortfall.model.Validator;
 import org.shortfall.protocol.NameSpace;
 import org.shortfall.protocol.wire.Wire;
@@ -94,14 +95,28 @@ final class Dictionary {
     void expectInputs(List<? extends Input> inputs) {
         int count = 0;
         for (int i = 0; i < inputs.size() && count < accountHashes.length; i++) {
-            if (inputs.get(i) instanceof Fill fill) {
+            Input input = inputs.get(i);
+            if ((input instanceof OrderFill ordered ? ordered.execution() : input) instanceof Trade fill) {
                 accountHashes[count] = fill.account().hashCode();
                 instrumentHashes[count++] = fill.instrument().hashCode();
-            } else if (inputs.get(i) instanceof OpeningPosition position) {
+            } else if (input instanceof OpeningPosition position) {
                 accountHashes[count] = position.account().hashCode();
                 instrumentHashes[count++] = position.instrument().hashCode();
             }
         }
+        fetchBoth(count);
+    }
+
+    /** The same, for one run of rows. */
+    void expectRows(TradeColumns rows, int from, int to) {
+        for (int row = from; row < to; row++) {
+            accountHashes[row - from] = rows.accounts[row].hashCode();
+            instrumentHashes[row - from] = rows.instruments[row].hashCode();
+        }
+        fetchBoth(to - from);
+    }
+
+    private void fetchBoth(int count) {
         tables[NameSpace.ACCOUNT.index()].fetch(accountHashes, count);
         tables[NameSpace.INSTRUMENT.index()].fetch(instrumentHashes, count);
     }

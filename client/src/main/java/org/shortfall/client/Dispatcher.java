@@ -13,12 +13,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.ToIntFunction;
 import org.shortfall.model.Answer;
-import org.shortfall.model.Fill;
 import org.shortfall.model.FirmOrder;
 import org.shortfall.model.Input;
 import org.shortfall.model.SettledRange;
 import org.shortfall.model.Subject;
 import org.shortfall.model.Timing;
+import org.shortfall.model.Trade;
 import org.shortfall.protocol.service.Gate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -111,17 +111,33 @@ final class Dispatcher {
         context.dictionary().expectInputs(inputs);
         ToIntFunction<String> shardOf = context.cluster()::shardOf;
         for (int index = 0; index < inputs.size(); index++) {
-            List<SettledRange> earlier = settled.takeBefore(inputs.get(index), shardOf);
-            if (!earlier.isEmpty()) {
-                announce(earlier);
-            }
+            announceAny(settled.takeBefore(inputs.get(index), shardOf));
             submit(inputs.get(index), sending, withAnswers, handler, index);
         }
         batchers.forEach(Batcher::endOfCaller);
     }
 
+    /** The handler counts from the run's first row. */
+    void submit(TradeColumns rows, int from, int to, boolean withAnswers, Handler<Ack> handler) {
+        context.dictionary().expectRows(rows, from, to);
+        ToIntFunction<String> shardOf = context.cluster()::shardOf;
+        for (int row = from; row < to; row++) {
+            if (!rows.isExecution(row)) {
+                announceAny(settled.takeBefore(rows.sources[row], rows.sequences[row], rows.accounts[row], shardOf));
+            }
+            batcherOf(rows.accounts[row]).submit(rows, row, withAnswers, handler, row - from);
+        }
+        batchers.forEach(Batcher::endOfCaller);
+    }
+
+    private void announceAny(List<SettledRange> ranges) {
+        if (!ranges.isEmpty()) {
+            announce(ranges);
+        }
+    }
+
     private void submit(Input input, Sending sending, boolean withAnswers, Handler<Ack> handler, int index) {
-        Subject subject = input instanceof Fill ? null : Subject.of(input);
+        Subject subject = input instanceof Trade ? null : Subject.of(input);
         if (subject != null) {
             Handler<Ack> watched = races.watch(subject, sending, handler, again -> {
                 submit(input, new Sending(sending.caller), withAnswers, handler, again);

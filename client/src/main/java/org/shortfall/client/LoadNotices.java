@@ -47,6 +47,9 @@ public final class LoadNotices {
             ShortfallClient client,
             List<? extends Input> inputs,
             Function<List<? extends Input>, CompletableFuture<List<Ack>>> submit) {
+        if (inputs instanceof TradeColumns) {
+            return submit.apply(inputs);
+        }
         List<String> holders = inputs.stream()
                 .<String>mapMulti((input, found) -> {
                     if (input instanceof OpeningPosition position) {

@@ -100,8 +100,10 @@ final class SettledRanges {
                 };
     }
 
-    private List<SettledRange> takeBefore(String source, long sequence, String account, ToIntFunction<String> shardOf) {
-        Page page = sequence > highest[slot(source)] ? null : pages.get(new Key(source, sequence / PAGE_NUMBERS));
+    List<SettledRange> takeBefore(String source, long sequence, String account, ToIntFunction<String> shardOf) {
+        Page page = !useful || sequence > highest[slot(source)]
+                ? null
+                : pages.get(new Key(source, sequence / PAGE_NUMBERS));
         int at = (int) (sequence % PAGE_NUMBERS);
         if (page == null || !page.numbers.get(at) || page.shards[at] == shardOf.applyAsInt(account)) {
             return List.of();

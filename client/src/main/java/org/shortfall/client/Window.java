@@ -32,12 +32,22 @@ final class Window {
 
     /** Runs {@code start} on the loop for each run of the items, with a handler that counts from the run's start. */
     <I, T> void admit(List<I> items, Handler<T> handler, BiConsumer<List<I>, Handler<T>> start) {
-        for (int from = 0; from < items.size(); from += maxRun) {
-            List<I> run = items.size() <= maxRun ? items : items.subList(from, Math.min(items.size(), from + maxRun));
-            Handler<T> admitted = new Admitted<>(handler, from, run.size(), run.size());
-            ShortfallException failure = enter(run.size(), () -> start.accept(run, admitted));
+        admit(items.size(), handler, (from, to, admitted) -> start.accept(items.subList(from, to), admitted));
+    }
+
+    interface Run<T> {
+        void start(int from, int to, Handler<T> handler);
+    }
+
+    /** The same, for items that are known by their indexes. */
+    <T> void admit(int count, Handler<T> handler, Run<T> run) {
+        for (int next = 0; next < count; next += maxRun) {
+            int from = next;
+            int size = Math.min(maxRun, count - from);
+            Handler<T> admitted = new Admitted<>(handler, from, size, size);
+            ShortfallException failure = enter(size, () -> run.start(from, from + size, admitted));
             if (failure != null) {
-                for (int index = from; index < items.size(); index++) {
+                for (int index = from; index < count; index++) {
                     handler.onFailure(index, failure);
                 }
                 return;

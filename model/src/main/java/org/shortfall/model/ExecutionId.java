@@ -16,6 +16,8 @@ public record ExecutionId(String source, LocalDate tradeDate, String execId, Str
     /** A Friday evening's trade can be dated Tuesday. Later dates would push the current ones out of the shards. */
     public static final int MOST_DAYS_AHEAD = 4;
 
+    private static final long LAST_DAY = LocalDate.of(2199, 12, 31).toEpochDay();
+
     public ExecutionId {
         Limits.name("source", source);
         Limits.whole("the trade date's year", tradeDate.getYear(), 1970, 2199);
@@ -28,7 +30,16 @@ public record ExecutionId(String source, LocalDate tradeDate, String execId, Str
         return new ExecutionId(source, tradeDate, other, account, side);
     }
 
+    /** Returns a trade date that counts days since 1970, or refuses it. */
+    public static long requireTradeDay(long day) {
+        return Limits.whole("the trade date, in days since 1970,", day, 0, LAST_DAY);
+    }
+
     public void requireNotFuture(long nowNs) {
+        requireNotFuture(tradeDate, nowNs);
+    }
+
+    public static void requireNotFuture(LocalDate tradeDate, long nowNs) {
         LocalDate today = LocalDate.ofInstant(Times.toInstant(nowNs), ZoneOffset.UTC);
         if (tradeDate.isAfter(today.plusDays(MOST_DAYS_AHEAD))) {
             throw new InvalidInputException(

@@ -21,6 +21,7 @@ public sealed interface Input {
                     StatedTerms,
                     UnknownTime,
                     OpeningPosition,
+                    OrderFill,
                     Report {
         String account();
     }

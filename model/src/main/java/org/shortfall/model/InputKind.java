@@ -38,6 +38,7 @@ public enum InputKind {
     LOAD_NOTICE("LoadNotice", LoadNotice.class, V2, Role.ADMIN),
     OPENING_POSITION("OpeningPosition", OpeningPosition.class, V1, Role.ADMIN),
     OPTION_ADJUSTMENT("option-adjustment", OptionAdjustment.class, V3, Role.ADMIN),
+    ORDER_FILL("order-fill", OrderFill.class, V4, Role.FILLS),
     PRICE_CONFIRMATION("price-confirmation", PriceConfirmation.class, V2, Role.ADMIN),
     PRICE_OVERRIDE("PriceOverride", PriceOverride.class, V1, Role.ADMIN),
     PRICE_RELEASE("PriceRelease", PriceRelease.class, V1, Role.ADMIN),

@@ -47,6 +47,11 @@ public record Quantity(long millionths) {
         return Limits.scaled("quantity", millionths, PLACES, -MAX_MILLIONTHS, MAX_MILLIONTHS);
     }
 
+    /** The same for the size of a trade whose side is given apart. */
+    public static long checkUnsigned(long millionths) {
+        return Limits.scaled("quantity", millionths, PLACES, 0, MAX_MILLIONTHS);
+    }
+
     public boolean isWhole() {
         return millionths % ONE == 0;
     }
@@ -90,6 +95,6 @@ public record Quantity(long millionths) {
 
     /** Refuses the size of a trade whose side is given apart, if it has a sign of its own. */
     void requireUnsigned() {
-        Limits.scaled("quantity", millionths, PLACES, 0, MAX_MILLIONTHS);
+        checkUnsigned(millionths);
     }
 }

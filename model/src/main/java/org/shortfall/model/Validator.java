@@ -21,6 +21,37 @@ public final class Validator {
 
     /** No constructor checks this, since old journals may hold such names. */
     public static String name(String what, String name) {
+        return isPlainName(name) ? name : unusualName(what, name);
+    }
+
+    /** Whether these bytes are a name that needs no closer look. Nearly all are. */
+    public static boolean isPlainName(byte[] text, int from, int length) {
+        for (int at = from; at < from + length; at++) {
+            if (!isPrintableAscii(text[at])) {
+                return false;
+            }
+        }
+        return length > 0 && hasPlainEnds(text[from], text[from + length - 1]);
+    }
+
+    private static boolean isPlainName(String name) {
+        for (int at = 0; at < name.length(); at++) {
+            if (!isPrintableAscii(name.charAt(at))) {
+                return false;
+            }
+        }
+        return name.isEmpty() || hasPlainEnds(name.charAt(0), name.charAt(name.length() - 1));
+    }
+
+    private static boolean isPrintableAscii(int c) {
+        return c >= ' ' && c <= '~';
+    }
+
+    private static boolean hasPlainEnds(int first, int last) {
+        return first != ' ' && first != '#' && last != ' ';
+    }
+
+    private static String unusualName(String what, String name) {
         for (int at = 0; at < name.length(); at++) {
             if (Character.isISOControl(name.charAt(at))) {
                 throw new InvalidInputException(what + " has a line break or other control character in it");

@@ -30,6 +30,7 @@ public sealed interface Body
     int COMPARISONS = 40;
     int HELD_DELIVERIES = 45;
     int PRICED_POSITIONS = 30;
+    int EXECUTIONS = 31;
     int TIMED = 32;
     int TRANSLATED = 33;
     int STAMPED_RECORDS = 10;
@@ -64,10 +65,20 @@ public sealed interface Body
                 || code == DELTA_EPOCH_WITH_DROPS;
     }
 
-    /** Whether they are fills, or postings that may be. */
+    /** Whether they are fills or executions in columns, whose layout holds no format but their code. */
     static boolean mayBeFills(ByteBuffer encoded) {
-        int code = encoded.hasRemaining() ? encoded.get(encoded.position()) : 0;
-        return code == FILLS || code == FILLS + FRACTIONAL || code == TRANSLATED;
+        int at = encoded.position();
+        if (at < encoded.limit() && encoded.get(at) == TIMED) {
+            at += 1 + Long.BYTES;
+        }
+        if (at < encoded.limit() && encoded.get(at) == TRANSLATED) {
+            do {
+                at++;
+            } while (at < encoded.limit() && encoded.get(at) < 0);
+            at++;
+        }
+        int code = at < encoded.limit() ? encoded.get(at) & ~FRACTIONAL : 0;
+        return code == FILLS || code == EXECUTIONS;
     }
 
     static boolean isFork(ByteBuffer encoded) {
@@ -78,7 +89,7 @@ public sealed interface Body
         return decode(bytes, 0, bytes.length, new Postings(Postings.Type.FILLS, 0));
     }
 
-    /** A body of fills is {@code spareFills} itself, overwritten, so that a steady reader makes no garbage. */
+    /** A body of fills or executions is {@code spareFills} itself, overwritten, so that a steady reader makes no garbage. */
     static Body decode(byte[] bytes, int offset, int length, Postings spareFills) {
         ByteReader in = new ByteReader(bytes, offset, length);
         Body body = read(in, spareFills);
@@ -91,9 +102,15 @@ public sealed interface Body
         return read(in, new Postings(Postings.Type.FILLS, 0));
     }
 
-    /** The same, and a body of fills is {@code spareFills} itself. */
+    /** The same, and such a body is {@code spareFills} itself. */
     static Body read(ByteReader in, Postings spareFills) {
         int code = in.u8();
+        return code == TIMED
+                ? new Timed(in.i64(), readTranslated(in.u8(), in, spareFills))
+                : readTranslated(code, in, spareFills);
+    }
+
+    private static Body readTranslated(int code, ByteReader in, Postings spareFills) {
         return code == TRANSLATED
                 ? Translated.of(
                         in.count("a generation of names", Integer.MAX_VALUE), readExtended(in.u8(), in, spareFills))
@@ -101,19 +118,19 @@ public sealed interface Body
     }
 
     private static Body readExtended(int code, ByteReader in, Postings spareFills) {
-        return switch (code) {
-            case PRICED_POSITIONS -> PostingsCodec.readPrices(read(in.u8(), in, spareFills), in);
-
-            case TIMED -> new Timed(in.i64(), read(in.u8(), in, spareFills));
-            default -> read(code, in, spareFills);
-        };
+        return code == PRICED_POSITIONS
+                ? PostingsCodec.readPrices(read(in.u8(), in, spareFills), in)
+                : read(code, in, spareFills);
     }
 
     private static Body read(int code, ByteReader in, Postings spareFills) {
         return switch (code) {
-            case FILLS, FILLS + FRACTIONAL -> PostingsCodec.read(spareFills, code, in);
+            case FILLS, FILLS + FRACTIONAL -> PostingsCodec.read(spareFills, Postings.Type.FILLS, code, in);
+            case EXECUTIONS, EXECUTIONS + FRACTIONAL ->
+                PostingsCodec.read(spareFills, Postings.Type.EXECUTIONS, code, in);
             case OPENING_POSITIONS, OPENING_POSITIONS + FRACTIONAL ->
-                PostingsCodec.read(new Postings(Postings.Type.OPENING_POSITIONS, 0), code, in);
+                PostingsCodec.read(
+                        new Postings(Postings.Type.OPENING_POSITIONS, 0), Postings.Type.OPENING_POSITIONS, code, in);
             case RECORDS -> Records.read(in);
             case EPOCH, EPOCH_WITH_MENTIONS, EPOCH_WITH_DROPS ->
                 Epoch.read(in, MarksCodec.Prices.WHOLE, code != EPOCH, code == EPOCH_WITH_DROPS);

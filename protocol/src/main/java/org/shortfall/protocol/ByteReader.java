@@ -95,9 +95,14 @@ public final class ByteReader {
         return Arrays.copyOfRange(bytes, from, at);
     }
 
-    /** Copies the next bytes to the start of {@code into}. */
-    void raw(byte[] into, int length) {
-        System.arraycopy(bytes, take(length), into, 0, length);
+    /** Copies the next bytes into another array. */
+    void raw(byte[] into, int offset, int length) {
+        System.arraycopy(bytes, take(length), into, offset, length);
+    }
+
+    /** A second reader over all that is left. */
+    ByteReader rest() {
+        return new ByteReader(bytes, at, remaining());
     }
 
     /** A reader over the next bytes, without a copy. */

@@ -7,9 +7,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Quantity;
+import org.shortfall.model.Side;
 
 /**
- * Fills or opening positions, in columns.
+ * Fills, executions or opening positions, in columns.
  *
  * <p>A name is a reference. From zero up it is an id in a table that writer and reader share: a connection's dictionary
  * or a shard's names. Below zero it is one of the batch's own {@linkplain #literal literals}. The reader checks ids
@@ -20,6 +21,7 @@ public final class Postings implements Body {
 
     public enum Type {
         FILLS(NameSpace.ALL),
+        EXECUTIONS(NameSpace.ALL),
         OPENING_POSITIONS(List.of(NameSpace.ACCOUNT, NameSpace.INSTRUMENT, NameSpace.BOOK));
 
         @SuppressWarnings("ImmutableEnumChecker")
@@ -33,13 +35,18 @@ public final class Postings implements Body {
         public List<NameSpace> spaces() {
             return spaces;
         }
+
+        /** Whether its rows have a source, a price and a time. */
+        public boolean isTrades() {
+            return this != OPENING_POSITIONS;
+        }
     }
 
     private static final int USUAL_HEADER_BYTES = 96;
-    private static final int USUAL_ROW_BYTES = 11;
+    private static final int USUAL_ROW_BYTES = 14;
     private static final int SPACES = NameSpace.ALL.size();
 
-    private final Type type;
+    private Type type;
     private final List<String> literals = new ArrayList<>();
     final long[][] refs = new long[SPACES][];
     long[] sequences;
@@ -53,11 +60,14 @@ public final class Postings implements Body {
     /** The opening positions that have a price. */
     final BitSet priced = new BitSet(0);
 
+    final EarlierRows earlierRows = new EarlierRows();
     final SequenceCodec sequenceCodec = new SequenceCodec();
+    private final ExecutionColumns executions;
 
     /** An empty batch, which grows past {@code capacity} if it must. */
     public Postings(Type type, int capacity) {
         this.type = type;
+        executions = new ExecutionColumns(type == Type.EXECUTIONS ? capacity : 0);
         Arrays.setAll(refs, _ -> new long[capacity]);
         sequences = new long[capacity];
         quantities = new long[capacity];
@@ -88,6 +98,11 @@ public final class Postings implements Body {
 
     public long sequence(int row) {
         return sequences[row];
+    }
+
+    /** Empty unless the rows are executions, which have no sequence. */
+    public ExecutionColumns executions() {
+        return executions;
     }
 
     public Quantity quantity(int row) {
@@ -139,8 +154,35 @@ public final class Postings implements Body {
             Quantity quantity,
             long price,
             long timeNs) {
+        addFillOfMillionths(source, sequence, account, book, instrument, quantity.millionths(), price, timeNs);
+    }
+
+    public void addFillOfMillionths(
+            int source,
+            long sequence,
+            int account,
+            int book,
+            int instrument,
+            long millionths,
+            long price,
+            long timeNs) {
         addFill(source, sequence, account, book, instrument, 0, price, timeNs);
-        setLastQuantity(quantity);
+        setLastQuantity(millionths);
+    }
+
+    /** The quantity has its side's sign. The caller then adds the row's texts to the {@link #executions}. */
+    public void addExecution(
+            int source,
+            long tradeDay,
+            int account,
+            Side side,
+            int book,
+            int instrument,
+            long millionths,
+            long price,
+            long timeNs) {
+        addFillOfMillionths(source, 0, account, book, instrument, millionths, price, timeNs);
+        executions.set(size - 1, tradeDay, side);
     }
 
     /** Adds a fill of a whole quantity. */
@@ -155,7 +197,7 @@ public final class Postings implements Body {
 
     public void addOpeningPosition(int account, int book, int instrument, Quantity quantity) {
         addRow(account, book, instrument, 0);
-        setLastQuantity(quantity);
+        setLastQuantity(quantity.millionths());
     }
 
     /** Adds an opening position of a whole quantity. */
@@ -168,6 +210,7 @@ public final class Postings implements Body {
         fractional = false;
         literals.clear();
         priced.clear();
+        executions.clear();
     }
 
     @Override
@@ -194,18 +237,19 @@ public final class Postings implements Body {
         return row;
     }
 
-    private void setLastQuantity(Quantity quantity) {
-        if (!fractional && !quantity.isWhole()) {
+    private void setLastQuantity(long millionths) {
+        if (!fractional && millionths % Quantity.ONE != 0) {
             for (int row = 0; row < size; row++) {
                 quantities[row] = millionths(row);
             }
             fractional = true;
         }
-        quantities[size - 1] = fractional ? quantity.millionths() : quantity.wholeExact();
+        quantities[size - 1] = fractional ? millionths : millionths / Quantity.ONE;
     }
 
     /** Makes room for a decoder, which sets every field of every row. */
-    void reset(int rows) {
+    void reset(Type decoded, int rows) {
+        type = decoded;
         clear();
         if (rows > quantities.length) {
             resize(rows);

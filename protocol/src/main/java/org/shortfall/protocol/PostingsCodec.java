@@ -36,11 +36,13 @@ final class PostingsCodec {
     }
 
     private static void writeRows(Postings postings, ByteWriter out) {
-        boolean fills = postings.type() == Postings.Type.FILLS;
+        int code = switch (postings.type()) {
+            case FILLS -> Body.FILLS;
+            case EXECUTIONS -> Body.EXECUTIONS;
+            case OPENING_POSITIONS -> Body.OPENING_POSITIONS;
+        };
         int rows = postings.size;
-        out.u8((fills ? Body.FILLS : Body.OPENING_POSITIONS) + (postings.fractional ? Body.FRACTIONAL : 0))
-                .varint(rows)
-                .varint(postings.literalCount());
+        out.u8(code + (postings.fractional ? Body.FRACTIONAL : 0)).varint(rows).varint(postings.literalCount());
         for (int i = 0; i < postings.literalCount(); i++) {
             out.string(postings.literal(~i));
         }
@@ -48,16 +50,19 @@ final class PostingsCodec {
             out.column(postings.refs[space.index()], rows);
         }
         out.column(postings.quantities, rows);
-        if (fills) {
+        if (postings.type().isTrades()) {
             out.column(postings.prices, rows).column(postings.timesNs, rows);
-            postings.sequenceCodec.write(postings, out);
+        }
+        switch (postings.type()) {
+            case FILLS -> postings.sequenceCodec.write(postings, out);
+            case EXECUTIONS -> postings.executions().write(postings, out);
+            case OPENING_POSITIONS -> {}
         }
     }
 
-    static Postings read(Postings postings, int code, ByteReader in) {
-        Postings.Type type = postings.type();
+    static Postings read(Postings postings, Postings.Type type, int code, ByteReader in) {
         int rows = in.count("the number of rows in a batch", Postings.MAX_ROWS);
-        postings.reset(rows);
+        postings.reset(type, rows);
         postings.fractional = code > Body.FRACTIONAL;
         for (int i = in.count("the number of names in a batch", MAX_LITERALS); i > 0; i--) {
             postings.addLiteral(Limits.optionalName("a name", in.string()));
@@ -67,10 +72,14 @@ final class PostingsCodec {
             checkRefs(postings, space);
         }
         in.column(postings.quantities, rows);
-        if (type == Postings.Type.FILLS) {
+        if (type.isTrades()) {
             in.column(postings.prices, rows);
             in.column(postings.timesNs, rows);
-            postings.sequenceCodec.read(postings, in);
+        }
+        switch (type) {
+            case FILLS -> postings.sequenceCodec.read(postings, in);
+            case EXECUTIONS -> postings.executions().read(postings, in);
+            case OPENING_POSITIONS -> {}
         }
         for (int row = 0; row < rows; row++) {
             if (postings.fractional) {
@@ -79,7 +88,9 @@ final class PostingsCodec {
                 Limits.quantity("quantity", postings.quantities[row]);
             }
             Limits.price("price", postings.prices[row]);
-            Limits.sequence(postings.sequences[row]);
+            if (type == Postings.Type.FILLS) {
+                Limits.sequence(postings.sequences[row]);
+            }
         }
         return postings;
     }

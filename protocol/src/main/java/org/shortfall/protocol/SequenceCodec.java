@@ -1,24 +1,14 @@
 package org.shortfall.protocol;
 
-import java.util.Arrays;
-
 /**
  * Codes a batch's sequence numbers. A source's first goes in full and its later ones as steps, which are mostly equal and
  * so take no bits. It keeps its working space, as does the batch that it belongs to.
  */
 final class SequenceCodec {
-    /** How many sources' latest numbers are remembered. */
-    private static final int SOURCE_SLOTS = 64;
-
-    private int[] rowAfterLatest = new int[0];
-
-    /** For each row, the last one before it with the same source, or -1 if that is not remembered. */
-    private int[] earlier = new int[0];
-
     private long[] steps = new long[0];
 
     void write(Postings postings, ByteWriter out) {
-        findEarlierRows(postings);
+        int[] earlier = findEarlierRows(postings);
         int stepCount = 0;
         for (int row = 0; row < postings.size; row++) {
             if (earlier[row] < 0) {
@@ -31,7 +21,7 @@ final class SequenceCodec {
     }
 
     void read(Postings postings, ByteReader in) {
-        findEarlierRows(postings);
+        int[] earlier = findEarlierRows(postings);
         int stepCount = 0;
         for (int row = 0; row < postings.size; row++) {
             if (earlier[row] < 0) {
@@ -48,19 +38,10 @@ final class SequenceCodec {
         }
     }
 
-    private void findEarlierRows(Postings postings) {
-        if (postings.size > earlier.length) {
-            earlier = new int[postings.size];
+    private int[] findEarlierRows(Postings postings) {
+        if (postings.size > steps.length) {
             steps = new long[postings.size];
-            rowAfterLatest = new int[SOURCE_SLOTS];
         }
-        Arrays.fill(rowAfterLatest, 0);
-        long[] sources = postings.refs[NameSpace.SOURCE.index()];
-        for (int row = 0; row < postings.size; row++) {
-            int slot = (int) sources[row] & (SOURCE_SLOTS - 1);
-            int latest = rowAfterLatest[slot] - 1;
-            earlier[row] = latest >= 0 && sources[latest] == sources[row] ? latest : -1;
-            rowAfterLatest[slot] = row + 1;
-        }
+        return postings.earlierRows.of(postings);
     }
 }

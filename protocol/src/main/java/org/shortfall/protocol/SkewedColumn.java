@@ -59,7 +59,7 @@ final class SkewedColumn {
         int header = in.u8();
         int floor = (int) Limits.whole("a column's width", header & ~FIXED_WIDTH, 0, MAX_WIDTH);
         int bytes = in.count("a column's size", count * Long.BYTES);
-        in.raw(packed, bytes);
+        in.raw(packed, 0, bytes);
         if (header == floor) {
             unpackSkewed(into, count, floor, bytes * Byte.SIZE);
         } else {

@@ -33,7 +33,6 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Added;
 import org.shortfall.model.CashMovement;
-import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionBust;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Input;
@@ -70,10 +69,7 @@ public final class Smile {
         decode(encode(new Query.Status()), Query.class);
         ExecutionId id = new ExecutionId("s", LocalDate.EPOCH, "e", "a", Side.BUY);
         Input[] frequent = {
-            new SettledRange("s", 0, 0),
-            new CashMovement("s", 0, "a", BigDecimal.ZERO, "c"),
-            new Execution(id, "", "i", 0, 0, 0),
-            new ExecutionBust(id, "r")
+            new SettledRange("s", 0, 0), new CashMovement("s", 0, "a", BigDecimal.ZERO, "c"), new ExecutionBust(id, "r")
         };
         decodeList(encode(frequent), Input.class);
     }

@@ -1,7 +1,7 @@
 package org.shortfall.protocol;
 
 /**
- * Records, with the time at which a node took them. An idle shard cuts no epochs, so it has no other way to tell whether
+ * Records or executions, with the time at which a node took them. An idle shard cuts no epochs, so it has no other way to tell whether
  * a bust or an expiry came before or after a statement's cut-off.
  */
 public record Timed(long timeNs, Body body) implements Body {

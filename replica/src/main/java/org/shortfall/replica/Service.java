@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.Applied;
 import org.shortfall.ledger.Ledger;
 import org.shortfall.model.Clock;
@@ -15,11 +16,14 @@ import org.shortfall.model.Tick;
 import org.shortfall.prices.PriceDesk;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.Carried;
+import org.shortfall.protocol.ExecutionColumns;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedOutcome;
+import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Records;
 import org.shortfall.protocol.StampRequest;
 import org.shortfall.protocol.Timed;
+import org.shortfall.protocol.Translated;
 import org.shortfall.protocol.service.AccountRefs;
 import org.shortfall.protocol.service.AnswerRows;
 import org.shortfall.protocol.service.Failure;
@@ -107,12 +111,22 @@ record Service(
         return switch (body) {
             case StampRequest _ -> new StampRequest(clock.wallNs());
             case Records _, Carried _ -> new Timed(clock.wallNs(), body);
-            default -> body;
+            default -> executionsIn(body) == null ? body : new Timed(clock.wallNs(), body);
         };
     }
 
+    private static @Nullable ExecutionColumns executionsIn(Body body) {
+        return (body instanceof Translated translated ? translated.postings() : body) instanceof Postings postings
+                        && postings.type() == Postings.Type.EXECUTIONS
+                ? postings.executions()
+                : null;
+    }
+
     private void requireNothingFuture(Body body) {
-        if (body instanceof Records records) {
+        ExecutionColumns executions = executionsIn(body);
+        if (executions != null) {
+            ExecutionId.requireNotFuture(executions.latestTradeDate(), clock.wallNs());
+        } else if (body instanceof Records records) {
             for (Input input : records.inputs()) {
                 if (input instanceof Tick tick) {
                     desk.freshness().requireNotFuture(tick);

@@ -39,11 +39,11 @@ record Submission(InputBatch batch, long connection, Priority priority) {
     }
 
     /**
-     * A journaled body in an unknown format stops every replica, as it may be a later release's. Plain fills, which are most
+     * A journaled body in an unknown format stops every replica, as it may be a later release's. Fills, which are most
      * of the traffic, hold no format but their code.
      */
     private static void requireReadable(ByteBuffer body) {
-        if (!body.hasRemaining() || (body.get(0) & ~Body.FRACTIONAL) != Body.FILLS) {
+        if (!Body.mayBeFills(body)) {
             try {
                 Body.decode(body.array(), body.arrayOffset(), body.remaining(), new Postings(Postings.Type.FILLS, 0));
             } catch (RuntimeException e) {

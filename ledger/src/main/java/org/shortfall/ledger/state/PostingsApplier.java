@@ -25,6 +25,7 @@ final class PostingsApplier {
     private final Bookings bookings;
     private final Openings openings;
     private final Reports reports;
+    private final ExecutionRows executions;
 
     // The columns of the batch in hand.
     private int[] accounts = {};
@@ -33,7 +34,8 @@ final class PostingsApplier {
     private int[] sources = {};
     private int[] fingerprints = {};
 
-    PostingsApplier(Sections state, Bookings bookings, Reports reports) {
+    PostingsApplier(Sections state, Bookings bookings, Reports reports, ExecutionRows executions) {
+        this.executions = executions;
         this.reports = reports;
         names = state.names;
         progress = state.progress;
@@ -47,7 +49,7 @@ final class PostingsApplier {
     /** The ids in the postings were looked up in this generation of the names. */
     void apply(Postings postings, int generation, Verdicts verdicts) {
         boolean mayBeOutdated = generation < names.instruments().generation();
-        boolean fills = postings.type() == Postings.Type.FILLS;
+        boolean fills = postings.type().isTrades();
         readColumns(postings);
         for (int row = 0; row < postings.size(); row++) {
             if (fills && row % FETCHED_AT_ONCE == 0) {
@@ -63,6 +65,8 @@ final class PostingsApplier {
                 verdict = JUST_FORGOTTEN;
             } else if (!ownership.owns(accounts[row])) {
                 verdict = Ownership.MOVED;
+            } else if (postings.type() == Postings.Type.EXECUTIONS) {
+                verdict = executions.refer(postings, row, sources[row], accounts[row], books[row], instruments[row]);
             } else if (fills) {
                 verdict = fill(postings, row);
                 if (verdict.outcome() == Outcome.SAVED) {
@@ -128,8 +132,10 @@ final class PostingsApplier {
         findIds(postings, NameSpace.ACCOUNT, accounts);
         findIds(postings, NameSpace.BOOK, books);
         findIds(postings, NameSpace.INSTRUMENT, instruments);
-        if (postings.type() == Postings.Type.FILLS) {
+        if (postings.type().isTrades()) {
             findIds(postings, NameSpace.SOURCE, sources);
+        }
+        if (postings.type() == Postings.Type.FILLS) {
             takeFingerprints(postings);
         }
     }

@@ -17,6 +17,7 @@ import org.shortfall.model.Dismissal;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionAlias;
+import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Expiry;
 import org.shortfall.model.Fill;
 import org.shortfall.model.FirmOrder;
@@ -30,6 +31,7 @@ import org.shortfall.model.IssueToken;
 import org.shortfall.model.LoadNotice;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.OptionAdjustment;
+import org.shortfall.model.OrderFill;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.PriceOverride;
@@ -129,7 +131,28 @@ final class RecordsApplier {
         }
     }
 
+    /** Takes a row of executions to which some rule beyond booking may apply. Its order may be empty. */
+    Verdict take(Execution execution, String order) {
+        ExecutionId id = execution.id();
+        if (!order.isEmpty() && reports.has(OrderFill.fromSummaries(id, order))) {
+            return Verdict.refused(OrderFill.BOOKED_FROM_SUMMARIES);
+        }
+        Verdict verdict = applyOrRefuse(execution);
+        follow(execution, verdict);
+        ExecutionId firstFill = order.isEmpty() ? id : OrderFill.firstFill(id, order, id.side());
+        if (verdict.holds() && !firstFill.equals(id) && !reports.has(firstFill)) {
+            ExecutionAlias alias = new ExecutionAlias(firstFill, id.execId());
+            follow(alias, applyOrRefuse(alias));
+        }
+        return verdict;
+    }
+
     private void conclude(int i, Input input, Verdict verdict, Verdicts verdicts) {
+        follow(input, verdict);
+        verdicts.set(i, verdict, accountOf(input));
+    }
+
+    private void follow(Input input, Verdict verdict) {
         if (input instanceof Report report) {
             unbooked.judged(report.id(), report.account(), verdict.outcome());
         } else if (input instanceof ExecutionAlias alias) {
@@ -139,7 +162,6 @@ final class RecordsApplier {
             gaps.afterSaved(execution);
         }
         retryReleased();
-        verdicts.set(i, verdict, accountOf(input));
     }
 
     /** A batch that is not the next changes nothing, but takes its positions like any repeat. */
@@ -208,6 +230,7 @@ final class RecordsApplier {
                 case PriceRelease release -> actions.release(release);
                 case Fill fill -> fill(fill);
                 case Execution execution -> reports.execution(execution);
+                case OrderFill fill -> take(fill.execution(), fill.order());
                 case Amendment amendment -> reports.amendment(amendment);
                 case OpeningPosition opening -> state.openings.take(opening);
                 case LoadNotice notice -> state.loads.take(notice);

@@ -3,6 +3,7 @@ package org.shortfall.ledger.state;
 import static org.shortfall.ledger.snapshot.Hashes.mix;
 
 import java.time.LocalDate;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.identity.Identities;
@@ -78,6 +79,10 @@ final class Reports {
         amendments.applyThoseWaitingFor(id);
         dropSurplusDate();
         return Verdict.SAVED;
+    }
+
+    boolean has(ExecutionId id) {
+        return !kept.sightings(List.of(id)).isEmpty();
     }
 
     Verdict amendment(Amendment amendment) {

@@ -59,8 +59,8 @@ public final class ShardState {
         actions = new Actions(sections, effects);
         Bookings bookings = new Bookings(sections, effects);
         Reports reports = new Reports(sections, bookings);
-        postingsApplier = new PostingsApplier(sections, bookings, reports);
         recordsApplier = new RecordsApplier(sections, ticks, actions, bookings, reports, effects);
+        postingsApplier = new PostingsApplier(sections, bookings, reports, new ExecutionRows(sections, recordsApplier));
         deliveries = new Deliveries(sections, effects);
         holdingChecks = new HoldingChecks(sections, effects);
         snapshotReader = new SectionRestorer(sections.byPart(), (bytes, account) -> effects.restored(account, bytes));

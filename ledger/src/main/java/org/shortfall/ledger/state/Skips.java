@@ -67,10 +67,18 @@ final class Skips {
             case Comparisons comparisons -> comparisons.inputs().get(row).toString();
             case HeldDeliveries held ->
                 "the delivery at position " + held.positions().get(row);
-            case Postings postings ->
-                postings.type() == Postings.Type.FILLS
-                        ? new NumberedId(name(postings, NameSpace.SOURCE, row), postings.sequence(row)).toString()
-                        : "an opening position of account " + name(postings, NameSpace.ACCOUNT, row);
+            case Postings postings -> {
+                String account = name(postings, NameSpace.ACCOUNT, row);
+                yield switch (postings.type()) {
+                    case FILLS ->
+                        new NumberedId(name(postings, NameSpace.SOURCE, row), postings.sequence(row)).toString();
+                    case EXECUTIONS ->
+                        postings.executions()
+                                .id(row, name(postings, NameSpace.SOURCE, row), account)
+                                .toString();
+                    case OPENING_POSITIONS -> "an opening position of account " + account;
+                };
+            }
             default -> null;
         };
     }

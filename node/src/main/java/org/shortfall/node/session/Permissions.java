@@ -64,7 +64,7 @@ record Permissions(Supplier<Grant> grant) {
         if (body instanceof Records records) {
             records.inputs().forEach(input -> needed.add(Role.neededFor(input)));
         } else {
-            needed.add(body instanceof Postings fills && fills.type() == Postings.Type.FILLS ? Role.FILLS : Role.ADMIN);
+            needed.add(body instanceof Postings fills && fills.type().isTrades() ? Role.FILLS : Role.ADMIN);
         }
         return needed.isEmpty() ? Set.of(Role.READ) : needed;
     }

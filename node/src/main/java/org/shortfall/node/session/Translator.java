@@ -14,6 +14,7 @@ import org.shortfall.model.Input;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Limits;
 import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.OrderFill;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.Carried;
 import org.shortfall.protocol.FeedMessage;
@@ -163,7 +164,7 @@ final class Translator {
     }
 
     private void check(Input input) {
-        if (input instanceof Fill || input instanceof OpeningPosition) {
+        if (input instanceof Fill || input instanceof OrderFill || input instanceof OpeningPosition) {
             throw new InvalidInputException("fills and opening positions travel as postings, not as records");
         }
         if (FirmOrder.isOrdered(input) && service.shard() != FirmOrder.DECIDING_SHARD) {

@@ -1,0 +1,201 @@
+package org.shortfall.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.time.LocalDate;
+import java.util.AbstractList;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.RandomAccess;
+import org.shortfall.model.Execution;
+import org.shortfall.model.ExecutionId;
+import org.shortfall.model.Fill;
+import org.shortfall.model.Input;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Limits;
+import org.shortfall.model.OrderFill;
+import org.shortfall.model.Quantity;
+import org.shortfall.model.Side;
+import org.shortfall.model.Validator;
+import org.shortfall.protocol.Texts;
+
+/**
+ * A list of fills and executions that has no object for each, for a caller that reads them from bytes. The client sends it
+ * without a copy, so no row can be added once it has been submitted. A row that breaks a limit is refused with an
+ * {@link InvalidInputException}, and leaves the list as it was.
+ */
+public final class TradeColumns extends AbstractList<Input> implements RandomAccess {
+    private static final int LEAST_CAPACITY = 8;
+    private static final byte[] NO_TEXT = {};
+
+    final Texts execIds;
+    final Texts orders;
+    String[] sources;
+    String[] accounts;
+    String[] books;
+    String[] instruments;
+
+    /** An execution's is its trade date, in days since 1970. */
+    long[] sequences;
+
+    boolean[] sells;
+    long[] millionths;
+    long[] prices;
+    long[] timesNs;
+    private int size;
+    private boolean sealed;
+
+    public TradeColumns(int expectedRows) {
+        int capacity = Math.max(LEAST_CAPACITY, expectedRows);
+        execIds = new Texts(capacity);
+        orders = new Texts(capacity);
+        sources = new String[capacity];
+        accounts = new String[capacity];
+        books = new String[capacity];
+        instruments = new String[capacity];
+        sequences = new long[capacity];
+        sells = new boolean[capacity];
+        millionths = new long[capacity];
+        prices = new long[capacity];
+        timesNs = new long[capacity];
+    }
+
+    /** Adds a {@link Fill}. Its quantity is in millionths, and negative for a sale. */
+    public void addFill(
+            String source,
+            long sequence,
+            String account,
+            String book,
+            String instrument,
+            long quantity,
+            long price,
+            long timeNs) {
+        addRow(source, Limits.sequence(sequence), account, book, instrument, Quantity.check(quantity), price, timeNs);
+        execIds.add(NO_TEXT, 0, 0);
+    }
+
+    /**
+     * Adds an {@link Execution}.
+     *
+     * @param tradeDay as {@link LocalDate#toEpochDay} gives it
+     * @param execId holds it in UTF-8, in {@code length} bytes from {@code from}
+     * @param tradeSize in millionths, and never negative
+     */
+    public void addExecution(
+            String source,
+            long tradeDay,
+            byte[] execId,
+            int from,
+            int length,
+            String account,
+            Side side,
+            String book,
+            String instrument,
+            long tradeSize,
+            long price,
+            long timeNs) {
+        if (length > Limits.MAX_NAME_LENGTH || !Validator.isPlainName(execId, from, length)) {
+            Limits.name("exec_id", checked("exec_id", execId, from, length));
+        }
+        long quantity = side.signed(Quantity.checkUnsigned(tradeSize));
+        addRow(source, ExecutionId.requireTradeDay(tradeDay), account, book, instrument, quantity, price, timeNs);
+        sells[size - 1] = side == Side.SELL;
+        execIds.add(execId, from, length);
+    }
+
+    /** Makes the execution that was added last an {@link OrderFill}. */
+    public void setOrder(byte[] order, int from, int length) {
+        if (sealed || size == 0 || !isExecution(size - 1)) {
+            throw new IllegalStateException("no execution has just been added");
+        }
+        if (length > OrderFill.MAX_ORDER_LENGTH || !Validator.isPlainName(order, from, length)) {
+            OrderFill.requireOrder(checked("order", order, from, length));
+        }
+        orders.replaceLast(order, from, length);
+    }
+
+    @Override
+    public int size() {
+        return size;
+    }
+
+    @Override
+    public Input get(int row) {
+        Quantity quantity = new Quantity(millionths[Objects.checkIndex(row, size)]);
+        if (!isExecution(row)) {
+            return new Fill(
+                    sources[row],
+                    sequences[row],
+                    accounts[row],
+                    books[row],
+                    instruments[row],
+                    quantity,
+                    prices[row],
+                    timesNs[row]);
+        }
+        ExecutionId id = new ExecutionId(
+                sources[row], LocalDate.ofEpochDay(sequences[row]), execIds.get(row), accounts[row], side(row));
+        Execution execution =
+                new Execution(id, books[row], instruments[row], quantity.abs(), prices[row], timesNs[row]);
+        return orders.length(row) == 0 ? execution : new OrderFill(execution, orders.get(row));
+    }
+
+    boolean isExecution(int row) {
+        return execIds.length(row) > 0;
+    }
+
+    Side side(int row) {
+        return sells[row] ? Side.SELL : Side.BUY;
+    }
+
+    void seal() {
+        sealed = true;
+    }
+
+    private void addRow(
+            String source,
+            long sequence,
+            String account,
+            String book,
+            String instrument,
+            long quantity,
+            long price,
+            long timeNs) {
+        if (sealed) {
+            throw new IllegalStateException("the list has been submitted");
+        }
+        if (size == sources.length) {
+            grow(2 * size);
+        }
+        sources[size] = Limits.name("source", source);
+        accounts[size] = Limits.name("account", account);
+        books[size] = Limits.optionalName("book", book);
+        instruments[size] = Limits.name("instrument", instrument);
+        prices[size] = Limits.price("price", price);
+        sequences[size] = sequence;
+        millionths[size] = quantity;
+        timesNs[size++] = timeNs;
+        orders.add(NO_TEXT, 0, 0);
+    }
+
+    private static String checked(String what, byte[] utf8, int from, int length) {
+        String text = new String(utf8, from, length, UTF_8);
+        byte[] again = text.getBytes(UTF_8);
+        if (!Arrays.equals(again, 0, again.length, utf8, from, from + length)) {
+            throw new InvalidInputException(what + " is not valid UTF-8");
+        }
+        return Validator.name(what, text);
+    }
+
+    private void grow(int capacity) {
+        sources = Arrays.copyOf(sources, capacity);
+        accounts = Arrays.copyOf(accounts, capacity);
+        books = Arrays.copyOf(books, capacity);
+        instruments = Arrays.copyOf(instruments, capacity);
+        sequences = Arrays.copyOf(sequences, capacity);
+        sells = Arrays.copyOf(sells, capacity);
+        millionths = Arrays.copyOf(millionths, capacity);
+        prices = Arrays.copyOf(prices, capacity);
+        timesNs = Arrays.copyOf(timesNs, capacity);
+    }
+}

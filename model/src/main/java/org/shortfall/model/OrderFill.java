@@ -1,0 +1,52 @@
+package org.shortfall.model;
+
+/**
+ * An execution, with the order that it fills. A venue may give a spread's legs both in a summary and in reports of their
+ * own, without marking those as legs, and only one form may be booked. So the shard refuses this with
+ * {@link #BOOKED_FROM_SUMMARIES} if its order is booked that way. Otherwise it takes the execution, and gives the order's
+ * {@linkplain #firstFill first} an alias, by which a later summary finds that the order is booked from reports.
+ */
+public record OrderFill(Execution execution, String order) implements Input.ForAccount {
+    public static final String BOOKED_FROM_SUMMARIES = "its order is booked from summaries";
+
+    /** The order follows each of these in an ExecID. */
+    public static final String FIRST_FILL = "fill of order ";
+
+    public static final String LEGS = "legs of order ";
+
+    public static final int MAX_ORDER_LENGTH = Limits.MAX_NAME_LENGTH - FIRST_FILL.length();
+
+    public OrderFill {
+        requireOrder(order);
+    }
+
+    public static String requireOrder(String order) {
+        Limits.whole("the length of an order's id", order.length(), 1, MAX_ORDER_LENGTH);
+        return order;
+    }
+
+    /** The alias of the first fill of the report's order on this side. */
+    public static ExecutionId firstFill(ExecutionId report, String order, Side side) {
+        return new ExecutionId(report.source(), report.tradeDate(), FIRST_FILL + order, report.account(), side);
+    }
+
+    /** What is saved, as a fill of quantity 0, once the report's order is booked from its summaries. */
+    public static ExecutionId fromSummaries(ExecutionId report, String order) {
+        return choice(report, order, Side.SELL);
+    }
+
+    /** The same, once it is known to be a spread that is booked from the reports of its legs. */
+    public static ExecutionId fromReports(ExecutionId report, String order) {
+        return choice(report, order, Side.BUY);
+    }
+
+    private static ExecutionId choice(ExecutionId report, String order, Side form) {
+        String name = order.isEmpty() ? "legs of no order" : LEGS + order;
+        return new ExecutionId(report.source(), report.tradeDate(), name, report.account(), form);
+    }
+
+    @Override
+    public String account() {
+        return execution.account();
+    }
+}

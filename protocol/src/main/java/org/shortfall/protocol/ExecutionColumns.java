@@ -1,0 +1,116 @@
+package org.shortfall.protocol;
+
+import java.time.LocalDate;
+import java.util.Arrays;
+import org.shortfall.model.ExecutionId;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Limits;
+import org.shortfall.model.OrderFill;
+import org.shortfall.model.Side;
+
+/** What {@link Postings} of executions have in place of sequence numbers. */
+public final class ExecutionColumns {
+    /** A client's batches are each encoded about once, so the thread keeps the working space. */
+    private static final ThreadLocal<TextCodec> CODECS = ThreadLocal.withInitial(TextCodec::new);
+
+    private final Texts execIds;
+    private final Texts orders;
+    private long[] tradeDays;
+    private long[] sells;
+
+    ExecutionColumns(int capacity) {
+        execIds = new Texts(capacity);
+        orders = new Texts(capacity);
+        tradeDays = new long[capacity];
+        sells = new long[capacity];
+    }
+
+    /** Whoever adds a row to the postings adds its text here. */
+    public Texts execIds() {
+        return execIds;
+    }
+
+    /** The same. A row's is empty unless it is an {@link OrderFill}. */
+    public Texts orders() {
+        return orders;
+    }
+
+    /** In days since 1970. */
+    public long tradeDay(int row) {
+        return tradeDays[row];
+    }
+
+    public LocalDate latestTradeDate() {
+        long latest = 0;
+        for (int row = 0; row < execIds.size(); row++) {
+            latest = Math.max(latest, tradeDays[row]);
+        }
+        return LocalDate.ofEpochDay(latest);
+    }
+
+    public boolean isSell(int row) {
+        return sells[row] != 0;
+    }
+
+    public ExecutionId id(int row, String source, String account) {
+        return new ExecutionId(
+                source,
+                LocalDate.ofEpochDay(tradeDays[row]),
+                execIds.get(row),
+                account,
+                isSell(row) ? Side.SELL : Side.BUY);
+    }
+
+    void set(int row, long tradeDay, Side side) {
+        makeRoom(row + 1);
+        tradeDays[row] = tradeDay;
+        sells[row] = side == Side.SELL ? 1 : 0;
+    }
+
+    void clear() {
+        execIds.clear();
+        orders.clear();
+    }
+
+    void write(Postings postings, ByteWriter out) {
+        int[] earlier = postings.earlierRows.of(postings);
+        TextCodec codec = CODECS.get();
+        codec.write(execIds, earlier, out.column(tradeDays, postings.size).column(sells, postings.size));
+        out.bool(!orders.isBlank());
+        if (!orders.isBlank()) {
+            codec.write(orders, earlier, out);
+        }
+    }
+
+    void read(Postings postings, ByteReader in) {
+        int rows = postings.size;
+        int[] earlier = postings.earlierRows.of(postings);
+        TextCodec codec = CODECS.get();
+        makeRoom(rows);
+        in.column(tradeDays, rows);
+        in.column(sells, rows);
+        codec.read(execIds, rows, earlier, Limits.MAX_NAME_LENGTH, in);
+        if (in.bool()) {
+            codec.read(orders, rows, earlier, OrderFill.MAX_ORDER_LENGTH, in);
+        }
+        while (orders.size() < rows) {
+            orders.addRow(0);
+        }
+        for (int row = 0; row < rows; row++) {
+            ExecutionId.requireTradeDay(tradeDays[row]);
+            if (execIds.length(row) == 0) {
+                throw new InvalidInputException("exec_id is empty");
+            }
+            if (isSell(row) ? postings.quantities[row] > 0 : postings.quantities[row] < 0) {
+                throw new InvalidInputException("a quantity's sign is not that of its side");
+            }
+        }
+    }
+
+    private void makeRoom(int rows) {
+        if (rows > tradeDays.length) {
+            tradeDays = Arrays.copyOf(tradeDays, Math.max(rows, 2 * tradeDays.length));
+            sells = Arrays.copyOf(sells, tradeDays.length);
+        }
+    }
+}
