@@ -34,7 +34,7 @@ enum Priority {
     }
 
     private static long lastTimeNs(Postings postings, long otherwiseNs) {
-        boolean hasFills = postings.type() == Postings.Type.FILLS && postings.size() > 0;
+        boolean hasFills = postings.type().isTrades() && postings.size() > 0;
         return hasFills ? postings.timeNs(postings.size() - 1) : otherwiseNs;
     }
 

@@ -1,0 +1,194 @@
+package org.shortfall.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.model.Decimals.ONE;
+
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.shortfall.model.Account;
+import org.shortfall.model.Alias;
+import org.shortfall.model.CloseSource;
+import org.shortfall.model.Execution;
+import org.shortfall.model.ExecutionAlias;
+import org.shortfall.model.ExecutionBust;
+import org.shortfall.model.ExecutionCorrection;
+import org.shortfall.model.ExecutionId;
+import org.shortfall.model.GapDismissal;
+import org.shortfall.model.Input;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.Method;
+import org.shortfall.model.OrderFill;
+import org.shortfall.model.Outcome;
+import org.shortfall.model.Quantity;
+import org.shortfall.model.SettledRange;
+import org.shortfall.model.Side;
+import org.shortfall.model.SourceGap;
+import org.shortfall.model.Split;
+import org.shortfall.model.UnbookedReport;
+import org.shortfall.protocol.Postings;
+import org.shortfall.protocol.Records;
+
+class ExecutionRowsTest {
+    private static final LocalDate DAY = LocalDate.of(2026, 3, 2);
+
+    /** Every name is known from the start, as columns and records would number new ones in different orders. */
+    private static Desk desk() {
+        return new Desk(
+                Instrument.stock("ACME", 10 * ONE),
+                Instrument.stock("BOLT", 10 * ONE),
+                new Alias("BOLT", "BOLT.N"),
+                new Account("A", Method.RULES, BigDecimal.TEN),
+                new Account("B", Method.RULES, BigDecimal.TEN),
+                new SettledRange("one", 0, 0),
+                new SettledRange("two", 0, 0),
+                new Execution(new ExecutionId("one", DAY, "first", "LATE", Side.BUY), "", "NEW", 1, 10 * ONE, 0));
+    }
+
+    private static Postings columns(List<? extends Input> inputs) {
+        Postings batch = new Postings(Postings.Type.EXECUTIONS, 0);
+        for (Input input : inputs) {
+            Execution execution = input instanceof OrderFill fill ? fill.execution() : (Execution) input;
+            ExecutionId id = execution.id();
+            batch.addExecution(
+                    batch.addLiteral(id.source()),
+                    id.tradeDate().toEpochDay(),
+                    batch.addLiteral(id.account()),
+                    id.side(),
+                    batch.addLiteral(execution.book()),
+                    batch.addLiteral(execution.instrument()),
+                    execution.exactQuantity().millionths(),
+                    execution.price(),
+                    execution.timeNs());
+            batch.executions().execIds().add(id.execId());
+            batch.executions().orders().add(input instanceof OrderFill fill ? fill.order() : "");
+        }
+        return batch;
+    }
+
+    private static Execution buy(String execId) {
+        return new Execution(new ExecutionId("one", DAY, execId, "A", Side.BUY), "", "ACME", 5, 10 * ONE, 0);
+    }
+
+    @Test
+    void anOrdersFirstFillGetsItsAlias() {
+        Desk desk = desk();
+        List<OrderFill> fills = List.of(new OrderFill(buy("1"), "O"), new OrderFill(buy("2"), "O"));
+        assertThat(desk.rig.apply(columns(fills)).outcomes()).containsOnly(Outcome.SAVED);
+        assertThat(desk.rig.apply(columns(fills)).outcomes()).containsOnly(Outcome.DUPLICATE);
+        assertThat(desk.quantity("A", "ACME")).isEqualTo(10);
+        ExecutionId alias = OrderFill.firstFill(buy("1").id(), "O", Side.BUY);
+        assertThat(desk.send(new ExecutionAlias(alias, "1"))).isEqualTo(Outcome.DUPLICATE);
+    }
+
+    @Test
+    void aFillOfAnOrderThatIsBookedFromSummariesLeavesNoTrace() {
+        Desk desk = desk();
+        Execution choice = new Execution(OrderFill.fromSummaries(buy("1").id(), "O"), "", "ACME", 0, 10 * ONE, 0);
+        Applied applied = desk.rig.apply(columns(List.of(choice, new OrderFill(buy("1"), "O"))));
+        assertThat(applied.outcomes()).containsExactly(Outcome.SAVED, Outcome.REFUSED);
+        assertThat(applied.reasons()).containsEntry(1, OrderFill.BOOKED_FROM_SUMMARIES);
+        assertThat(desk.quantity("A", "ACME")).isZero();
+        assertThat(desk.send(buy("1"))).isEqualTo(Outcome.SAVED);
+    }
+
+    @Test
+    void columnsLeaveTheSameStateAsRecords() {
+        Set<Outcome> seen = EnumSet.noneOf(Outcome.class);
+        for (int seed = 0; seed < 60; seed++) {
+            Story story = new Story(new Random(seed));
+            Desk byColumns = desk();
+            Desk byRecords = desk();
+            for (int step = 0; step < 40; step++) {
+                List<Input> trades = story.trades();
+                Applied expected = byRecords.rig.apply(trades.toArray(Input[]::new));
+                Applied applied = byColumns.rig.apply(columns(trades));
+                assertThat(applied.outcomes()).as("seed %d", seed).isEqualTo(expected.outcomes());
+                assertThat(applied.reasons()).as("seed %d", seed).isEqualTo(expected.reasons());
+                seen.addAll(applied.outcomes());
+                Records other = new Records(step + 1, List.of(story.other()));
+                assertThat(byColumns.rig.apply(other).outcomes())
+                        .isEqualTo(byRecords.rig.apply(other).outcomes());
+                if (step == 20) {
+                    byColumns.restart();
+                }
+            }
+            assertThat(byColumns.rig.snapshot().hash).as("seed %d", seed).isEqualTo(byRecords.rig.snapshot().hash);
+        }
+        assertThat(seen).containsExactlyInAnyOrder(Outcome.values());
+    }
+
+    /** Few identities, so that trades, repeats, amendments and doubts keep meeting. */
+    private static final class Story {
+        private final Random random;
+        private final List<Input> sent = new ArrayList<>();
+        private final int dates;
+
+        Story(Random random) {
+            this.random = random;
+            dates = random.nextInt(4) == 0 ? 9 : 1;
+        }
+
+        private String oneOf(String... choices) {
+            return choices[random.nextInt(choices.length)];
+        }
+
+        private String execId() {
+            return "E" + random.nextInt(25);
+        }
+
+        private ExecutionId id() {
+            return new ExecutionId(
+                    oneOf("one", "two"),
+                    DAY.plusDays(random.nextInt(dates)),
+                    execId(),
+                    oneOf("A", "A", "A", "B", "LATE"),
+                    random.nextInt(4) == 0 ? Side.SELL : Side.BUY);
+        }
+
+        List<Input> trades() {
+            List<Input> trades = new ArrayList<>();
+            for (int left = 1 + random.nextInt(8); left > 0; left--) {
+                sent.add(random.nextInt(5) == 0 && !sent.isEmpty() ? sent.get(random.nextInt(sent.size())) : trade());
+                trades.add(sent.getLast());
+            }
+            return trades;
+        }
+
+        private Input trade() {
+            String order = "O" + random.nextInt(6);
+            Execution execution = new Execution(
+                    random.nextInt(30) == 0 ? OrderFill.fromSummaries(id(), order) : id(),
+                    "",
+                    oneOf("ACME", "ACME", "BOLT", "BOLT.N", "NEW"),
+                    new Quantity(random.nextInt(4) * Quantity.ONE / (random.nextInt(9) == 0 ? 2 : 1)),
+                    random.nextInt(20) == 0 ? random.nextInt(-50, 50) * ONE : 10 * ONE,
+                    random.nextInt(100) * Desk.SECOND);
+            return random.nextBoolean() ? execution : new OrderFill(execution, order);
+        }
+
+        Input other() {
+            ExecutionId id = id();
+            ExecutionId own = id.withExecId("X" + random.nextInt(1000));
+            String ref = random.nextInt(4) == 0 ? OrderFill.FIRST_FILL + "O" + random.nextInt(6) : execId();
+            return switch (random.nextInt(40)) {
+                case 0 -> Instrument.stock("NEW", 10 * ONE);
+                case 1 -> new Account("LATE", Method.RULES, BigDecimal.TEN);
+                case 2 -> new SourceGap("two", "G", "a message is missing");
+                case 3, 4 -> new GapDismissal("G", "ann", "loaded");
+                case 5 -> new Split("one", 5, "ACME", 2, 1, 50 * Desk.SECOND, 0);
+                case 6 -> random.nextInt(3) == 0 ? new CloseSource("two") : new SettledRange("two", 1, 1);
+                case 7, 8, 9, 10, 11, 12, 13 ->
+                    new UnbookedReport(id.source(), id.tradeDate(), ref, id.account(), id.side(), "", "unreadable");
+                case 14, 15, 16, 17 -> new ExecutionAlias(own, ref);
+                case 18, 19, 20, 21, 22, 23, 24 -> new ExecutionCorrection(own, ref, "", 7, 11 * ONE, 0);
+                default -> new ExecutionBust(own, ref);
+            };
+        }
+    }
+}
