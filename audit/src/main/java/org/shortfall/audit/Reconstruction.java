@@ -6,18 +6,18 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.AccountCopy;
-import org.shortfall.ledger.BookEffects;
 import org.shortfall.ledger.Census;
 import org.shortfall.ledger.TaggedValuation;
 import org.shortfall.ledger.actions.Settlement;
 import org.shortfall.ledger.actions.Settlements;
+import org.shortfall.ledger.effects.AccountEffect;
+import org.shortfall.ledger.effects.BookEffect;
+import org.shortfall.ledger.effects.Judgement;
 import org.shortfall.ledger.reports.Spill;
 import org.shortfall.ledger.state.Effects;
 import org.shortfall.ledger.state.FrozenMarket;
@@ -97,7 +97,7 @@ final class Reconstruction implements Effects {
 
     private void closeExpired() {
         if (!expiries.isEmpty()) {
-            toHolders(expiries::closeAll);
+            toHolders(new BookEffect.Expiries(expiries));
             expiries = new Settlements();
         }
     }
@@ -166,7 +166,7 @@ final class Reconstruction implements Effects {
     @Override
     public void activated(Version version) {
         closeExpired();
-        BookEffects.activated(store, version);
+        new BookEffect.NewVersion(version).applyTo(store);
     }
 
     @Override
@@ -183,9 +183,7 @@ final class Reconstruction implements Effects {
 
     @Override
     public void incomplete(int account, boolean incomplete) {
-        if (keeps(account)) {
-            BookEffects.incomplete(store, account, incomplete);
-        }
+        toAccount(account, new AccountEffect.Incomplete(incomplete));
     }
 
     @Override
@@ -249,17 +247,24 @@ final class Reconstruction implements Effects {
     }
 
     @Override
-    public void toHolders(Consumer<Book> change) {
-        change.accept(store);
+    public void toHolders(BookEffect change) {
+        change.applyTo(store);
         if (untraded != null) {
-            change.accept(untraded);
+            change.applyTo(untraded);
         }
     }
 
     @Override
-    public void toAccount(int account, ObjIntConsumer<Book> change) {
+    public void judged(int account, Judgement change) {
         if (keeps(account)) {
-            change.accept(store, account);
+            var _ = change.applyTo(store, account);
+        }
+    }
+
+    @Override
+    public void toAccount(int account, AccountEffect change) {
+        if (keeps(account)) {
+            change.applyTo(store, account);
         }
     }
 
@@ -299,6 +304,6 @@ final class Reconstruction implements Effects {
     @Override
     public void forgotten(BitSet instruments) {
         closeExpired();
-        toHolders(book -> book.history().forget(instruments));
+        toHolders(new BookEffect.Forgotten(instruments));
     }
 }

@@ -52,7 +52,7 @@ import org.shortfall.protocol.service.TermsNews;
  *
  * <p>Every method may be called from any thread and returns at once; calls from one thread take effect in order.
  * Callbacks run on one of the ledger's executors, or a read's on its caller's thread, and must be quick. The ledger
- * queues whatever it is given, so the caller bounds what is outstanding, with {@link #whenApplied}.
+ * queues whatever it is given, so the caller bounds what is outstanding, with {@link #finishedBodies}.
  */
 public final class Ledger {
     private final Executor applyThread;
@@ -81,14 +81,18 @@ public final class Ledger {
             Spill spill,
             int balancingRound) {
         this.applyThread = applyThread;
-        this.workers = new Workers(applyThread, workers, new Tag(shard, 0, 0), listener);
+        this.workers = new Workers(
+                applyThread,
+                workers,
+                new Tag(shard, 0, 0),
+                listener,
+                () -> applyThread.execute(this::uncountShortfall));
         balancer = new Balancer(applyThread, this.workers, balancingRound);
-        dispatcher =
-                new WorkerEffects(this.workers, balancer, listener, () -> applyThread.execute(this::uncountShortfall));
+        dispatcher = new WorkerEffects(this.workers, balancer, listener);
         state = new ShardState(shard, dispatcher, spill);
         stream = new Sweeps(applyThread, this.workers, state.names().accounts(), listener);
         localDoubts = new LocalDoubts(applyThread, this.workers);
-        noAnswers = new Valuations(state.names().accounts(), new int[0], this.workers);
+        noAnswers = new Valuations(state.names().accounts(), new int[0], this.workers, _ -> {});
     }
 
     /** Applies the journal's next body, which must be backed by an array that nobody changes. */
@@ -101,7 +105,7 @@ public final class Ledger {
         applyThread.execute(() -> {
             Verdicts verdicts = judge(body);
             firstCopies.note(batch, verdicts, submitSteps(verdicts));
-            workers.reach(state.tag());
+            workers.endBody(state.tag());
         });
     }
 
@@ -131,7 +135,7 @@ public final class Ledger {
             } else {
                 answered.accept(noAnswers);
             }
-            workers.reach(tag);
+            workers.endBody(tag);
         });
     }
 
@@ -203,6 +207,11 @@ public final class Ledger {
             Tag tag = workers.reached();
             workers.whenApplied(tag, () -> done.accept(tag));
         });
+    }
+
+    /** How many of the bodies given to {@link #apply} every worker has finished, with their answers. Asking wakes no thread. */
+    public long finishedBodies() {
+        return workers.finishedBodies();
     }
 
     /** How far the apply thread has applied. A read may ask for any position up to this one. */

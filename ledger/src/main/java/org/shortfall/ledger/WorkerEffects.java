@@ -2,21 +2,22 @@ package org.shortfall.ledger;
 
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.ObjIntConsumer;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Settlement;
 import org.shortfall.ledger.actions.Settlements;
+import org.shortfall.ledger.effects.AccountEffect;
+import org.shortfall.ledger.effects.BookEffect;
+import org.shortfall.ledger.effects.Effect;
+import org.shortfall.ledger.effects.HoldingClaims;
+import org.shortfall.ledger.effects.Judgement;
+import org.shortfall.ledger.effects.Removal;
 import org.shortfall.ledger.state.Effects;
 import org.shortfall.ledger.state.ListedInstrument;
-import org.shortfall.ledger.state.Openings;
 import org.shortfall.ledger.state.Verdicts;
-import org.shortfall.margin.engine.Book;
 import org.shortfall.margin.rules.RiskVector;
 import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.Method;
@@ -24,41 +25,28 @@ import org.shortfall.model.Tag;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.Epoch;
 
-/** Gathers one body's effects for each worker, and sends each its share as one step. */
+/** Writes each of a body's effects to the inbox of the worker that it concerns. */
 final class WorkerEffects implements Effects {
     private final Workers workers;
     private final Balancer balancer;
     private final LedgerListener listener;
-    private final Runnable onRemovedInShortfall;
-    private final Changes[] changes;
+    private final Inbox[] inboxes;
     private final IntArrayList markedInstruments = new IntArrayList();
     private final LongArrayList marks = new LongArrayList();
     private Settlements expiries = new Settlements();
-    private @Nullable EpochMarks epochMarks;
-    private Repriced repriced = Repriced.NONE;
-    private int input = -1;
-    private boolean hasOpenings;
 
-    @SuppressWarnings("ArrayRecordComponent")
-    private record EpochMarks(int[] instruments, long[] prices) {}
+    /** The body's marks, if it is an epoch. */
+    private BookEffect.@Nullable Marks epochMarks;
 
-    @SuppressWarnings("ArrayRecordComponent")
-    private record Repriced(int[] options, RiskVector[] vectors) {
-        static final Repriced NONE = new Repriced(new int[0], new RiskVector[0]);
+    private BookEffect.Vectors vectors = BookEffect.Vectors.NONE;
+    private long positionBeforeInput;
+    private boolean awaitsWorkers;
 
-        void applyTo(Book book) {
-            book.setVectors(options, vectors);
-        }
-    }
-
-    /** @param onRemovedInShortfall runs on a worker, for each account that leaves the shard while it is counted as short */
-    WorkerEffects(Workers workers, Balancer balancer, LedgerListener listener, Runnable onRemovedInShortfall) {
-        this.onRemovedInShortfall = onRemovedInShortfall;
+    WorkerEffects(Workers workers, Balancer balancer, LedgerListener listener) {
         this.workers = workers;
         this.balancer = balancer;
         this.listener = listener;
-        changes = new Changes[workers.all().size()];
-        Arrays.setAll(changes, _ -> new Changes());
+        inboxes = workers.all().stream().map(worker -> worker.inbox).toArray(Inbox[]::new);
     }
 
     /**
@@ -66,98 +54,81 @@ final class WorkerEffects implements Effects {
      * of terms can cost them so much that its sender should feel it.
      */
     boolean send(Tag before, Tag after, Verdicts verdicts, boolean willSweep) {
-        boolean provisional = hasOpenings;
+        boolean provisional = awaitsWorkers || epochMarks != null;
         closeExpired();
-        for (int index = 0; index < changes.length; index++) {
-            EpochMarks epoch = willSweep && changes[index].rowCount() == 1 ? epochMarks : null;
-            Repriced vectors = repriced;
-            if (epoch == null && vectors.options.length > 0) {
-                changes[index].toMarket(vectors::applyTo);
-            }
-            if (changes[index].rowCount() > 0 && changes[index].hasOnlyTrades()) {
-                workers.all().get(index).trade(before, after, changes[index]);
-            } else if (changes[index].rowCount() > 0) {
-                Changes share = changes[index].take();
-                provisional |= share.movesMarket();
-                Worker worker = workers.all().get(index);
-                if (epoch != null) {
-                    worker.reprice(
-                            before,
-                            after,
-                            book -> book.reprice(
-                                    epoch.instruments,
-                                    epoch.prices,
-                                    vectors.options,
-                                    vectors.vectors,
-                                    Book.MARKS_IN_SLICE));
-                } else {
-                    worker.submit(before, after, share.movesMarket(), book -> share.applyTo(book, verdicts));
+        for (Inbox inbox : inboxes) {
+            if (epochMarks != null && willSweep && inbox.hasOnlyOneRow()) {
+                inbox.reprice(before, after, new Step.Reprice(epochMarks, vectors));
+            } else {
+                if (vectors.options().length > 0) {
+                    inbox.toMarket(vectors);
                 }
+                provisional |= inbox.endBody(before, after, verdicts);
             }
         }
         epochMarks = null;
-        repriced = Repriced.NONE;
-        input = -1;
-        hasOpenings = false;
+        vectors = BookEffect.Vectors.NONE;
+        awaitsWorkers = false;
         return provisional;
     }
 
     @Override
     public void beforeInput(long position) {
-        input++;
+        positionBeforeInput = position;
+    }
+
+    /** The index in its body of the input in hand. */
+    private int input() {
+        return (int) (positionBeforeInput - workers.reached().position());
     }
 
     @Override
     public void activated(Version version) {
-        toEveryMarket(book -> BookEffects.activated(book, version));
+        toHolders(new BookEffect.NewVersion(version));
     }
 
     @Override
     public void account(int account, Method method) {
-        changesOf(account).toAccount(book -> book.defineAccount(account, method));
+        toAccount(account, new AccountEffect.Defined(method));
     }
 
     @Override
     public void removed(int account) {
-        changesOf(account).toAccount(book -> {
-            if (book.removeAccount(account)) {
-                onRemovedInShortfall.run();
-            }
-        });
+        add(account, new Removal());
     }
 
     @Override
     public void incomplete(int account, boolean incomplete) {
-        changesOf(account).toAccount(book -> BookEffects.incomplete(book, account, incomplete));
+        toAccount(account, new AccountEffect.Incomplete(incomplete));
     }
 
     @Override
     public void cash(int account, int currency, BigDecimal amount) {
-        changesOf(account).toAccount(book -> book.addCash(account, currency, amount));
+        toAccount(account, new AccountEffect.Cash(currency, amount));
     }
 
     @Override
     public void trade(int account, int book, int instrument, long millionths, long price) {
         int worker = workers.indexOf(account);
         balancer.traded(worker, account);
-        changes[worker].trade(account, book, instrument, millionths, price);
+        inboxes[worker].ring.add(RowRing.TRADE, account, book, instrument, millionths, price);
     }
 
     @Override
     public void opening(int account, int book, int instrument, long millionths) {
-        hasOpenings = true;
-        changesOf(account).opening(input, account, book, instrument, millionths);
+        awaitsWorkers = true;
+        inboxOf(account).opening(input(), account, book, instrument, millionths);
     }
 
     @Override
     public void restored(int account, ByteBuffer holdings) {
-        changesOf(account).toAccount(book -> book.read(account, holdings));
+        toAccount(account, new AccountEffect.Restored(holdings));
     }
 
     @Override
     public void listed(ListedInstrument listing, Terms terms) {
         listener.listed(listing);
-        toEveryMarket(book -> BookEffects.listed(book, listing, terms));
+        toHolders(new BookEffect.NewTerms(listing.id(), terms, listing.mark()));
     }
 
     @Override
@@ -167,18 +138,18 @@ final class WorkerEffects implements Effects {
 
     @Override
     public void scenarios(int instrument, List<Long> gains) {
-        toEveryMarket(book -> book.setScenarios(instrument, gains));
+        toHolders(new BookEffect.Gains(instrument, gains));
     }
 
     @Override
     public void vectors(int[] options, RiskVector[] vectors) {
-        repriced = new Repriced(options, vectors);
+        this.vectors = new BookEffect.Vectors(options, vectors);
     }
 
     @Override
     public void ticked(ListedInstrument listing) {
         listener.listed(listing);
-        toEveryMarket(book -> book.setMark(listing.id(), listing.mark()));
+        toHolders(new BookEffect.Marks(new int[] {listing.id()}, new long[] {listing.mark()}));
     }
 
     @Override
@@ -194,35 +165,37 @@ final class WorkerEffects implements Effects {
         long[] prices = marks.toLongArray();
         markedInstruments.clear();
         marks.clear();
-        epochMarks = new EpochMarks(instruments, prices);
-        toEveryMarket(book -> book.setMarks(instruments, prices, instruments.length));
+        epochMarks = new BookEffect.Marks(instruments, prices);
+        toHolders(epochMarks);
     }
 
     @Override
     public void repriced(int instrument, long mark, boolean overridden) {
-        toEveryMarket(book -> {
-            book.setOverridden(instrument, overridden);
-            book.setMark(instrument, mark);
-        });
+        toHolders(new BookEffect.StandInMark(instrument, mark, overridden));
     }
 
     @Override
-    public void toHolders(Consumer<Book> change) {
-        toEveryMarket(change);
+    public void toHolders(BookEffect change) {
+        for (Inbox inbox : inboxes) {
+            inbox.toMarket(change);
+        }
     }
 
     @Override
-    public void toAccount(int account, ObjIntConsumer<Book> change) {
-        changesOf(account).toAccount(book -> change.accept(book, account));
+    public void toAccount(int account, AccountEffect change) {
+        add(account, change);
     }
 
     @Override
     public void judged(int account, Judgement change) {
-        hasOpenings = true;
-        int judged = input;
-        changesOf(account)
-                .toVerdicts(
-                        (book, verdicts) -> verdicts.overrule(judged, Openings.verdict(change.applyTo(book, account))));
+        awaitsWorkers = true;
+        add(account, change);
+    }
+
+    @Override
+    public void claimed(int account, HoldingClaims claims) {
+        awaitsWorkers = true;
+        add(account, claims);
     }
 
     @Override
@@ -233,12 +206,12 @@ final class WorkerEffects implements Effects {
     @Override
     public void forgotten(BitSet instruments) {
         closeExpired();
-        toEveryMarket(book -> book.history().forget(instruments));
+        toHolders(new BookEffect.Forgotten(instruments));
     }
 
     private void closeExpired() {
         if (!expiries.isEmpty()) {
-            toEveryMarket(expiries::closeAll);
+            toHolders(new BookEffect.Expiries(expiries));
             expiries = new Settlements();
         }
     }
@@ -253,13 +226,11 @@ final class WorkerEffects implements Effects {
         listener.unmentioned(instruments, settled);
     }
 
-    private void toEveryMarket(Consumer<Book> change) {
-        for (Changes share : changes) {
-            share.toMarket(change);
-        }
+    private void add(int account, Effect effect) {
+        inboxOf(account).toAccount(input(), account, effect);
     }
 
-    private Changes changesOf(int account) {
-        return changes[workers.indexOf(account)];
+    private Inbox inboxOf(int account) {
+        return inboxes[workers.indexOf(account)];
     }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.shortfall.ledger.state.Names;
@@ -24,10 +25,6 @@ final class Workers {
      */
     private static final int MOST_INPUTS_HELD = 1024;
 
-    private interface Asker {
-        void ask(Worker worker, Valuations.Share share, Runnable valued);
-    }
-
     private final Executor applyThread;
     private final List<Worker> all;
     private final int count;
@@ -35,10 +32,18 @@ final class Workers {
     private boolean handOverScheduled;
     private Tag reached;
     private volatile Tag sent;
-    /** Each account's worker plus one, or zero if it has never moved. Other threads may see an outdated one. */
+    private long bodies;
+    private volatile long bodiesSent;
+    /** Each account's worker, up to the highest that has moved. Other threads may see an outdated one. */
     private volatile byte[] movedTo = {};
 
-    Workers(Executor applyThread, List<Executor> executors, Tag start, LedgerListener listener) {
+    /** @param onRemovedInShortfall see {@link RowReader} */
+    Workers(
+            Executor applyThread,
+            List<Executor> executors,
+            Tag start,
+            LedgerListener listener,
+            Runnable onRemovedInShortfall) {
         this.applyThread = applyThread;
         count = executors.size();
         if (count == 0 || count > Byte.MAX_VALUE) {
@@ -47,7 +52,8 @@ final class Workers {
         reached = start;
         sent = start;
         all = executors.stream()
-                .map(executor -> new Worker(executor, start, this::handOverSoon, new Stopwatch(listener)))
+                .map(executor -> new Worker(
+                        executor, new Inbox(this, start), start, new Stopwatch(listener), onRemovedInShortfall))
                 .toList();
         scheduledHandOver = () -> {
             handOverScheduled = false;
@@ -62,17 +68,20 @@ final class Workers {
     /** On any thread but the apply thread, the account may have left that worker, or be yet to reach it. */
     int indexOf(int account) {
         byte[] moved = movedTo;
-        int plusOne = account < moved.length ? moved[account] : 0;
-        return plusOne == 0 ? account % count : plusOne - 1;
+        return account < moved.length ? moved[account] : account % count;
     }
 
     /** From the apply thread, between bodies. */
     void move(int[] accounts, int from, int to) {
         for (int account : accounts) {
             if (account >= movedTo.length) {
-                movedTo = Arrays.copyOf(movedTo, 2 * account + 1);
+                byte[] longer = new byte[2 * account + 1];
+                for (int id = 0; id < longer.length; id++) {
+                    longer[id] = (byte) indexOf(id);
+                }
+                movedTo = longer;
             }
-            movedTo[account] = (byte) (to + 1);
+            movedTo[account] = (byte) to;
         }
         CompletableFuture<List<MovedAccount>> moved = new CompletableFuture<>();
         all.get(from)
@@ -95,6 +104,28 @@ final class Workers {
         return sent;
     }
 
+    /** On the apply thread: how many bodies have had all their steps submitted. */
+    long bodies() {
+        return bodies;
+    }
+
+    /** On any thread: how many bodies every worker has finished. */
+    long finishedBodies() {
+        // A step that is made after this count was read holds back none of its bodies.
+        long finished = bodiesSent;
+        for (Worker worker : all) {
+            Step unfinished = worker.inbox.steps.peek();
+            finished = unfinished == null ? finished : Math.min(finished, unfinished.bodiesBefore());
+        }
+        return finished;
+    }
+
+    /** From the apply thread, once it has submitted a body's last step. */
+    void endBody(Tag tag) {
+        bodies++;
+        reach(tag);
+    }
+
     /** From the apply thread, once it has submitted every step up to the tag. */
     void reach(Tag tag) {
         reached = tag;
@@ -111,9 +142,11 @@ final class Workers {
             all.get(index).handOver();
         }
         sent = reached;
+        bodiesSent = bodies;
     }
 
-    private void handOverSoon() {
+    /** From the apply thread: sees to a hand-over behind the tasks that it has waiting. */
+    void handOverSoon() {
         if (!handOverScheduled) {
             handOverScheduled = true;
             applyThread.execute(scheduledHandOver);
@@ -128,7 +161,7 @@ final class Workers {
 
     /** From the apply thread: values accounts at {@code now}, which is where it is, or after the fills that follow at once. */
     void answer(Names names, int[] accounts, Tag now, Consumer<? super Valuations> done) {
-        ask(names, accounts, done, (worker, share, valued) -> worker.answer(now, share, valued));
+        ask(names, accounts, done, (worker, share) -> worker.inbox.answer(now, share));
     }
 
     /**
@@ -143,25 +176,20 @@ final class Workers {
                 done.accept(values);
             }
         };
-        ask(names, accounts, checked, (worker, share, valued) -> worker.read(known, atLeastPosition, share, valued));
+        ask(names, accounts, checked, (worker, share) -> worker.read(known, atLeastPosition, share));
     }
 
-    private void ask(Names names, int[] accounts, Consumer<? super Valuations> done, Asker asker) {
-        Valuations values = new Valuations(names, accounts, this);
-        int asked = 0;
-        for (int index = 0; index < count; index++) {
-            asked += values.share(index).size() > 0 ? 1 : 0;
-        }
-        if (asked == 0) {
+    private void ask(
+            Names names,
+            int[] accounts,
+            Consumer<? super Valuations> done,
+            BiConsumer<Worker, Valuations.Share> asker) {
+        Valuations values = new Valuations(names, accounts, this, done);
+        if (values.shares().isEmpty()) {
             done.accept(values);
-            return;
         }
-        Runnable arrive = afterAll(asked, () -> done.accept(values));
-        for (int index = 0; index < count; index++) {
-            Valuations.Share share = values.share(index);
-            if (share.size() > 0) {
-                asker.ask(all.get(index), share, arrive);
-            }
+        for (Valuations.Share share : values.shares()) {
+            asker.accept(all.get(share.worker), share);
         }
     }
 

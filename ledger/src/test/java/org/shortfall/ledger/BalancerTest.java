@@ -25,8 +25,8 @@ class BalancerTest {
 
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private final Random random = new Random(1);
-    private final Workers workers =
-            new Workers(tasks::add, Collections.<Executor>nCopies(3, tasks::add), START, new LedgerListener() {});
+    private final Workers workers = new Workers(
+            tasks::add, Collections.<Executor>nCopies(3, tasks::add), START, new LedgerListener() {}, () -> {});
     private final Balancer balancer = new Balancer(tasks::add, workers, ROUND);
 
     BalancerTest() {

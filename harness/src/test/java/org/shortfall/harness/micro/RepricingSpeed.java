@@ -6,8 +6,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.ObjIntConsumer;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -18,11 +16,13 @@ import org.shortfall.harness.workload.Schedule;
 import org.shortfall.harness.workload.Workload;
 import org.shortfall.harness.workload.WorkloadInstruments;
 import org.shortfall.ledger.actions.Settlement;
+import org.shortfall.ledger.effects.AccountEffect;
+import org.shortfall.ledger.effects.BookEffect;
+import org.shortfall.ledger.effects.Judgement;
 import org.shortfall.ledger.reports.Spill;
 import org.shortfall.ledger.state.Effects;
 import org.shortfall.ledger.state.ListedInstrument;
 import org.shortfall.ledger.state.ShardState;
-import org.shortfall.margin.engine.Book;
 import org.shortfall.margin.rules.RiskVector;
 import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.Input;
@@ -154,10 +154,13 @@ public final class RepricingSpeed implements Effects {
     public void repriced(int instrument, long mark, boolean overridden) {}
 
     @Override
-    public void toHolders(Consumer<Book> change) {}
+    public void toHolders(BookEffect change) {}
 
     @Override
-    public void toAccount(int account, ObjIntConsumer<Book> change) {}
+    public void judged(int account, Judgement change) {}
+
+    @Override
+    public void toAccount(int account, AccountEffect change) {}
 
     @Override
     public void removed(int instrument) {}

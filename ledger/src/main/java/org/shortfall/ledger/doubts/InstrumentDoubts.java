@@ -6,12 +6,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.effects.BookEffect;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
-import org.shortfall.margin.engine.Book;
 import org.shortfall.margin.rules.InstrumentReason;
 import org.shortfall.model.Reason;
 import org.shortfall.protocol.ByteReader;
@@ -92,7 +91,7 @@ public final class InstrumentDoubts implements Section {
     }
 
     /** What a book must do to learn of the changes since the last call, or null if there were none. */
-    public @Nullable Consumer<Book> takeChanges() {
+    public @Nullable BookEffect takeChanges() {
         if (raised.isEmpty() && ended.isEmpty()) {
             return null;
         }
@@ -100,10 +99,7 @@ public final class InstrumentDoubts implements Section {
         List<InstrumentReason> toEnd = List.copyOf(ended);
         raised.clear();
         ended.clear();
-        return book -> {
-            book.raiseDoubts(toRaise);
-            book.endDoubts(toEnd);
-        };
+        return new BookEffect.DoubtedMarks(toRaise, toEnd);
     }
 
     private @Nullable Entry find(int instrument, Reason.Cause cause) {

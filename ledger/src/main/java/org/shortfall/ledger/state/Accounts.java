@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import org.shortfall.ledger.effects.AccountEffect;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.margin.rules.Terms;
@@ -53,7 +54,7 @@ public final class Accounts implements Section {
         effects.account(account, terms.method());
         if (multiplier != oldMultiplier) {
             houseMultipliers.compute(account, (_, _) -> multiplier == Decimals.ONE ? null : multiplier);
-            effects.toAccount(account, (book, id) -> book.setHouseMultiplier(id, multiplier));
+            effects.toAccount(account, new AccountEffect.HouseMultiplier(multiplier));
         }
         if (isNew) {
             effects.cash(account, Terms.USD, terms.cash());

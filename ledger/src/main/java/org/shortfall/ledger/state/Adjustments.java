@@ -11,6 +11,7 @@ import org.shortfall.ledger.actions.Adjustment;
 import org.shortfall.ledger.actions.Payout;
 import org.shortfall.ledger.actions.Payouts;
 import org.shortfall.ledger.actions.SplitHistory;
+import org.shortfall.ledger.effects.BookEffect;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.model.Instrument;
@@ -103,7 +104,7 @@ public final class Adjustments implements Section {
         onChanged.accept(old, id);
         Payouts owed = payouts(id);
         if (!owed.bySplit().subList(0, paid.size()).equals(paid)) {
-            effects.toHolders(book -> owed.replace(book, paid));
+            effects.toHolders(new BookEffect.CorrectedPayouts(owed, paid));
         }
     }
 

@@ -51,6 +51,12 @@ public final class ByAccount<T> implements Section {
         }
     }
 
+    /** A copy, by id. It ends anywhere after the last value. */
+    @SuppressWarnings("unchecked")
+    List<@Nullable T> toList() {
+        return (List<@Nullable T>) Arrays.asList(values.clone());
+    }
+
     public ByAccount<T> copy() {
         ByAccount<T> copy = new ByAccount<>(writer, reader);
         copy.values = values.clone();

@@ -13,7 +13,8 @@ import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
-import org.shortfall.ledger.state.CutOffs.Closed;
+import org.shortfall.ledger.effects.AccountEffect;
+import org.shortfall.ledger.effects.BookEffect;
 import org.shortfall.model.PriceOverride;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Times;
@@ -45,9 +46,7 @@ record Converter(Sections state, Effects effects) {
             payouts.put(id, state.adjustments.payouts(id));
             state.met.add(Need.instrument(id));
         });
-        IntFunction<Closed> cutOffs = state.statements.cutOffsOver(effectiveNs);
-        effects.toHolders(book ->
-                Payouts.split(book, payouts, holder -> cutOffs.apply(holder).coversTrade(effectiveNs)));
+        effects.toHolders(new BookEffect.SplitLots(payouts, effectiveNs, state.statements.cutOffsOver(effectiveNs)));
         early.forEach(trade -> book(trade, trade.millionths()));
         return early;
     }
@@ -66,11 +65,10 @@ record Converter(Sections state, Effects effects) {
         state.doubts.raiseOnInstrument(id, Reason.Cause.LATE_SPLIT, why);
     }
 
-    /** It is no new trade, so the account's activity does not list it. */
     private void book(RecentFills.Trade trade, long millionths) {
         effects.toAccount(
                 trade.account(),
-                (book, id) -> book.fill(id, trade.book(), trade.instrument(), millionths, trade.price()));
+                new AccountEffect.Rebooked(trade.book(), trade.instrument(), millionths, trade.price()));
     }
 
     private void convert(int id, Conversion conversion, boolean hasJumped) {

@@ -1,8 +1,8 @@
 package org.shortfall.ledger.state;
 
 import java.util.Objects;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.effects.ClosedPasts;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.protocol.ByteReader;
@@ -25,11 +25,11 @@ public final class CutOffs implements Section {
     public record Closed(long tradesNs, long cashNs, long changedAt, long run, int parts, boolean halfAdjusted) {
         public static final Closed NEVER = new Closed(0, 0, 0, 0, 0, false);
 
-        boolean coversTrade(long timeNs) {
+        public boolean coversTrade(long timeNs) {
             return tradesNs != 0 && timeNs <= tradesNs;
         }
 
-        boolean coversCash(long timeNs) {
+        public boolean coversCash(long timeNs) {
             return cashNs != 0 && timeNs <= cashNs;
         }
 
@@ -51,7 +51,7 @@ public final class CutOffs implements Section {
     private long latestNs = Long.MIN_VALUE;
 
     /** A copy of {@code accounts} that other threads may read, until the next change. */
-    private @Nullable ByAccount<Closed> frozen;
+    private @Nullable ClosedPasts frozen;
 
     Closed of(int account) {
         return Objects.requireNonNullElse(accounts.get(account), Closed.NEVER);
@@ -68,13 +68,13 @@ public final class CutOffs implements Section {
     }
 
     /** Each account's cut-offs as they are now, for any thread. Nothing is copied if none reaches this time. */
-    IntFunction<Closed> reaching(long timeNs) {
+    ClosedPasts reaching(long timeNs) {
         if (!coversAny(timeNs)) {
-            return _ -> Closed.NEVER;
+            return ClosedPasts.NONE;
+        } else if (frozen == null) {
+            frozen = new ClosedPasts(accounts.toList());
         }
-        ByAccount<Closed> copy = frozen != null ? frozen : accounts.copy();
-        frozen = copy;
-        return account -> Objects.requireNonNullElse(copy.get(account), Closed.NEVER);
+        return frozen;
     }
 
     /** Whether a statement has accounted for a trade of this time. A live fill stops at the first comparison. */

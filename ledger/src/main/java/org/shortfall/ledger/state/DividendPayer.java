@@ -7,21 +7,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.DividendTotals;
-import org.shortfall.ledger.actions.PaidDividends;
 import org.shortfall.ledger.actions.Quote;
 import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
-import org.shortfall.ledger.state.CutOffs.Closed;
+import org.shortfall.ledger.effects.AccountEffect;
+import org.shortfall.ledger.effects.BookEffect;
+import org.shortfall.ledger.effects.ClosedPasts;
+import org.shortfall.ledger.effects.DividendPayment;
 import org.shortfall.ledger.state.Dividends.Entry;
-import org.shortfall.margin.engine.Book;
-import org.shortfall.model.Accrual;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Kind;
@@ -41,29 +40,6 @@ public final class DividendPayer {
     private final Sections state;
     private final Dividends dividends;
     private final Effects effects;
-
-    /** What one instrument's holders are paid, or give back. */
-    private record Payment(
-            int instrument,
-            List<Dividend> dividends,
-            PaidDividends terms,
-            int currency,
-            boolean reversed,
-            boolean accrues) {
-        void make(Book book, int account, Closed closed, BigDecimal quantity, long sinceNs) {
-            BigDecimal total = BigDecimal.ZERO;
-            for (Dividend dividend : dividends) {
-                if (sinceNs >= dividend.exTimeNs() && !closed.coversCash(dividend.exTimeNs())) {
-                    BigDecimal amount = terms.worth(dividend, reversed ? quantity.negate() : quantity, sinceNs);
-                    total = total.add(amount);
-                    if (accrues) {
-                        book.history().accrue(account, new Accrual(dividend.exTimeNs(), instrument), amount);
-                    }
-                }
-            }
-            book.addCash(account, currency, total);
-        }
-    }
 
     DividendPayer(Sections state, Effects effects) {
         this.state = state;
@@ -175,7 +151,7 @@ public final class DividendPayer {
         if (entries.isEmpty()) {
             return;
         }
-        Map<Integer, Payment> payments = entries.stream()
+        Map<Integer, DividendPayment> payments = entries.stream()
                 .collect(Collectors.groupingBy(
                         Entry::instrument, Collectors.mapping(Entry::dividend, Collectors.toList())))
                 .entrySet()
@@ -188,27 +164,19 @@ public final class DividendPayer {
                 .mapToLong(entry -> entry.dividend().exTimeNs())
                 .min()
                 .orElseThrow();
-        IntFunction<Closed> cutOffs = state.statements.cutOffsOver(firstNs);
-        effects.toHolders(book -> {
-            for (Book.Holder holder : book.holders(paying)) {
-                Payment payment =
-                        Objects.requireNonNull(payments.get(holder.lot().instrument()));
-                Closed closed = cutOffs.apply(holder.account());
-                payment.make(book, holder.account(), closed, holder.lot().quantity(), Long.MAX_VALUE);
-            }
-        });
-
+        ClosedPasts pasts = state.statements.cutOffsOver(firstNs);
+        effects.toHolders(new BookEffect.DividendsDue(payments, pasts));
         for (RecentFills.Trade fill : state.recentFills.since(firstNs, paying)) {
-            Payment payment = Objects.requireNonNull(payments.get(fill.instrument()));
-            Closed closed = cutOffs.apply(fill.account());
+            DividendPayment payment = Objects.requireNonNull(payments.get(fill.instrument()));
             BigDecimal undone = Quantity.toBigDecimal(-fill.millionths());
             effects.toAccount(
-                    fill.account(), (book, account) -> payment.make(book, account, closed, undone, fill.timeNs()));
+                    fill.account(),
+                    new AccountEffect.DividendOnTrade(payment, pasts.of(fill.account()), undone, fill.timeNs()));
         }
     }
 
-    private Payment payment(int instrument, List<Dividend> chosen, boolean reversed) {
-        return new Payment(
+    private DividendPayment payment(int instrument, List<Dividend> chosen, boolean reversed) {
+        return new DividendPayment(
                 instrument,
                 chosen,
                 dividends.valued(instrument, new DividendTotals(chosen)),

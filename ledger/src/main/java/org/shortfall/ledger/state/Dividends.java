@@ -9,19 +9,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.DividendTotals;
 import org.shortfall.ledger.actions.PaidDividends;
+import org.shortfall.ledger.effects.AccountEffect;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
-import org.shortfall.margin.engine.Book;
-import org.shortfall.model.Accrual;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.NumberedId;
-import org.shortfall.model.Quantity;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Times;
 import org.shortfall.protocol.ByteReader;
@@ -91,7 +88,7 @@ public final class Dividends implements Section {
 
     /** Notes a late trade's or an opening's share of the instrument's latest dividends, or is null if it has none. */
     @Nullable
-    ObjIntConsumer<Book> accrualOf(int instrument, long millionths, long timeNs) {
+    AccountEffect accrualOf(int instrument, long millionths, long timeNs) {
         if (!anyPaidAfter(timeNs)
                 || timeNs >= latestPaidNs(instrument)
                 || !state.versions.has(RuleChange.ACCRUED_DIVIDENDS)) {
@@ -101,12 +98,7 @@ public final class Dividends implements Section {
         List<Dividend> owed = all.subList(Math.max(0, all.size() - MOST_UNPAID), all.size()).stream()
                 .filter(dividend -> dividend.exTimeNs() > timeNs)
                 .toList();
-        PaidDividends terms = paidOn(instrument);
-        return (book, account) -> owed.forEach(dividend -> book.history()
-                .accrue(
-                        account,
-                        new Accrual(dividend.exTimeNs(), instrument),
-                        terms.worth(dividend, Quantity.toBigDecimal(millionths), timeNs)));
+        return new AccountEffect.Accrued(instrument, owed, paidOn(instrument), millionths, timeNs);
     }
 
     boolean anyToComeOf(int instrument) {

@@ -3,7 +3,6 @@ package org.shortfall.ledger.state;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.doubts.AccountDoubts;
@@ -12,7 +11,8 @@ import org.shortfall.ledger.doubts.GapDoubts;
 import org.shortfall.ledger.doubts.InstrumentDoubts;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.StoredReason;
-import org.shortfall.margin.engine.Book;
+import org.shortfall.ledger.effects.AccountEffect;
+import org.shortfall.ledger.effects.BookEffect;
 import org.shortfall.model.Reason;
 import org.shortfall.model.ReportId;
 import org.shortfall.model.RuleChange;
@@ -151,11 +151,11 @@ public final class Doubts {
         for (int account = untold.nextSetBit(0); account >= 0; account = untold.nextSetBit(account + 1)) {
             if (isNamed(account)) {
                 List<Reason> reasons = ofAccount(account);
-                effects.toAccount(account, (book, id) -> book.setAccountDoubts(id, reasons));
+                effects.toAccount(account, new AccountEffect.Doubted(reasons));
             }
         }
         untold.clear();
-        Consumer<Book> change = onInstruments.takeChanges();
+        BookEffect change = onInstruments.takeChanges();
         if (change != null) {
             effects.toHolders(change);
         }

@@ -4,15 +4,15 @@ import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.ObjIntConsumer;
 import org.shortfall.ledger.actions.Settlement;
-import org.shortfall.margin.engine.Book;
+import org.shortfall.ledger.effects.AccountEffect;
+import org.shortfall.ledger.effects.BookEffect;
+import org.shortfall.ledger.effects.HoldingClaims;
+import org.shortfall.ledger.effects.Judgement;
 import org.shortfall.margin.rules.RiskVector;
 import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.Method;
 import org.shortfall.model.Multiplier;
-import org.shortfall.model.Outcome;
 import org.shortfall.model.Tag;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.Epoch;
@@ -51,7 +51,7 @@ public interface Effects {
     /** Only news: the next {@link #toAccount} closes a lot that was traded after its instrument had been settled. */
     default void settlingLate(int account, int book, Settlement settlement) {}
 
-    /** Adds to a position and leaves cash alone, if the account's book {@linkplain Book#open allows} it. */
+    /** Adds to a position and leaves cash alone, if the account's book {@linkplain org.shortfall.margin.engine.Book#open allows} it. */
     void opening(int account, int book, int instrument, long millionths);
 
     /** Defines an instrument, or changes its terms and perhaps its mark. */
@@ -76,22 +76,16 @@ public interface Effects {
     /** Sets a mark that is not simply the latest tick, or that is so again. */
     default void repriced(int instrument, long mark, boolean overridden) {}
 
-    /** A split's change to whichever accounts it concerns. It is run on each book of accounts. */
-    void toHolders(Consumer<Book> change);
+    /** A change to whichever accounts it concerns. It is run on each book of accounts. */
+    void toHolders(BookEffect change);
 
-    /** A change that depends on what the account holds. It is given the account's book and id. */
-    void toAccount(int account, ObjIntConsumer<Book> change);
+    void toAccount(int account, AccountEffect change);
 
     /** The same, where the change also decides the present input's outcome. */
-    default void judged(int account, Judgement change) {
-        toAccount(account, change::applyTo);
-    }
+    void judged(int account, Judgement change);
 
-    /** Changes an account, or says why not. */
-    @FunctionalInterface
-    interface Judgement {
-        Outcome applyTo(Book book, int account);
-    }
+    /** Asks which of the account's waiting deliveries can be booked, for the body's receipt. */
+    default void claimed(int account, HoldingClaims claims) {}
 
     /** These instruments have expired, and no account is to keep anything under their ids. */
     void forgotten(BitSet instruments);

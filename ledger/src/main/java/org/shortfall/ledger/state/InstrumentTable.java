@@ -15,6 +15,7 @@ import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Quote;
+import org.shortfall.ledger.effects.BookEffect;
 import org.shortfall.ledger.marks.AnchorTable;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
@@ -114,7 +115,7 @@ public final class InstrumentTable implements Section {
         int day = timeNs == 0 ? Market.NO_DATE : (int) UnsettledExpiries.dayAt(timeNs);
         if (day != today) {
             today = day;
-            effects.toHolders(book -> book.setDate(day));
+            effects.toHolders(new BookEffect.NewDay(day));
         }
     }
 

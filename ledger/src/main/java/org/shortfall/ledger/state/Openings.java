@@ -1,23 +1,17 @@
 package org.shortfall.ledger.state;
 
-import java.util.List;
-import java.util.function.BiPredicate;
-import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
-import org.shortfall.margin.engine.Book;
+import org.shortfall.ledger.effects.AccountEffect;
+import org.shortfall.ledger.effects.BookEffect;
+import org.shortfall.ledger.effects.Judgement;
+import org.shortfall.ledger.effects.LateOpening;
 import org.shortfall.model.Kind;
 import org.shortfall.model.OpeningPosition;
-import org.shortfall.model.Outcome;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.RuleChange;
 
 /** Opening positions. One that names something undefined is judged here, and any other by its account's book. */
 public final class Openings {
-    static final Verdict CONFLICT = new Verdict(
-            Outcome.CONFLICT,
-            "the holding was opened with another quantity, or already has fills: "
-                    + "use 'shortfall reconcile' for a later statement");
-
     private final Sections state;
     private final NameTables names;
     private final Suspense suspense;
@@ -33,8 +27,7 @@ public final class Openings {
         trades = new Trades(state, effects);
         suspectFills = new SuspectFills(state);
         state.versions.onActivation(
-                RuleChange.STRICT_OPENINGS,
-                () -> effects.toHolders(book -> book.history().noteOpeningQuantities()));
+                RuleChange.STRICT_OPENINGS, () -> effects.toHolders(new BookEffect.StrictOpenings()));
     }
 
     /** One that is saved here may still turn out to be a repeat or a conflict. */
@@ -60,7 +53,7 @@ public final class Openings {
             if (need != null) {
                 return suspend(opening, need);
             } else if (suspense.holdsTradeIn(opening)) {
-                effects.judged(account, (target, id) -> repeatOrConflict(target, id, book, instrument, millionths));
+                effects.judged(account, new Judgement.RepeatOrConflict(book, instrument, millionths));
                 return Verdict.SAVED;
             }
             suspense.supersede(opening);
@@ -71,18 +64,10 @@ public final class Openings {
                 || isCarried(instrument)
                 || !names.instruments().formerOwners.of(spelling).isEmpty()
                 || (cutOffNs(account) != 0 && latestActionNs != 0)) {
-            ObjIntConsumer<Book> add =
-                    addition(state.progress.position(), account, book, instrument, millionths, price);
-            BiPredicate<Book, Integer> wasOpened = wasOpened(spelling, book, millionths);
-            effects.judged(account, (target, id) -> {
-                Outcome outcome = wasOpened.test(target, id)
-                        ? Outcome.DUPLICATE
-                        : target.judgeOpening(id, book, instrument, millionths);
-                if (outcome == Outcome.SAVED) {
-                    add.accept(target, id);
-                }
-                return outcome;
-            });
+            effects.judged(
+                    account,
+                    new Judgement.AddIfFirst(
+                            late(state.progress.position(), account, book, spelling, instrument, millionths, price)));
             trades.followMerger(account, book, instrument, namesNs(account));
         } else {
             effects.opening(account, book, instrument, millionths);
@@ -114,13 +99,10 @@ public final class Openings {
         } else {
             changedPast(account, instrument);
             compare(account, instrument, millionths, opening.price());
-            ObjIntConsumer<Book> add = addition(position, account, book, instrument, millionths, opening.price());
-            BiPredicate<Book, Integer> wasOpened = wasOpened(spelling, book, millionths);
-            effects.toAccount(account, (target, id) -> {
-                if (!wasOpened.test(target, id)) {
-                    add.accept(target, id);
-                }
-            });
+            effects.toAccount(
+                    account,
+                    new AccountEffect.PlacedOpening(
+                            late(position, account, book, spelling, instrument, millionths, opening.price())));
             trades.followMerger(account, book, instrument, namesNs(account));
         }
     }
@@ -146,45 +128,16 @@ public final class Openings {
                 : cutOffNs(account);
     }
 
-    /**
-     * A file that is loaded again must not open a name's next owner too. But a lot that is just as it was opened, and
-     * has not been through the renaming, came from another row.
-     */
-    private BiPredicate<Book, Integer> wasOpened(int spelling, int book, long millionths) {
-        List<FormerNames.Former> owners = names.instruments().formerOwners.of(spelling);
-        boolean hasSpans = state.versions.has(RuleChange.NAMES_HAVE_SPANS);
-        return (target, account) -> owners.stream()
-                .mapToInt(FormerNames.Former::instrument)
-                .filter(owner -> target.judgeOpening(account, book, owner, millionths) == Outcome.DUPLICATE)
-                .anyMatch(owner -> !hasSpans
-                        || target.history().hasBeenConverted(account, owner)
-                        || target.quantity(account, book, owner).compareTo(Quantity.toBigDecimal(millionths)) != 0);
-    }
-
-    public static Verdict verdict(Outcome outcome) {
-        return switch (outcome) {
-            case SAVED -> Verdict.SAVED;
-            case DUPLICATE -> Verdict.DUPLICATE;
-            case CONFLICT, REFUSED -> CONFLICT;
-        };
-    }
-
-    private static Outcome repeatOrConflict(Book target, int account, int book, int instrument, long millionths) {
-        return target.judgeOpening(account, book, instrument, millionths) == Outcome.DUPLICATE
-                ? Outcome.DUPLICATE
-                : Outcome.CONFLICT;
-    }
-
     private Verdict suspend(OpeningPosition opening, Need need) {
         if (suspense.like(opening) instanceof OpeningPosition earlier) {
             if (isStrict() && !earlier.exactQuantity().equals(opening.exactQuantity())) {
-                return CONFLICT;
+                return Verdict.OPENED_OTHERWISE;
             } else if (earlier.price() != null || opening.price() == null) {
                 return Verdict.DUPLICATE;
             }
             suspense.supersede(opening);
         } else if (isStrict() && suspense.holdsTradeIn(opening)) {
-            return CONFLICT;
+            return Verdict.OPENED_OTHERWISE;
         } else if (suspense.isFull()) {
             return Suspense.FULL;
         }
@@ -192,21 +145,18 @@ public final class Openings {
         return Verdict.SAVED;
     }
 
-    /** A future is bought at the price at which it is carried, so it adds only its gain since. */
-    private ObjIntConsumer<Book> addition(
-            long position, int account, int book, int instrument, long millionths, @Nullable Long price) {
-        boolean isCarried = price != null && isCarried(instrument);
-        long cost = price != null && isCarried ? price : 0;
-
-        ObjIntConsumer<Book> trade = trades.opening(position, cutOffNs(account), book, instrument, millionths, cost);
-        return (target, id) -> {
-            if (target.markOpened(id, book, instrument, millionths)) {
-                trade.accept(target, id);
-                if (isCarried) {
-                    target.history().carry(id, book, instrument, cost);
-                }
-            }
-        };
+    private LateOpening late(
+            long position, int account, int book, int spelling, int instrument, long millionths, @Nullable Long price) {
+        return new LateOpening(
+                book,
+                instrument,
+                millionths,
+                isCarried(instrument) ? price : null,
+                names.instruments().formerOwners.of(spelling).stream()
+                        .map(FormerNames.Former::instrument)
+                        .toList(),
+                state.versions.has(RuleChange.NAMES_HAVE_SPANS),
+                trades.missedByOpening(position, cutOffNs(account), instrument, millionths));
     }
 
     private long cutOffNs(int account) {

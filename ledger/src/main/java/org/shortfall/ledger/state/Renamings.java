@@ -1,7 +1,5 @@
 package org.shortfall.ledger.state;
 
-import java.math.BigDecimal;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +8,7 @@ import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.actions.Quote;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
-import org.shortfall.margin.engine.Book;
+import org.shortfall.ledger.effects.BookEffect;
 import org.shortfall.model.Alias;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Instrument;
@@ -238,24 +236,12 @@ final class Renamings {
     }
 
     private void moveHoldings(int from, int into) {
-        BitSet only = new BitSet();
-        only.set(from);
-        effects.toHolders(book -> {
-            for (Book.Holder holder : book.holders(only)) {
-                moveLot(book, holder.account(), holder.lot().book(), from, into);
-            }
-        });
+        effects.toHolders(new BookEffect.Merger(from, into));
         state.recentFills.replaceInstrument(from, into);
         state.undated.merged(from, into);
         instruments.optionsOn(from).forEach(option -> instruments.define(option, instruments.given(option)));
         for (Reason.Cause cause : Reason.Cause.values()) {
             state.doubts.endOnInstrument(from, cause);
         }
-    }
-
-    static void moveLot(Book book, int account, int accountsBook, int from, int into) {
-        BigDecimal both = book.quantity(account, accountsBook, from).add(book.quantity(account, accountsBook, into));
-        book.setQuantity(account, accountsBook, from, BigDecimal.ZERO);
-        book.setQuantity(account, accountsBook, into, both);
     }
 }

@@ -1,11 +1,12 @@
 package org.shortfall.ledger.state;
 
 import java.util.List;
-import java.util.function.IntFunction;
 import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
+import org.shortfall.ledger.effects.AccountEffect;
+import org.shortfall.ledger.effects.ClosedPasts;
 import org.shortfall.ledger.state.CutOffs.Closed;
 import org.shortfall.model.Accrual;
 import org.shortfall.model.CutOff;
@@ -71,10 +72,10 @@ final class Statements {
     }
 
     /** For a split or a dividend of this time: the cut-offs that may cover it. Any thread may ask the result. */
-    IntFunction<Closed> cutOffsOver(long timeNs) {
+    ClosedPasts cutOffsOver(long timeNs) {
         return state.versions.has(RuleChange.CUT_OFF_COVERS_ACTIONS)
                 ? state.cutOffs.reaching(timeNs)
-                : _ -> Closed.NEVER;
+                : ClosedPasts.NONE;
     }
 
     private boolean hasBegun(int account) {
@@ -108,7 +109,7 @@ final class Statements {
         adjustment.cash().forEach(line -> effects.cash(account, currencyOf(line), line.change()));
         List<Accrual> paid = adjustment.paidDividends();
         if (paid != null) {
-            effects.toAccount(account, (target, id) -> target.history().endAccruals(id, paid));
+            effects.toAccount(account, new AccountEffect.AccrualsEnded(paid));
         }
         state.cutOffs.set(
                 account,
@@ -144,7 +145,7 @@ final class Statements {
         }
         if (isFuture) {
             new SuspectFills(state).carried(account, instrument, line.price(), cutOffNs);
-            effects.toAccount(account, (target, id) -> target.history().carry(id, book, instrument, line.price()));
+            effects.toAccount(account, new AccountEffect.CarriedAt(book, instrument, line.price()));
         }
     }
 

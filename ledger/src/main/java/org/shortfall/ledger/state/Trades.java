@@ -1,8 +1,6 @@
 package org.shortfall.ledger.state;
 
 import java.math.BigDecimal;
-import java.util.List;
-import java.util.function.ObjIntConsumer;
 import org.shortfall.ledger.actions.Adjustment;
 import org.shortfall.ledger.actions.PaidDividends;
 import org.shortfall.ledger.actions.Payouts;
@@ -11,9 +9,10 @@ import org.shortfall.ledger.actions.Settlement;
 import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
+import org.shortfall.ledger.effects.AccountEffect;
+import org.shortfall.ledger.effects.LateOpening;
 import org.shortfall.ledger.state.DatedPostings.Amended;
 import org.shortfall.ledger.state.DatedPostings.Traded;
-import org.shortfall.margin.engine.Book;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
@@ -95,7 +94,7 @@ final class Trades {
         if (buyer == instrument) {
             return;
         }
-        effects.toAccount(account, (target, id) -> Renamings.moveLot(target, id, book, instrument, buyer));
+        effects.toAccount(account, new AccountEffect.MergedLot(book, instrument, buyer));
         if (latestActionNs(buyer) > timeNs) {
             state.doubts.raise(
                     account,
@@ -124,7 +123,7 @@ final class Trades {
             if (dividends.anyPaidAfter(timeNs)) {
                 BigDecimal owed = dividends.paidOn(instrument).onLot(Quantity.toBigDecimal(millionths), timeNs);
                 int currency = instruments.get(instrument).terms().currency();
-                effects.toAccount(account, (target, id) -> target.addCash(id, currency, owed));
+                effects.toAccount(account, new AccountEffect.Cash(currency, owed));
             }
         } else {
             Payouts payouts = adjustments.payouts(instrument);
@@ -137,14 +136,10 @@ final class Trades {
                     millionths,
                     price,
                     history.conversions().get(era).before().exactMultiplier());
-            effects.toAccount(account, (target, id) -> {
-                BigDecimal owed = paid.onTrade(payouts.trade(target, id, book, era, millionths, price), timeNs);
-                if (owed.signum() != 0) {
-                    target.addCash(id, payouts.currency(), owed);
-                }
-            });
+            effects.toAccount(
+                    account, new AccountEffect.TradeBeforeSplit(book, era, millionths, price, timeNs, payouts, paid));
         }
-        ObjIntConsumer<Book> accrual = dividends.accrualOf(instrument, millionths, timeNs);
+        AccountEffect accrual = dividends.accrualOf(instrument, millionths, timeNs);
         if (accrual != null) {
             effects.toAccount(account, accrual);
         }
@@ -168,42 +163,25 @@ final class Trades {
     }
 
     /**
-     * The change that books an opening position, with the splits and dividends since its cut-off.
+     * The splits, dividends and expiry that an opening position has missed since its cut-off.
      *
      * @param cutOffNs zero if it has none, and is then in the shares of its journal position
      */
-    ObjIntConsumer<Book> opening(long position, long cutOffNs, int book, int instrument, long millionths, long price) {
+    LateOpening.Since missedByOpening(long position, long cutOffNs, int instrument, long millionths) {
         SplitHistory history = adjustments.of(instrument).splits();
         Settlement settlement = adjustments.of(instrument).settlement();
         Payouts payouts = adjustments.payouts(instrument);
         PaidDividends paid = dividends.paidOn(instrument);
         int era = history == null ? 0 : cutOffNs == 0 ? history.eraAtPosition(position) : history.eraAt(cutOffNs);
-        ObjIntConsumer<Book> accrual = cutOffNs == 0 ? null : dividends.accrualOf(instrument, millionths, cutOffNs);
-        return (target, id) -> {
-            List<BigDecimal> byEra = List.of(Quantity.toBigDecimal(millionths));
-            if (era == payouts.bySplit().size()) {
-                target.fill(id, book, instrument, millionths, price);
-            } else {
-                byEra = payouts.trade(target, id, book, era, millionths, price);
-            }
-            BigDecimal owed = cutOffNs == 0 ? BigDecimal.ZERO : paid.onTrade(byEra, cutOffNs);
-            if (owed.signum() != 0) {
-                target.addCash(id, payouts.currency(), owed);
-            }
-            if (accrual != null) {
-                accrual.accept(target, id);
-            }
-            if (settlement != null) {
-                settlement.close(target, id, book);
-            }
-        };
+        AccountEffect accrual = cutOffNs == 0 ? null : dividends.accrualOf(instrument, millionths, cutOffNs);
+        return new LateOpening.Since(cutOffNs, era, payouts, paid, accrual, settlement);
     }
 
     private void closeIfExpired(int account, int book, Adjustment adjustment) {
         Settlement settlement = adjustment.settlement();
         if (settlement != null) {
             effects.settlingLate(account, book, settlement);
-            effects.toAccount(account, (target, id) -> settlement.close(target, id, book));
+            effects.toAccount(account, new AccountEffect.SettledLate(book, settlement));
         }
     }
 }

@@ -13,6 +13,10 @@ record Verdict(Outcome outcome, String reason, @Nullable Question question) {
     static final Verdict SAVED = new Verdict(Outcome.SAVED, "");
     static final Verdict DUPLICATE = new Verdict(Outcome.DUPLICATE, "");
     static final Verdict CONFLICT = new Verdict(Outcome.CONFLICT, "");
+    static final Verdict OPENED_OTHERWISE = new Verdict(
+            Outcome.CONFLICT,
+            "the holding was opened with another quantity, or already has fills: "
+                    + "use 'shortfall reconcile' for a later statement");
 
     Verdict(Outcome outcome, String reason) {
         this(outcome, reason, null);

@@ -59,9 +59,9 @@ public final class Verdicts {
     }
 
     /** Called by the account's worker, after the apply thread has finished with the body. */
-    public void overrule(int input, Verdict verdict) {
-        if (verdict.outcome() != Outcome.SAVED) {
-            set(input, verdict, accounts[input]);
+    public void overruleOpening(int input, Outcome outcome) {
+        if (outcome != Outcome.SAVED) {
+            set(input, outcome == Outcome.DUPLICATE ? Verdict.DUPLICATE : Verdict.OPENED_OTHERWISE, accounts[input]);
         }
     }
 
@@ -97,9 +97,9 @@ public final class Verdicts {
         return questions;
     }
 
-    /** Called by the account's worker, as {@link #overrule} is. */
-    synchronized void addHeldDelivery(long position) {
-        heldDeliveries.add(position);
+    /** Called by the account's worker, as {@link #overruleOpening} is. */
+    public synchronized void addHeldDeliveries(List<Long> positions) {
+        heldDeliveries.addAll(positions);
     }
 
     /** See {@link HoldingChecks}. They are in the order of the journal. */

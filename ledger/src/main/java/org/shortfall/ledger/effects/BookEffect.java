@@ -1,0 +1,154 @@
+package org.shortfall.ledger.effects;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.shortfall.ledger.actions.Payout;
+import org.shortfall.ledger.actions.Payouts;
+import org.shortfall.ledger.actions.Settlements;
+import org.shortfall.margin.engine.Book;
+import org.shortfall.margin.rules.InstrumentReason;
+import org.shortfall.margin.rules.RiskVector;
+import org.shortfall.margin.rules.Terms;
+import org.shortfall.model.RuleChange;
+import org.shortfall.model.Version;
+
+/** A change to the market, or to whichever accounts it concerns. Every book gets it. */
+@SuppressWarnings("ArrayRecordComponent") // They are never compared.
+public sealed interface BookEffect extends Effect {
+    void applyTo(Book book);
+
+    record NewVersion(Version version) implements BookEffect {
+        @Override
+        public void applyTo(Book book) {
+            book.activate(version);
+            if (version.has(RuleChange.STRICT_OPENINGS)) {
+                book.keepProvenance();
+            }
+        }
+    }
+
+    record NewDay(int day) implements BookEffect {
+        @Override
+        public void applyTo(Book book) {
+            book.setDate(day);
+        }
+    }
+
+    record NewTerms(int instrument, Terms terms, long mark) implements BookEffect {
+        @Override
+        public void applyTo(Book book) {
+            book.defineInstrument(instrument, terms, mark);
+            book.setMark(instrument, mark);
+        }
+    }
+
+    record Gains(int option, List<Long> gains) implements BookEffect {
+        @Override
+        public void applyTo(Book book) {
+            book.setScenarios(option, gains);
+        }
+    }
+
+    record Marks(int[] instruments, long[] prices) implements BookEffect {
+        @Override
+        public void applyTo(Book book) {
+            book.setMarks(instruments, prices, instruments.length);
+        }
+    }
+
+    record Vectors(int[] options, RiskVector[] vectors) implements BookEffect {
+        public static final Vectors NONE = new Vectors(new int[0], new RiskVector[0]);
+
+        @Override
+        public void applyTo(Book book) {
+            book.setVectors(options, vectors);
+        }
+    }
+
+    record StandInMark(int instrument, long mark, boolean overridden) implements BookEffect {
+        @Override
+        public void applyTo(Book book) {
+            book.setOverridden(instrument, overridden);
+            book.setMark(instrument, mark);
+        }
+    }
+
+    record DoubtedMarks(List<InstrumentReason> raised, List<InstrumentReason> ended) implements BookEffect {
+        @Override
+        public void applyTo(Book book) {
+            book.raiseDoubts(raised);
+            book.endDoubts(ended);
+        }
+    }
+
+    /** Converts every lot of these instruments by its newest split, except where a cut-off shows that it is in the new shares. */
+    record SplitLots(Map<Integer, Payouts> byInstrument, long effectiveNs, ClosedPasts pasts) implements BookEffect {
+        @Override
+        public void applyTo(Book book) {
+            Payouts.split(book, byInstrument, holder -> pasts.of(holder).coversTrade(effectiveNs));
+        }
+    }
+
+    /** Gives each account the difference between what earlier splits owe it and what they paid. */
+    record CorrectedPayouts(Payouts owed, List<Payout> paid) implements BookEffect {
+        @Override
+        public void applyTo(Book book) {
+            owed.replace(book, paid);
+        }
+    }
+
+    /** Pays the holders of these instruments on all that they hold now. */
+    record DividendsDue(Map<Integer, DividendPayment> byInstrument, ClosedPasts pasts) implements BookEffect {
+        @Override
+        public void applyTo(Book book) {
+            BitSet paying = new BitSet();
+            byInstrument.keySet().forEach(paying::set);
+            for (Book.Holder holder : book.holders(paying)) {
+                Objects.requireNonNull(byInstrument.get(holder.lot().instrument()))
+                        .make(
+                                book,
+                                holder.account(),
+                                pasts.of(holder.account()),
+                                holder.lot().quantity(),
+                                Long.MAX_VALUE);
+            }
+        }
+    }
+
+    /** Moves every lot of a stock to its buyer. */
+    record Merger(int from, int into) implements BookEffect {
+        @Override
+        public void applyTo(Book book) {
+            BitSet only = new BitSet();
+            only.set(from);
+            for (Book.Holder holder : book.holders(only)) {
+                new AccountEffect.MergedLot(holder.lot().book(), from, into).applyTo(book, holder.account());
+            }
+        }
+    }
+
+    record Expiries(Settlements settlements) implements BookEffect {
+        @Override
+        public void applyTo(Book book) {
+            settlements.closeAll(book);
+        }
+    }
+
+    /** No account is to keep anything under these ids. */
+    record Forgotten(BitSet instruments) implements BookEffect {
+        @Override
+        public void applyTo(Book book) {
+            book.history().forget(instruments);
+        }
+    }
+
+    /** Accounts from before openings were strict take what they hold now as what they opened with. */
+    record StrictOpenings() implements BookEffect {
+        @Override
+        public void applyTo(Book book) {
+            book.history().noteOpeningQuantities();
+        }
+    }
+}

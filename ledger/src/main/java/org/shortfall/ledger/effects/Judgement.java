@@ -1,0 +1,33 @@
+package org.shortfall.ledger.effects;
+
+import org.shortfall.margin.engine.Book;
+import org.shortfall.model.Outcome;
+
+/** An opening position whose outcome only its account's worker can tell. */
+public sealed interface Judgement extends Effect {
+    /** Changes the account, or says why not. */
+    Outcome applyTo(Book target, int account);
+
+    /** One that can't be new, as a trade in its holding waits in suspense. */
+    record RepeatOrConflict(int book, int instrument, long millionths) implements Judgement {
+        @Override
+        public Outcome applyTo(Book target, int account) {
+            return target.judgeOpening(account, book, instrument, millionths) == Outcome.DUPLICATE
+                    ? Outcome.DUPLICATE
+                    : Outcome.CONFLICT;
+        }
+    }
+
+    record AddIfFirst(LateOpening opening) implements Judgement {
+        @Override
+        public Outcome applyTo(Book target, int account) {
+            Outcome outcome = opening.wasOpenedInFormerOwner(target, account)
+                    ? Outcome.DUPLICATE
+                    : target.judgeOpening(account, opening.book(), opening.instrument(), opening.millionths());
+            if (outcome == Outcome.SAVED) {
+                opening.add(target, account);
+            }
+            return outcome;
+        }
+    }
+}
