@@ -101,6 +101,14 @@ public sealed interface AccountEffect extends Effect {
         }
     }
 
+    /** Ends the accrual that this cash movement pays, if there is one. */
+    record AccrualPaid(BigDecimal amount, long timeNs) implements AccountEffect {
+        @Override
+        public void applyTo(Book target, int account) {
+            target.history().endAccrualPaidBy(account, amount, timeNs);
+        }
+    }
+
     record AccrualsEnded(List<Accrual> paid) implements AccountEffect {
         @Override
         public void applyTo(Book target, int account) {

@@ -5,6 +5,7 @@ import static org.shortfall.ledger.snapshot.Hashes.mix;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.effects.AccountEffect;
 import org.shortfall.ledger.identity.Identities;
 import org.shortfall.ledger.identity.IdentityMatch;
 import org.shortfall.ledger.state.DatedPostings.Paid;
@@ -312,7 +313,7 @@ final class Bookings {
         long timeNs = timeOf(cash);
         postings.add(posting.apply(new Paid(account, currency, cash.amount(), timeNs)));
         if (dividends.anyPaidAfter(timeNs - Accrual.LONGEST_NS)) {
-            effects.toAccount(account, (book, id) -> book.history().endAccrualPaidBy(id, cash.amount(), timeNs));
+            effects.toAccount(account, new AccountEffect.AccrualPaid(cash.amount(), timeNs));
         }
         newAccounts.paid(account, currency, cash.amount());
         undated.paid(account, timeOf(cash));
