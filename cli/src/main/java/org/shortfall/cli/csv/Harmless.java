@@ -53,9 +53,14 @@ enum Harmless {
             layout -> layout == RowKind.ACCOUNTS,
             "equity|requirement|excess|shortfall|shard|position|epoch|priceagems|stale|incomplete|overridden|reasons|time",
             (_, row) -> row.has("cash") || row.row().header().headings().contains("epoch")),
+    /** Beside a quantity with no minus or side, a negative cost may be all that shows a short position. */
+    COST(
+            layout -> layout == RowKind.POSITIONS,
+            "(avg|average|total|unit)?cost(basis)?(price|money|total|pershare)?",
+            (value, row) -> !row.isPositiveByDefault() || !value.matches(".*[-(−].*[0-9].*|.*[0-9]-")),
     PERFORMANCE(
             layout -> layout == RowKind.POSITIONS,
-            "(avg|average|total|unit)?cost(basis)?(price|money|total|pershare)?|(fifo|mtm|day|days|todays|total)?"
+            "(fifo|mtm|day|days|todays|total)?"
                     + "(un)?(reali[sz]ed)?(pl|pnl|gainloss|gain)(unreali[sz]ed|dollar|percent)?|(lastprice|price|day)?change"
                     + "|weight|(percent)?of(account|nav|portfolio)|(open|purchase)date(time)?|dateacquired",
             (_, _) -> true),

@@ -65,6 +65,13 @@ record StatedValue(QualifiedRow row) {
         if (sign < 0 && plain.header().layout() == RowKind.POSITIONS) {
             throw new InvalidInputException("the row's value is negative, but its quantity has no minus or side");
         }
+        Integer place = plain.header().qualifiers().get(VALUE);
+        if (sign > 0
+                && place != null
+                && Columns.simplify(plain.header().headings().get(place)).endsWith("proceeds")) {
+            throw new InvalidInputException(
+                    "the row has proceeds, as a sale does, but its quantity has no minus or side");
+        }
         plain.numbers().requireSignOfPurchases(VALUE, plain.cell(VALUE), sign);
     }
 

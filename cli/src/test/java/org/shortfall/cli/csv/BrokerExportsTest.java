@@ -118,6 +118,7 @@ class BrokerExportsTest {
             FILLS       | side=buy; quantity=-10          | quantity -10 is negative, but side is 'buy'
             POSITIONS   | instrument=UST; MV=445.50       | a factor of 0.45 would fit
             FILLS       | side=                           | side is empty
+            FILLS       | Proceeds=800                    | has proceeds, as a sale does
             FILLS       | side=V                          | side 'V' is not buy, sell, long or short
             CASH        | side=UTTAK                      | side 'UTTAK' is not credit or debit
             POSITIONS   | Sec Type=WAR                    | security type 'WAR' is not stock
@@ -162,6 +163,7 @@ class BrokerExportsTest {
             FILLS       | Executed At=2027-01-02T10:00:00Z
             FILLS       | Settle Date=2027-01-06
             FILLS       | SettlDt=20270106
+            POSITIONS   | Cost Basis=($800.00)
             CASH        | Payment Date=2027-01-02
             POSITIONS   | instrument=UST; Current Face=4.5
             FILLS       | instrument=UST; Remaining Par Value=0
@@ -294,7 +296,7 @@ class BrokerExportsTest {
     @Test
     void valuesOfBothSignsShowASaleInAFileWithNoSide() throws IOException {
         assertThat(read(RowKind.FILLS, """
-                source,sequence,account,instrument,quantity,price,Proceeds
+                source,sequence,account,instrument,quantity,price,Gross Amount
                 x,1,A,OAK,10,80,-800
                 x,2,A,OAK,10,70,700
                 """)).singleElement().asString().contains("line 3", "may have another side");
