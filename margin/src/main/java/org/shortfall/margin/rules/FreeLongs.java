@@ -1,8 +1,5 @@
 package org.shortfall.margin.rules;
 
-import java.util.ArrayList;
-import java.util.List;
-
 /**
  * A {@link Ladder}'s longs in one order, in which the first or last that suits a short is found in logarithmic time. A
  * tree holds the latest expiry and the fewest units among the free longs of each range. Its leaves are short runs that
@@ -14,40 +11,47 @@ final class FreeLongs {
     private static final int RUN = 16;
     private static final int ROOT = 1;
 
-    final List<OpenLeg> legs = new ArrayList<>();
+    final IdList longs = new IdList();
+
+    private final OpenLegs legs;
     private final boolean isByExpiry;
     private long[] latestExpiry = {};
     private long[] fewestUnits = {};
 
     /** The order is by expiry and then by rung, or else by rung alone. */
-    FreeLongs(boolean isByExpiry) {
+    FreeLongs(OpenLegs legs, boolean isByExpiry) {
+        this.legs = legs;
         this.isByExpiry = isByExpiry;
     }
 
-    /** Follows the filling of {@link #legs}. */
+    /** Follows the filling of {@link #longs}. */
     void build() {
-        int nodes = 4 * (legs.size() / RUN + 1);
-        if (latestExpiry.length < nodes) {
-            latestExpiry = new long[nodes];
-            fewestUnits = new long[nodes];
+        if (hasTree()) {
+            int nodes = 4 * (longs.size() / RUN + 1);
+            if (latestExpiry.length < nodes) {
+                latestExpiry = new long[nodes];
+                fewestUnits = new long[nodes];
+            }
+            summarise(ROOT, 0, longs.size(), 0, longs.size());
         }
-        changed(0, legs.size());
     }
 
-    /** The units left have changed at these places. */
-    void changed(int from, int to) {
-        if (legs.size() > RUN) {
-            summarise(ROOT, 0, legs.size(), from, to);
-        }
+    boolean hasTree() {
+        return longs.size() > RUN;
+    }
+
+    /** The units left have changed at this place. Only a tree needs to hear of that. */
+    void changed(int place) {
+        summarise(ROOT, 0, longs.size(), place, place + 1);
     }
 
     /** The first place in the range whose long is free, lasts until this expiry and has at most so many units left. */
     int first(int from, int to, long expiry, long mostUnits) {
-        return find(ROOT, 0, legs.size(), from, to, expiry, mostUnits, true);
+        return find(ROOT, 0, longs.size(), from, to, expiry, mostUnits, true);
     }
 
     int last(int from, int to, long expiry) {
-        return find(ROOT, 0, legs.size(), from, to, expiry, Long.MAX_VALUE, false);
+        return find(ROOT, 0, longs.size(), from, to, expiry, Long.MAX_VALUE, false);
     }
 
     private int find(int node, int low, int high, int from, int to, long expiry, long mostUnits, boolean upwards) {
@@ -56,8 +60,8 @@ final class FreeLongs {
             int end = Math.min(high, to);
             for (int step = 0; step < end - start; step++) {
                 int at = upwards ? start + step : end - 1 - step;
-                OpenLeg leg = legs.get(at);
-                if (leg.left > 0 && leg.left <= mostUnits && leg.expiry >= expiry) {
+                int leg = longs.get(at);
+                if (legs.left[leg] > 0 && legs.left[leg] <= mostUnits && legs.expiries[leg] >= expiry) {
                     return at;
                 }
             }
@@ -83,10 +87,10 @@ final class FreeLongs {
         long fewest = Long.MAX_VALUE;
         if (high - low <= RUN) {
             for (int at = low; at < high; at++) {
-                OpenLeg leg = legs.get(at);
-                if (leg.left > 0) {
-                    latest = Math.max(latest, leg.expiry);
-                    fewest = Math.min(fewest, leg.left);
+                int leg = longs.get(at);
+                if (legs.left[leg] > 0) {
+                    latest = Math.max(latest, legs.expiries[leg]);
+                    fewest = Math.min(fewest, legs.left[leg]);
                 }
             }
         } else {
@@ -103,10 +107,10 @@ final class FreeLongs {
     /** The first place above this rung. Where the longs are by expiry, it is among those of the expiry given. */
     int above(long rung, long expiry) {
         int from = 0;
-        for (int to = legs.size(); from < to; ) {
+        for (int to = longs.size(); from < to; ) {
             int middle = (from + to) >>> 1;
-            OpenLeg leg = legs.get(middle);
-            if ((isByExpiry && leg.expiry != expiry) ? leg.expiry > expiry : leg.rung > rung) {
+            int leg = longs.get(middle);
+            if ((isByExpiry && legs.expiries[leg] != expiry) ? legs.expiries[leg] > expiry : legs.rungs[leg] > rung) {
                 to = middle;
             } else {
                 from = middle + 1;

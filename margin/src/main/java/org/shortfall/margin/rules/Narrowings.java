@@ -1,11 +1,8 @@
 package org.shortfall.margin.rules;
 
-import java.util.ArrayList;
+import static org.shortfall.margin.rules.FreeLongs.NONE;
+
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.shortfall.margin.rules.Ladder.Match;
 
 /**
  * Finds the match of a {@link Ladder} that a short would narrow most by taking its own short's place. The shorts must
@@ -17,23 +14,28 @@ import org.shortfall.margin.rules.Ladder.Match;
  * Within a tree the order of any two matches stays the same as the shorts go by.
  */
 final class Narrowings {
-    private static final Comparator<Match> DEAREST_SHORT_FIRST =
-            (one, other) -> Long.compare(one.sold.rung, other.sold.rung);
-
+    private final OpenLegs legs;
+    private final Matches matches;
     /** The matches as they stood at the start. Each joins its queue when the shorts reach its own. */
-    private final List<Match> toQueue = new ArrayList<>();
-
+    private final IdList toQueue = new IdList();
     /** Both trees have a long's leaf at {@link #size} plus its place by expiry. */
-    private @Nullable Match[] passed = {};
+    private int[] passed = {};
 
-    private @Nullable Match[] ahead = {};
-    private @Nullable Match[] tails = {};
+    private int[] ahead = {};
+    private int[] tails = {};
+    /** For each match, the next in its long's queue. */
+    private int[] next = {};
+
     private int size;
     private int queued;
     private int passedLongs;
-
     /** That of the short which asked last. */
     private long rung;
+
+    Narrowings(OpenLegs legs, Matches matches) {
+        this.legs = legs;
+        this.matches = matches;
+    }
 
     /** Most ladders leave no short to ask, so the trees are built only when one does. */
     void clear() {
@@ -41,32 +43,31 @@ final class Narrowings {
     }
 
     private void start(Ladder ladder) {
-        size = ladder.byRung.legs.size();
+        size = ladder.byRung.longs.size();
         if (tails.length < size) {
-            passed = new Match[2 * size];
-            ahead = new Match[2 * size];
-            tails = new Match[size];
+            passed = new int[2 * size];
+            ahead = new int[2 * size];
+            tails = new int[size];
         }
-        Arrays.fill(passed, 0, 2 * size, null);
-        Arrays.fill(ahead, 0, 2 * size, null);
+        Arrays.fill(passed, 0, 2 * size, NONE);
+        Arrays.fill(ahead, 0, 2 * size, NONE);
         toQueue.clear();
-        for (int at = 0; at < ladder.matches.size(); at++) {
-            toQueue.add(ladder.matches.get(at));
+        for (int at = 0; at < ladder.made.size(); at++) {
+            toQueue.add(ladder.made.get(at));
         }
-        toQueue.sort(DEAREST_SHORT_FIRST);
+        matches.sort(toQueue, matches.sold, legs.rungs);
         queued = 0;
         passedLongs = 0;
     }
 
-    /** Null if it would narrow none. Of equals it is the one that was made first. */
-    @Nullable
-    Match mostNarrowedBy(OpenLeg sold, Ladder ladder) {
+    /** {@link FreeLongs#NONE} if it would narrow none. Of equals it is the one that was made first. */
+    int mostNarrowedBy(int sold, Ladder ladder) {
         if (size == 0) {
             start(ladder);
         }
-        moveTo(sold.rung, ladder.byRung.legs);
-        Match best = null;
-        int from = size + ladder.byExpiry.above(Long.MIN_VALUE, sold.expiry);
+        moveTo(legs.rungs[sold], ladder.byRung.longs);
+        int best = NONE;
+        int from = size + ladder.byExpiry.above(Long.MIN_VALUE, legs.expiries[sold]);
         for (int to = 2 * size; from < to; from = (from + 1) / 2, to /= 2) {
             if (from % 2 == 1) {
                 best = better(best, better(passed[from], ahead[from]));
@@ -75,62 +76,65 @@ final class Narrowings {
                 best = better(best, better(passed[to - 1], ahead[to - 1]));
             }
         }
-        return best != null && narrowing(best) > 0 && sold.hasExpiry() ? best : null;
+        return best != NONE && narrowing(best) > 0 && legs.hasExpiry(sold) ? best : NONE;
     }
 
-    /** Follows the short's taking over of some of the match that it was given, as the match {@code made}. */
-    void replaced(Match match, Match made) {
-        enqueue(made);
-        if (match.units == 0) {
-            setHead(treeOf(match.bought), match.bought, match.next);
+    /** Follows the short's taking over of some of the match that it was given, as the match that was made last. */
+    void replaced(int match) {
+        enqueue(matches.count() - 1);
+        if (matches.units[match] == 0) {
+            setHead(treeOf(matches.bought[match]), matches.bought[match], next[match]);
         }
     }
 
-    private void moveTo(long newRung, List<OpenLeg> longs) {
+    private void moveTo(long newRung, IdList longs) {
         rung = newRung;
-        for (; passedLongs < size && longs.get(passedLongs).rung <= rung; passedLongs++) {
-            OpenLeg bought = longs.get(passedLongs);
-            setHead(passed, bought, ahead[size + bought.placeByExpiry]);
-            setHead(ahead, bought, null);
+        for (; passedLongs < size && legs.rungs[longs.get(passedLongs)] <= rung; passedLongs++) {
+            int bought = longs.get(passedLongs);
+            setHead(passed, bought, ahead[size + legs.placesByExpiry[bought]]);
+            setHead(ahead, bought, NONE);
         }
-        for (; queued < toQueue.size() && toQueue.get(queued).sold.rung <= rung; queued++) {
+        for (; queued < toQueue.size() && legs.rungs[matches.sold[toQueue.get(queued)]] <= rung; queued++) {
             enqueue(toQueue.get(queued));
         }
     }
 
-    private void enqueue(Match match) {
-        int place = match.bought.placeByExpiry;
-        Match tail = tails[place];
-        if (tail == null || treeOf(match.bought)[size + place] == null) {
-            setHead(treeOf(match.bought), match.bought, match);
-        } else {
-            tail.next = match;
+    private void enqueue(int match) {
+        if (match >= next.length) {
+            next = Arrays.copyOf(next, matches.sold.length);
         }
-        match.next = null;
+        int bought = matches.bought[match];
+        int place = legs.placesByExpiry[bought];
+        if (treeOf(bought)[size + place] == NONE) {
+            setHead(treeOf(bought), bought, match);
+        } else {
+            next[tails[place]] = match;
+        }
+        next[match] = NONE;
         tails[place] = match;
     }
 
-    private @Nullable Match[] treeOf(OpenLeg bought) {
-        return bought.placeByRung < passedLongs ? passed : ahead;
+    private int[] treeOf(int bought) {
+        return legs.placesByRung[bought] < passedLongs ? passed : ahead;
     }
 
-    private void setHead(@Nullable Match[] tree, OpenLeg bought, @Nullable Match head) {
-        int node = size + bought.placeByExpiry;
+    private void setHead(int[] tree, int bought, int head) {
+        int node = size + legs.placesByExpiry[bought];
         tree[node] = head;
         for (node /= 2; node > 0; node /= 2) {
             tree[node] = better(tree[2 * node], tree[2 * node + 1]);
         }
     }
 
-    private @Nullable Match better(@Nullable Match one, @Nullable Match other) {
-        if (one == null || other == null) {
-            return one == null ? other : one;
+    private int better(int one, int other) {
+        if (one == NONE || other == NONE) {
+            return one == NONE ? other : one;
         }
         long lead = narrowing(one) - narrowing(other);
-        return lead > 0 || (lead == 0 && one.number < other.number) ? one : other;
+        return lead > 0 || (lead == 0 && one < other) ? one : other;
     }
 
-    private long narrowing(Match match) {
-        return Math.min(match.bought.rung, rung) - match.sold.rung;
+    private long narrowing(int match) {
+        return Math.min(legs.rungs[matches.bought[match]], rung) - legs.rungs[matches.sold[match]];
     }
 }

@@ -91,7 +91,8 @@ final class PairingBench {
         long reusedNs = cpuNs(accounts, legs, (options, shares) -> {
             pairing.start();
             options.forEach(option -> pairing.add(option.terms(), option.units()));
-            pairing.pair(shares, 0, Version.CURRENT, counter);
+            pairing.tell(counter);
+            pairing.pair(shares, 0, Version.CURRENT);
         });
         System.out.printf("%.1f legs: %d ns of CPU, and %d with the plain search%n", legs, reusedNs, plainNs);
     }
