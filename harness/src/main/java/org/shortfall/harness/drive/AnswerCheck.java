@@ -36,9 +36,12 @@ final class AnswerCheck {
     AnswerCheck(Stage stage) {
         this.stage = stage;
         patchy = new PatchyDay(stage.workload(), stage.schedule());
-        isExpected = stage.schedule().day() == Day.DOUBTS
-                ? new DoubtsDay(stage.workload())::explains
-                : new SilentIndexOptions(stage.workload(), stage.schedule().day())::explains;
+        Day day = stage.schedule().day();
+        isExpected = switch (day) {
+            case DOUBTS -> new DoubtsDay(stage.workload())::explains;
+            case TERMS -> stage.terms()::explains;
+            default -> new SilentIndexOptions(stage.workload(), day)::explains;
+        };
         hasSessions = stage.run().route() == FillRoute.FIX;
         meter = Meter.of(stage.schedule());
         samplePeriodNs = stage.schedule().endNs() / SAMPLES;

@@ -2,7 +2,9 @@ package org.shortfall.harness.workload;
 
 import java.time.LocalDate;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -15,6 +17,7 @@ import org.shortfall.model.InstrumentChange;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Rates;
 import org.shortfall.model.RatesChange;
+import org.shortfall.model.Reason;
 import org.shortfall.model.RiskTerms;
 import org.shortfall.model.Split;
 import org.shortfall.model.SymbolChange;
@@ -44,6 +47,7 @@ public final class TermsDay {
     /** The options that expire. They are the least popular, as most of a day's expiries are. */
     private final BitSet expiring = new BitSet();
 
+    private final Set<String> expiringNames = new HashSet<>();
     private final long[] settlementsCents;
 
     /** A day on which nothing changes. */
@@ -76,6 +80,7 @@ public final class TermsDay {
                 .limit(scaled(EXPIRIES))
                 .forEach(expiring::set);
         expiring.stream().forEach(option -> {
+            expiringNames.add(instruments.name(option));
             Instrument terms = instruments.definition(option);
             long aboveStrike =
                     prices.cents(instruments.underlying(option), eventNs) - terms.strike() / WorkloadInstruments.CENT;
@@ -143,6 +148,14 @@ public final class TermsDay {
     /** The same, once the day is over. */
     int splitFactor(int instrument) {
         return splitFactor(instrument, eventNs);
+    }
+
+    /**
+     * An option is settled at its value as of the event. If its stock has since taken it into the money, its holders are rightly flagged
+     * until that settlement is confirmed.
+     */
+    public boolean explains(Reason reason) {
+        return reason.cause() == Reason.Cause.AWAITED_DELIVERY && expiringNames.contains(reason.instrument());
     }
 
     boolean expires(int instrument) {
