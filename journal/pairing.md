@@ -61,6 +61,11 @@ The searches now go through trees over the longs, whose leaves are runs of 16 th
 
 Allocating nothing was expected to make small holdings quicker too, and did not. Their profile is flat, with sorting at a fifth. It only spares the collector.
 
+Pairing was then a tenth of a fill's cost in a worker, and most of that was the collector's barrier on each reference stored in a reused object. A second pairing for up to 32 options, with
+legs as bits of an int, saved 86 to 119 ns a fill. It repeated the order step for step in 436 lines, so the two could have drifted apart. Instead the one pairing now keeps legs and matches in columns of numbers.
+In `EngineBench -Dburst=8 -Dworkers=7` on an 8-core virtual machine, in turns, a fill and its answer took 1,062, 1,096 and 1,016 ns with both pairings, and 1,033, 1,025 and 1,047 with the one. The guess that bit sets
+and scans were what made the small one quick was wrong.
+
 The bound is n log n in the legs and the pairs made. The order itself can make more pairs than there are legs: if stock lets each of m large shorts
 in turn take over the same k small longs, there are m x k. Each moves at least a contract, unless holdings are fractional.
 
