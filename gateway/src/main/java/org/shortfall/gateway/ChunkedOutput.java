@@ -8,6 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /** Sends text a piece at a time and waits for each, so a reader holds one piece however long the whole is. */
 final class ChunkedOutput extends OutputStream {
@@ -15,14 +16,14 @@ final class ChunkedOutput extends OutputStream {
 
     private final Channel channel;
     private final ByteArrayOutputStream piece = new ByteArrayOutputStream();
-    private long deadlineNs;
+    private LongSupplier deadlineNs = System::nanoTime;
 
     ChunkedOutput(Channel channel) {
         this.channel = channel;
     }
 
-    /** Writing fails if the reader has not taken it all by then. */
-    void setDeadline(long ns) {
+    /** It is asked as each piece is sent. Writing fails if the reader has not taken the piece by then. */
+    void setDeadline(LongSupplier ns) {
         deadlineNs = ns;
     }
 
@@ -41,11 +42,11 @@ final class ChunkedOutput extends OutputStream {
 
     /** Sends what has gathered. Flushing and closing do nothing, as the JSON writer does both after every value. */
     void send() throws IOException {
+        long leftNs = deadlineNs.getAsLong() - System.nanoTime();
         ChannelFuture written =
                 channel.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(piece.toByteArray())));
         piece.reset();
-        if (!written.awaitUninterruptibly(Math.max(0, deadlineNs - System.nanoTime()), TimeUnit.NANOSECONDS)
-                || !written.isSuccess()) {
+        if (!written.awaitUninterruptibly(Math.max(0, leftNs), TimeUnit.NANOSECONDS) || !written.isSuccess()) {
             throw new IOException("the reader did not keep up");
         }
     }

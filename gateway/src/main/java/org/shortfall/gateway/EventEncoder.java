@@ -3,12 +3,8 @@ package org.shortfall.gateway;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
-import java.util.Iterator;
-import java.util.List;
-import java.util.Map;
 import java.util.function.LongSupplier;
 import org.shortfall.client.StreamEvent;
-import org.shortfall.model.Answer;
 import org.shortfall.model.Times;
 
 /** Writes one subscriber's stream as server-sent events. */
@@ -29,23 +25,20 @@ final class EventEncoder {
     }
 
     /** The time that the event has waited counts toward its ages. */
-    void encode(StreamEvent event, LongSupplier waitedMs) throws IOException {
+    void encode(StreamEvent event, AnswerTexts answers, LongSupplier waitedMs) throws IOException {
         switch (event) {
-            case StreamEvent.Listed listed -> {
-                id.finished(listed.tag().shard(), event.cursor());
-                JsonObject data = JsonViews.tag(listed.tag())
-                        .with("accounts", agedAsWritten(listed.accounts(), waitedMs))
-                        .with("doubtful", agedAsWritten(listed.doubtful(), waitedMs));
-                write("list", data, event);
-            }
+            case StreamEvent.Listed listed -> writeList(listed, answers, waitedMs);
             case StreamEvent.Changed changed
             when !changed.updated().isEmpty() -> {
                 id.moveTo(event.cursor());
-                for (Answer answer : changed.updated()) {
-                    write("update", JsonViews.answer(answer.agedBy(waitedMs.getAsLong())), event);
+                byte[] ending = ending(event);
+                for (int row = 0; row < answers.size(); row++) {
+                    begin("update");
+                    answers.writeOpen(row, waitedMs.getAsLong(), out);
+                    out.write(ending);
                 }
             }
-            case StreamEvent.Changed changed -> writeChanges(changed, waitedMs);
+            case StreamEvent.Changed changed -> writeChanges(changed, answers, waitedMs);
             case StreamEvent.Heartbeat beat -> {
                 heartbeatTimeNs = beat.timeNs();
                 id.moveTo(event.cursor());
@@ -62,39 +55,70 @@ final class EventEncoder {
         }
     }
 
-    /** A copy of a long list for each subscriber would undo the sharing of it. */
-    private static Iterator<Answer> agedAsWritten(List<Answer> answers, LongSupplier waitedMs) {
-        return answers.stream()
-                .map(answer -> answer.agedBy(waitedMs.getAsLong()))
-                .iterator();
+    private void writeList(StreamEvent.Listed list, AnswerTexts answers, LongSupplier waitedMs) throws IOException {
+        id.finished(list.tag().shard(), list.cursor());
+        begin("list");
+        writeOpen(JsonViews.tag(list.tag()));
+        writeArray("accounts", answers, 0, list.accounts().size(), waitedMs);
+        writeArray("doubtful", answers, list.accounts().size(), answers.size(), waitedMs);
+        out.write(ending(list));
     }
 
-    private void writeChanges(StreamEvent.Changed changed, LongSupplier waitedMs) throws IOException {
+    private void writeArray(String name, AnswerTexts answers, int from, int to, LongSupplier waitedMs)
+            throws IOException {
+        out.write(utf8(",\"" + name + "\":["));
+        for (int row = from; row < to; row++) {
+            if (row > from) {
+                out.write(',');
+            }
+            answers.writeOpen(row, waitedMs.getAsLong(), out);
+            out.write('}');
+        }
+        out.write(']');
+    }
+
+    private void writeChanges(StreamEvent.Changed changed, AnswerTexts answers, LongSupplier waitedMs)
+            throws IOException {
+        byte[] ending = ending(changed);
         int shard = changed.tag().shard();
         int crossings = changed.accounts().size();
-        int rows = crossings + changed.flagged().size();
+        int rows = answers.size();
         for (int row = id.changesSent(shard); row < rows; row++) {
             if (row == rows - 1) {
                 id.finished(shard, changed.cursor());
             } else {
                 id.sentOneMore(shard);
             }
-            Answer answer = (row < crossings
-                            ? changed.accounts().get(row)
-                            : changed.flagged().get(row - crossings))
-                    .agedBy(waitedMs.getAsLong());
-            String crossing = answer.margin().inShortfall() ? "enter" : "leave";
-            write(row < crossings ? crossing : "flag", JsonViews.answer(answer), changed);
+            String crossing = answers.answer(row).margin().inShortfall() ? "enter" : "leave";
+            begin(row < crossings ? crossing : "flag");
+            answers.writeOpen(row, waitedMs.getAsLong(), out);
+            out.write(ending);
         }
         id.finished(shard, changed.cursor());
     }
 
-    private void write(String type, Map<String, Object> data, StreamEvent event) throws IOException {
+    private void write(String type, JsonObject data, StreamEvent event) throws IOException {
+        begin(type);
+        writeOpen(data);
+        out.write(ending(event));
+    }
+
+    private void begin(String type) throws IOException {
+        out.write(utf8("id: " + id + "\nevent: " + type + "\ndata: "));
+    }
+
+    /** All but the closing brace. */
+    private void writeOpen(JsonObject data) throws IOException {
         data.computeIfAbsent("time", _ -> Times.format(heartbeatTimeNs));
-        data.put("token", event.token());
-        out.write(("id: " + id + "\nevent: " + type + "\ndata: ").getBytes(StandardCharsets.UTF_8));
-        Json.MAPPER.writeValue(out, data);
-        out.write('\n');
-        out.write('\n');
+        byte[] json = Json.encode(data);
+        out.write(json, 0, json.length - 1);
+    }
+
+    private static byte[] ending(StreamEvent event) {
+        return utf8(",\"token\":" + new String(Json.encode(event.token()), StandardCharsets.UTF_8) + "}\n\n");
+    }
+
+    private static byte[] utf8(String text) {
+        return text.getBytes(StandardCharsets.UTF_8);
     }
 }

@@ -18,8 +18,12 @@ final class EventId {
     private final Map<Integer, Integer> sentByShard = new TreeMap<>();
     private StreamCursor cursor;
 
+    /** An epoch may have thousands of events, each of whose ids begins with this. */
+    private String cursorText;
+
     EventId(StreamCursor cursor) {
         this.cursor = cursor;
+        cursorText = cursor.toString();
     }
 
     static EventId parse(ClusterConfig cluster, String text) {
@@ -50,17 +54,18 @@ final class EventId {
     /** The shard has nothing half sent any more. */
     void finished(int shard, StreamCursor next) {
         sentByShard.remove(shard);
-        cursor = next;
+        moveTo(next);
     }
 
     void moveTo(StreamCursor next) {
         cursor = next;
+        cursorText = next.toString();
     }
 
     /** The text that {@link #parse} reads. */
     @Override
     public String toString() {
-        StringBuilder text = new StringBuilder(cursor.toString());
+        StringBuilder text = new StringBuilder(cursorText);
         sentByShard.forEach(
                 (shard, sent) -> text.append('.').append(shard).append('_').append(sent));
         return text.toString();

@@ -12,9 +12,12 @@ import org.shortfall.client.StreamEvent;
 import org.shortfall.client.StreamListener;
 import org.shortfall.transport.Sockets;
 
-/** Passes the stream to one connection, on a thread of its own. One that falls behind is cut off, and can resume. */
+/** Passes the stream to one connection, on a thread of its own. One that falls behind is cut off, and can resume. A list can't be resumed part of the way through, so it may take as long as it keeps moving. */
 final class EventSubscriber implements StreamListener {
     static final long MAX_LAG_MS = 5_000;
+
+    /** A socket takes no more until a third of its buffer is free, which on a slow link is many seconds. */
+    private static final long MAX_PAUSE_IN_LIST_NS = TimeUnit.SECONDS.toNanos(30);
 
     /** More than the epochs and heartbeats of the longest lag, for ten shards. */
     private static final int MAX_QUEUED_EVENTS = 16_384;
@@ -29,6 +32,10 @@ final class EventSubscriber implements StreamListener {
     private final ChunkedOutput out;
     private final SharedEvents events;
     private final Runnable evict = this::evict;
+
+    /** What has queued behind a list is not late until this is long past. */
+    private long listSentNs = System.nanoTime();
+
     private volatile boolean overflowed;
     private volatile boolean evicted;
 
@@ -87,20 +94,43 @@ final class EventSubscriber implements StreamListener {
         Queued next = queue.poll(overflowed ? 0 : 1, TimeUnit.SECONDS);
         try {
             call.requireAccess();
-            if (next == null ? overflowed : HttpReply.msSince(next.atNs) >= MAX_LAG_MS) {
+            if (next == null ? overflowed : System.nanoTime() - deadlineNs(next) >= 0) {
                 metrics.subscriberCutOff();
                 throw HttpFailure.busy("this subscriber fell behind: resume with Last-Event-ID");
             }
             if (next != null) {
-                out.setDeadline(next.atNs + TimeUnit.MILLISECONDS.toNanos(MAX_LAG_MS));
-                encoder.encode(next.held.event(), () -> HttpReply.msSince(next.held.agedAtNs()));
-                out.send();
+                send(next);
             }
         } finally {
             if (next != null) {
                 next.held.release().run();
             }
         }
+    }
+
+    private void send(Queued next) throws IOException {
+        SharedEvents.Held held = next.held;
+        boolean isList = held.event() instanceof StreamEvent.Listed;
+        out.setDeadline(isList ? this::deadlineInListNs : () -> deadlineNs(next));
+        encoder.encode(held.event(), held.texts(), () -> HttpReply.msSince(held.agedAtNs()));
+        out.send();
+        if (isList) {
+            listSentNs = System.nanoTime();
+        }
+    }
+
+    private long deadlineNs(Queued event) {
+        return event.atNs + Math.max(0, listSentNs - event.atNs) + TimeUnit.MILLISECONDS.toNanos(MAX_LAG_MS);
+    }
+
+    /** A token that is revoked meanwhile ends the list with no farewell, which would complete half an event. */
+    private long deadlineInListNs() {
+        try {
+            call.requireAccess();
+        } catch (HttpFailure refusal) {
+            throw new UncheckedIOException(new IOException(refusal));
+        }
+        return System.nanoTime() + MAX_PAUSE_IN_LIST_NS;
     }
 
     private void evict() {

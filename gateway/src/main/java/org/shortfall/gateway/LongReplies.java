@@ -28,7 +28,8 @@ final class LongReplies {
 
     private void send(Object value, Channel channel) {
         ChunkedOutput out = new ChunkedOutput(channel);
-        out.setDeadline(System.nanoTime() + PATIENCE.toNanos());
+        long deadlineNs = System.nanoTime() + PATIENCE.toNanos();
+        out.setDeadline(() -> deadlineNs);
         try {
             Json.MAPPER.writeValue(out, value);
             out.send();

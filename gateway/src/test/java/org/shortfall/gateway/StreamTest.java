@@ -2,6 +2,7 @@ package org.shortfall.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
@@ -77,6 +78,29 @@ class StreamTest {
                 return cluster.get("a1", "/metrics").text().contains("subscribers_cut_off_total 1");
             });
             cluster.get("a1", "/v1/accounts/A1").ok();
+        }
+    }
+
+    @Test
+    void aSlowSubscriberGetsAListThatTakesLongAndAFastOneIsNotHeldUp(@TempDir Path folder) throws Exception {
+        try (HttpCluster cluster = new HttpCluster(folder, 1, false)) {
+            int accounts = 30_000;
+            openAccounts(cluster, accounts);
+            mark(cluster, 10);
+            try (Events slow = new Events(cluster, "a1", "");
+                    Events fast = new Events(cluster, "a1", "")) {
+                assertThat(fast.nextNews().data().get("accounts")).hasSize(accounts);
+                cluster.post("a1", "/v1/cash", "[{'account':'A7','source':'gift','sequence':0,'amount':'500'}]")
+                        .ok();
+                assertThat(fast.nextNews().type()).isEqualTo("leave");
+                for (long start = System.nanoTime(); HttpReply.msSince(start) < EventSubscriber.MAX_LAG_MS + 1000; ) {
+                    assertThat(fast.next().type()).isEqualTo("heartbeat");
+                }
+                JsonNode listed = slow.nextNews().data().get("accounts");
+                assertThat(listed).hasSize(accounts);
+                assertThat(slow.nextNews().data().get("account").asText()).isEqualTo("A7");
+            }
+            assertThat(cluster.get("a1", "/metrics").text()).doesNotContain("subscribers_cut_off_total 1");
         }
     }
 
