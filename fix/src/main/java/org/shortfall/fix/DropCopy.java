@@ -94,7 +94,7 @@ final class DropCopy implements AutoCloseable {
             return CompletableFuture.completedFuture(List.of());
         }
         try {
-            return booker.book(messages.stream().map(FixEnvelope::text).toList());
+            return booker.book(messages.stream().map(FixEnvelope::tags).toList());
         } catch (RuntimeException e) {
             if (messages.size() == 1) {
                 return giveUp(messages.getFirst(), e);
@@ -116,9 +116,9 @@ final class DropCopy implements AutoCloseable {
     }
 
     private void answer(List<FixEnvelope> messages, List<Booker.Settled> results) {
+        counts.add(config, results);
         for (int i = 0; i < messages.size(); i++) {
             Booker.Settled settled = results.get(i);
-            counts.add(config, settled.result());
             if (settled.result() == Result.REJECTED) {
                 LOG.warn(
                         "{} can't book {}: {}",

@@ -21,6 +21,7 @@ import org.shortfall.cluster.FixHealth;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.fix.reports.Booker;
+import org.shortfall.fix.reports.ClusterDirectory;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.transport.Tls;
 import org.slf4j.Logger;
@@ -49,6 +50,7 @@ public final class FixGateway implements AutoCloseable {
     private final ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("fix-tick").daemon().factory());
     private @Nullable ShortfallClient client;
+    private @Nullable ClusterDirectory directory;
 
     private FixGateway(ClusterFolder folder, NodeConfig node) {
         this.folder = folder;
@@ -117,8 +119,9 @@ public final class FixGateway implements AutoCloseable {
 
     private DropCopy open(FixSession session, SessionSettings settings, Map<Integer, String> fields)
             throws ConfigError {
-        if (client == null) {
+        if (client == null || directory == null) {
             client = ShortfallClient.open(ClientOptions.ofNode(folder, node));
+            directory = new ClusterDirectory(client);
         }
         DropCopy dropCopy = new DropCopy(
                 session,
@@ -126,7 +129,7 @@ public final class FixGateway implements AutoCloseable {
                 settings,
                 new Greeter(fields),
                 folder.dataFolder(node).resolve("fix"),
-                new Booker(session, client),
+                new Booker(session, client, directory),
                 counts);
         dropCopies.add(dropCopy);
         var _ = ticker.scheduleWithFixedDelay(() -> tick(dropCopy), 0, TICK_MS, MILLISECONDS);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import org.shortfall.cluster.FixHealth.State;
 import org.shortfall.cluster.FixSession;
+import org.shortfall.fix.reports.Booker;
 
 /** The gateway's metrics, by the counterparty's CompID. */
 final class FixMetrics {
@@ -31,8 +32,15 @@ final class FixMetrics {
         }
     }
 
-    void add(FixSession session, Result result) {
-        messages.labelValues(session.senderCompId(), label(result)).inc();
+    /** Finding a series costs far more than adding to it, so that is done once for each run of one result. */
+    void add(FixSession session, List<Booker.Settled> settled) {
+        for (int from = 0, to = 1; from < settled.size(); to++) {
+            Result result = settled.get(from).result();
+            if (to == settled.size() || settled.get(to).result() != result) {
+                messages.labelValues(session.senderCompId(), label(result)).inc(to - from);
+                from = to;
+            }
+        }
     }
 
     void add(FixSession session, Incident incident) {

@@ -28,6 +28,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.shortfall.client.Consistency;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.fix.reports.Booker;
+import org.shortfall.fix.reports.ClusterDirectory;
+import org.shortfall.fix.reports.Tags;
 import org.shortfall.fix.reports.Texts;
 import org.shortfall.model.Alias;
 import org.shortfall.model.CutOff;
@@ -74,7 +76,7 @@ class BookerTest {
     }
 
     private void restart() {
-        booker = new Booker(SESSION, cluster.client);
+        booker = new Booker(SESSION, cluster.client, new ClusterDirectory(cluster.client));
     }
 
     private String at(int day, String time) {
@@ -90,7 +92,7 @@ class BookerTest {
     }
 
     private List<Result> book(String... messages) {
-        return booker.book(List.of(messages)).join().stream()
+        return booker.book(Stream.of(messages).map(Tags::parse).toList()).join().stream()
                 .map(Booker.Settled::result)
                 .toList();
     }
@@ -118,6 +120,31 @@ class BookerTest {
         assertThat(cluster.margin(account).incomplete()).isFalse();
     }
 
+    @Test
+    void aContractThatWasJustFoundIsFoundAfreshOnceItsTermsOrNamesChange() {
+        LocalDate expiry = dayZero.plusDays(40);
+        String terms = "|167=OPT|201=1|202=77|541=" + expiry.format(BASIC_ISO_DATE);
+        cluster.client.submit(call("FIRST", 77, expiry)).join();
+        assertThat(book(report("17=1" + terms))).containsExactly(SAVED);
+        assertThat(book(report("17=2" + terms))).containsExactly(SAVED);
+
+        cluster.client.submit(call("TWIN", 77, expiry)).join();
+        assertThat(book(report("17=3" + terms))).containsExactly(REJECTED);
+
+        cluster.client.submit(call("TWIN", 78, expiry)).join();
+        assertThat(book(report("17=3" + terms))).containsExactly(SAVED);
+
+        assertThat(book(report("17=4|48=XS1"))).containsExactly(SAVED);
+        cluster.client.submit(new Alias("BETA", "XS1")).join();
+        assertThat(book(report("17=5|48=XS1"))).containsExactly(REJECTED);
+        assertFlagged("FIRST 30", "ACME 10");
+    }
+
+    private static Instrument call(String name, long strike, LocalDate expiry) {
+        return new Instrument(
+                name, Kind.CALL, ONE, 1, "ACME", strike * ONE, expiry, 0, Rates.DEFAULT, 0, "USD", "main");
+    }
+
     @ParameterizedTest
     @CsvSource({"31=", "31=-1", "15=JPY", "167=FUT", "54=8", "60=noon", "32=0.0000001", "150=Z"})
     void aRejectedReportFlagsItsAccountUntilItIsBooked(String flaw) {
@@ -130,8 +157,9 @@ class BookerTest {
 
     @Test
     void aReportThatANodeTurnsAwaySpoilsNoOther() {
-        List<Booker.Settled> settled =
-                booker.book(List.of(report("17=1"), report("17=2|75=21000101"))).join();
+        List<Booker.Settled> settled = booker.book(
+                        List.of(Tags.parse(report("17=1")), Tags.parse(report("17=2|75=21000101"))))
+                .join();
         assertThat(settled.getLast().reason()).contains("trade date 2100-01-01 is more than 4 days ahead");
         assertThat(positions(account)).containsExactly("ACME 10");
         assertThat(cluster.margin(account).incomplete()).isTrue();

@@ -20,9 +20,13 @@ public record ExecutionId(String source, LocalDate tradeDate, String execId, Str
 
     public ExecutionId {
         Limits.name("source", source);
-        Limits.whole("the trade date's year", tradeDate.getYear(), 1970, 2199);
+        requireYear(tradeDate);
         Limits.name("exec_id", execId);
         Limits.name("account", account);
+    }
+
+    public static void requireYear(LocalDate tradeDate) {
+        Limits.whole("the trade date's year", tradeDate.getYear(), 1970, 2199);
     }
 
     /** The identity of another report about the same trade. */

@@ -10,23 +10,20 @@ import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.shortfall.client.Ack;
-import org.shortfall.client.Consistency;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.client.ShortfallException;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.fix.Result;
 import org.shortfall.fix.reports.Planner.Plan;
-import org.shortfall.model.Clock;
 import org.shortfall.model.GapDismissal;
 import org.shortfall.model.Input;
 import org.shortfall.model.Limits;
+import org.shortfall.model.OrderFill;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Report;
 import org.shortfall.model.SessionReport;
 import org.shortfall.model.SourceGap;
 import org.shortfall.model.UnbookedReport;
-import org.shortfall.protocol.service.Catalogue;
-import org.shortfall.protocol.service.Query;
 
 /** Books one session's messages. Whatever reports a trade and is not booked leaves a doubt on its account. */
 public final class Booker {
@@ -43,42 +40,60 @@ public final class Booker {
     private final String source;
     private final String sessionName;
     private final ShortfallClient client;
-    private final Sightings sightings;
+    private final Unsaved unsaved = new Unsaved();
     private final Planner planner;
-    private int termsShard = 1;
 
-    public Booker(FixSession session, ShortfallClient client) {
+    public Booker(FixSession session, ShortfallClient client, ClusterDirectory directory) {
         source = session.source();
         sessionName = nameOf(session);
         this.client = client;
-        sightings = new Sightings(client);
-        planner = new Planner(session, new ClusterDirectory(this::askAnyShard, Clock.SYSTEM), sightings);
+        planner = new Planner(session, directory, client, unsaved);
     }
 
     /**
-     * Takes the text of application messages, in the order received, and may wait for look-ups. It completes once all
-     * their fills and doubts are saved. If it fails, call again with the same messages.
+     * Takes application messages, in the order received, and may wait for look-ups. It completes once all their fills
+     * and doubts are saved. If it fails, call again with the same messages.
      */
-    public CompletableFuture<List<Settled>> book(List<String> messages) {
-        List<Plan> plans;
+    public CompletableFuture<List<Settled>> book(List<Tags> messages) {
         try {
-            plans = planner.plan(messages);
+            return save(planner.plan(messages));
         } catch (CompletionException e) {
             return CompletableFuture.failedFuture(e);
         }
-        List<Input> inputs = plans.stream().flatMap(Plan::inputs).toList();
-        return submit(inputs)
-                .thenComposeAsync(
-                        outcomes -> {
-                            inputs.forEach(sightings::answered);
-                            Iterator<Judged> next = outcomes.iterator();
-                            List<Input> doubts = new ArrayList<>();
-                            List<Settled> settled = plans.stream()
-                                    .map(plan -> settle(plan, next, doubts))
-                                    .toList();
-                            return submit(doubts).thenApply(_ -> settled);
-                        },
-                        Thread::startVirtualThread);
+    }
+
+    private CompletableFuture<List<Settled>> save(Planner.Planned planned) {
+        return submit(planned.batch().inputs)
+                .thenComposeAsync(outcomes -> settle(planned.plans(), outcomes.iterator()), Thread::startVirtualThread)
+                .whenComplete((_, failure) -> {
+                    if (failure == null) {
+                        unsaved.answered(planned.batch());
+                    } else {
+                        unsaved.failed(planned.batch());
+                    }
+                });
+    }
+
+    /** A shard refuses an order's fill if the order is booked from summaries. Such a message is planned again, with look-ups. */
+    private CompletableFuture<List<Settled>> settle(List<Plan> plans, Iterator<Judged> outcomes) {
+        List<Settled> settled = new ArrayList<>(plans.size());
+        List<Input> doubts = new ArrayList<>();
+        List<Integer> refused = new ArrayList<>();
+        for (Plan plan : plans) {
+            settled.add(settle(plan, outcomes, doubts, () -> refused.add(settled.size())));
+        }
+        CompletableFuture<?> doubted = doubts.isEmpty() ? completedFuture(doubts) : submit(doubts);
+        if (refused.isEmpty()) {
+            return doubted.thenApply(_ -> settled);
+        }
+        return save(planner.planAgain(
+                        refused.stream().map(row -> plans.get(row).meaning()).toList()))
+                .thenCombine(doubted, (again, _) -> {
+                    for (int i = 0; i < again.size(); i++) {
+                        settled.set(refused.get(i), again.get(i));
+                    }
+                    return settled;
+                });
     }
 
     /** Flags the accounts that trade on this source, since messages that are missing may be any of theirs. */
@@ -110,21 +125,27 @@ public final class Booker {
     }
 
     /** A shard raises the doubt about a conflict itself. A refusal leaves no trace there, so its doubt is sent. */
-    private static Settled settle(Plan plan, Iterator<Judged> outcomes, List<Input> doubts) {
+    private static Settled settle(Plan plan, Iterator<Judged> outcomes, List<Input> doubts, Runnable planAgain) {
         String reason = plan.refusal();
         boolean saved = false;
+        boolean isRefusedOrderFill = false;
         for (Input input : plan.reports()) {
-            Report report = (Report) input;
+            Report report = (Report) Unsaved.withoutOrder(input);
             Judged judged = outcomes.next();
             saved |= judged.outcome == Outcome.SAVED;
             if (judged.outcome == Outcome.CONFLICT) {
                 reason = report.id() + " was saved before with other content";
+            } else if (judged.outcome == Outcome.REFUSED && input instanceof OrderFill) {
+                isRefusedOrderFill = true;
             } else if (judged.outcome == Outcome.REFUSED) {
                 reason = judged.reason;
                 doubts.add(Step.unbooked(report, reason));
             }
         }
         plan.notes().forEach(_ -> outcomes.next());
+        if (isRefusedOrderFill) {
+            planAgain.run();
+        }
         Meaning meaning = plan.meaning();
         Result result = !reason.isEmpty() ? Result.REJECTED : saved ? Result.SAVED : withNothingNew(plan);
         return new Settled(result, meaning.type(), meaning.givenId(), reason);
@@ -165,15 +186,5 @@ public final class Booker {
 
     private static Judged judged(Ack ack) {
         return new Judged(ack.outcome(), ack.reason());
-    }
-
-    /** Every shard has the terms, so one that is down holds up no other's fills. */
-    private Catalogue askAnyShard(Query<Catalogue> query) {
-        try {
-            return client.query(termsShard, query, Consistency.CONFIRMED).join().value();
-        } catch (CompletionException e) {
-            termsShard = termsShard % client.cluster().shardCount() + 1;
-            throw e;
-        }
     }
 }

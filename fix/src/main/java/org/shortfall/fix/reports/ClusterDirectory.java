@@ -1,135 +1,93 @@
 package org.shortfall.fix.reports;
 
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.function.Function;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import org.shortfall.model.Clock;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import org.shortfall.client.Consistency;
+import org.shortfall.client.Seen;
+import org.shortfall.client.ShortfallClient;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.naming.Directory;
-import org.shortfall.protocol.service.Catalogue;
+import org.shortfall.model.naming.ListedDirectory;
 import org.shortfall.protocol.service.Query;
+import org.shortfall.protocol.service.TermsNews;
 
 /**
- * The cluster's instruments, for reading a batch of reports. A look-up never waits: what it lacks is noted, fetched for
- * the whole batch in one call, and the batch is read again. Only definitions outlive a batch, never their absence.
+ * A copy of the cluster's instruments, which a node's sessions share. It is never trusted for being recent: each batch
+ * asks whether anything has changed, and is read while the answer is on its way. Safe on any thread.
  */
-final class ClusterDirectory {
-    private static final long KEPT_NS = Duration.ofSeconds(10).toNanos();
+public final class ClusterDirectory {
+    /** The whole is fetched again if names changed while it was read. A long run of changes must not hold up fills. */
+    private static final int MOST_FETCHES = 3;
 
-    private final Function<Query<Catalogue>, Catalogue> cluster;
-    private final Clock clock;
-    /** By name, the reply that last told of it. */
-    private final Map<String, Directory> replies = new HashMap<>();
-
-    private final Set<String> fetched = new HashSet<>();
-    private final Set<String> used = new HashSet<>();
-    private Optional<Directory> whole = Optional.empty();
-    private boolean wholeIsFresh;
-    private boolean wholeUsed;
-    private long sinceNs;
-
-    ClusterDirectory(Function<Query<Catalogue>, Catalogue> cluster, Clock clock) {
-        this.cluster = cluster;
-        this.clock = clock;
-        sinceNs = clock.monotonicNs();
+    /** It has all that the shard had done before this position. */
+    private record Copy(int shard, long position, ListedDirectory directory) {
+        static Copy empty(int shard) {
+            return new Copy(shard, 0, Directory.of(List.of(), Map.of(), List.of()));
+        }
     }
 
-    void beginBatch() {
-        if (clock.monotonicNs() - sinceNs > KEPT_NS) {
-            sinceNs = clock.monotonicNs();
-            replies.clear();
-            whole = Optional.empty();
-        }
-        fetched.clear();
-        used.clear();
-        wholeIsFresh = false;
-        wholeUsed = false;
+    private final ShortfallClient client;
+    private volatile Copy copy = Copy.empty(1);
+
+    public ClusterDirectory(ShortfallClient client) {
+        this.client = client;
     }
 
-    Directory present() {
-        return new View(Long.MAX_VALUE);
-    }
-
-    private final class View implements Directory {
-        private final long timeNs;
-
-        View(long timeNs) {
-            this.timeNs = timeNs;
-        }
-
-        @Override
-        public Directory at(long otherNs) {
-            return new View(otherNs);
-        }
-
-        @Override
-        public @Nullable Instrument find(String name) {
-            used.add(name);
-            return known(name);
-        }
-
-        @Override
-        public @Nullable Instrument findLately(String name) {
-            return replies.containsKey(name) && known(name) == null ? null : find(name);
-        }
-
-        private @Nullable Instrument known(String name) {
-            Directory reply = replies.get(name);
-            return reply == null ? null : reply.at(timeNs).find(name);
-        }
-
-        @Override
-        public String symbolOf(String name) {
-            return whole.map(all -> all.symbolOf(name)).orElse(name);
-        }
-
-        @Override
-        public List<Instrument> contracts(long strike) {
-            wholeUsed = true;
-            return whole.map(all -> all.at(timeNs).contracts(strike)).orElse(List.of());
-        }
+    /** It may be out of date, or empty. */
+    Directory last() {
+        return copy.directory;
     }
 
     /**
-     * Returns whether the batch must be read again. Names come first, since the usual ones make a search needless.
-     *
-     * @param settled no report was refused. None is refused on what an earlier batch fetched
-     * @param booked the instruments that the reports were found to be in
+     * Asks now. The result waits for the answer, and gives the same object for as long as nothing changes. It throws
+     * {@link CompletionException} if the cluster can't be asked.
      */
-    boolean refresh(boolean settled, Stream<String> booked) {
-        boolean needsWhole = wholeUsed && !wholeIsFresh && !(settled && booked.allMatch(this::wasListed));
-        List<String> names = used.stream()
-                .filter(name -> !fetched.contains(name) && (!settled || !isDefined(name)))
-                .toList();
-        wholeUsed = false;
-        if (!names.isEmpty()) {
-            Directory found = directoryOf(new Query.Terms(names));
-            names.forEach(name -> replies.put(name, found));
-            fetched.addAll(names);
-        } else if (needsWhole) {
-            whole = Optional.of(directoryOf(new Query.Instruments()));
-            wholeIsFresh = true;
+    Supplier<Directory> check(Consistency consistency) {
+        Copy asked = copy;
+        CompletableFuture<TermsNews> news = ask(asked, consistency);
+        return () -> {
+            try {
+                return List.of().equals(news.join().defined()) ? asked.directory : update(consistency);
+            } catch (CompletionException e) {
+                turnFrom(asked.shard);
+                throw e;
+            }
+        };
+    }
+
+    private synchronized Directory update(Consistency consistency) {
+        TermsNews news = ask(copy, consistency).join();
+        for (int fetches = 0; news.defined() == null && fetches < MOST_FETCHES; fetches++) {
+            ListedDirectory whole = client.query(copy.shard, new Query.Instruments(), Consistency.CONFIRMED)
+                    .join()
+                    .value()
+                    .directory();
+            copy = new Copy(copy.shard, news.position(), whole);
+            news = ask(copy, Consistency.CONFIRMED).join();
+            if (news.position() == copy.position) {
+                break;
+            }
         }
-        return !names.isEmpty() || needsWhole;
+        List<Instrument> defined = news.defined();
+        if (defined != null && news.position() >= copy.position) {
+            copy = new Copy(copy.shard, news.position(), copy.directory.with(defined));
+        }
+        return copy.directory;
     }
 
-    private Directory directoryOf(Query<Catalogue> query) {
-        return cluster.apply(query).directory();
+    private CompletableFuture<TermsNews> ask(Copy about, Consistency consistency) {
+        return client.query(about.shard, new Query.TermsSince(about.position), consistency)
+                .thenApply(Seen::value);
     }
 
-    private boolean isDefined(String name) {
-        Directory reply = replies.get(name);
-        return reply != null && reply.find(name) != null;
-    }
-
-    private boolean wasListed(String name) {
-        return isDefined(name) || whole.map(all -> all.find(name)).isPresent();
+    /** Every shard has the terms, so one that is down holds up no other's fills. Its positions mean nothing to the next. */
+    private synchronized void turnFrom(int shard) {
+        int next = shard % client.cluster().shardCount() + 1;
+        if (copy.shard == shard && next != shard) {
+            copy = Copy.empty(next);
+        }
     }
 }

@@ -1,7 +1,9 @@
 package org.shortfall.fix.reports;
 
+import org.jspecify.annotations.Nullable;
+
 /** A FIX field, with the name by which a reject mentions it. */
-record Field(String name, int tag) {
+final class Field {
     static final Field ACCOUNT = new Field("Account", 1);
     static final Field CUM_QTY = new Field("CumQty", 14);
     static final Field CURRENCY = new Field("Currency", 15);
@@ -92,8 +94,26 @@ record Field(String name, int tag) {
     /** Stands for a field that a block does not have. No message has its tag. */
     static final Field NONE = new Field("no field", 0);
 
+    private final String name;
+    private final int tag;
+
+    /** Each number that is read passes this to its check, so it is put together only once. */
+    private @Nullable String mention;
+
+    Field(String name, int tag) {
+        this.name = name;
+        this.tag = tag;
+    }
+
+    int tag() {
+        return tag;
+    }
+
     @Override
     public String toString() {
-        return name + " (" + tag + ")";
+        if (mention == null) {
+            mention = name + " (" + tag + ")";
+        }
+        return mention;
     }
 }

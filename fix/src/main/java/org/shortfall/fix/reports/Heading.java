@@ -2,6 +2,7 @@ package org.shortfall.fix.reports;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -25,10 +26,8 @@ import org.shortfall.model.Validator;
 /**
  * Whose a report is, and how it is known. Each part is read by itself, so that a report that can't be booked still
  * gives all that it can to its doubt.
- *
- * @param own the fields of one side of a trade capture; otherwise the whole report
  */
-record Heading(FixSession session, Form form, Tags report, Tags own) {
+final class Heading {
     /** CME's busts and corrections name their trade by these last nine characters of its ExecID. */
     private static final Pattern TRADE_NUMBER = Pattern.compile("TN[0-9]{7}$");
 
@@ -42,8 +41,41 @@ record Heading(FixSession session, Form form, Tags report, Tags own) {
         OTHER
     }
 
+    private final FixSession session;
+    private final Form form;
+    private final Tags report;
+    private final Tags own;
+
+    // Several parts need each of these, so they are kept once read.
+    private @Nullable Event event;
+    private @Nullable LocalDate tradeDate;
+    private @Nullable Instant time;
+
+    /** @param own the fields of one side of a trade capture; otherwise the whole report */
+    Heading(FixSession session, Form form, Tags report, Tags own) {
+        this.session = session;
+        this.form = form;
+        this.report = report;
+        this.own = own;
+    }
+
+    Tags report() {
+        return report;
+    }
+
+    Form form() {
+        return form;
+    }
+
+    Tags own() {
+        return own;
+    }
+
     Event event() {
-        return form == Form.TRADE_CAPTURE ? Event.ofTradeCapture(report) : Event.ofExecutionReport(report);
+        if (event == null) {
+            event = form == Form.TRADE_CAPTURE ? Event.ofTradeCapture(report) : Event.ofExecutionReport(report);
+        }
+        return event;
     }
 
     ExecutionId id() {
@@ -123,27 +155,32 @@ record Heading(FixSession session, Form form, Tags report, Tags own) {
     }
 
     long timeNs() {
-        return Times.toNs(report.time(Field.TRANSACT_TIME)
-                .or(() -> report.time(Field.ORIG_SENDING_TIME))
-                .or(() -> report.time(Field.SENDING_TIME))
-                .orElseThrow(() -> new InvalidInputException(Field.SENDING_TIME + " is missing")));
+        if (time == null) {
+            time = report.time(Field.TRANSACT_TIME)
+                    .or(() -> report.time(Field.ORIG_SENDING_TIME))
+                    .or(() -> report.time(Field.SENDING_TIME))
+                    .orElseThrow(() -> new InvalidInputException(Field.SENDING_TIME + " is missing"));
+        }
+        return Times.toNs(time);
     }
 
     /** A trade with no time of its own that is reported on a later day must not pass its account's cut-off. */
     long tradeTimeNs() {
-        return report.time(Field.TRANSACT_TIME).isPresent()
-                ? timeNs()
-                : Times.ofReportNs(tradeDate(), zone(), timeNs());
+        return report.has(Field.TRANSACT_TIME) ? timeNs() : Times.ofReportNs(tradeDate(), zone(), timeNs());
     }
 
     /** A correction bears its own time, and names the contract as it was on the day of the trade. */
     long namesNs() {
+        if (isDated()) {
+            // A year that is out of range is refused as a trade date, and not as the time that is made of it.
+            ExecutionId.requireYear(tradeDate());
+        }
         return event() == Event.TRADE ? tradeTimeNs() : Times.ofReportNs(tradeDate(), zone(), timeNs());
     }
 
-    /** The time of sending is only the latest at which a trade may have been made. */
+    /** For a report with no TransactTime. The time of sending is only the latest at which a trade may have been made. */
     Stream<UnknownTime> unknownTime() {
-        return report.has(Field.TRANSACT_TIME) || event() != Event.TRADE
+        return event() != Event.TRADE
                 ? Stream.empty()
                 : Stream.of(new UnknownTime(
                         account(), Times.toNs(tradeDate().atStartOfDay(zone()).toInstant()), tradeTimeNs()));
@@ -189,11 +226,10 @@ record Heading(FixSession session, Form form, Tags report, Tags own) {
         if (form == Form.EXECUTION_REPORT) {
             return given;
         }
-        Event event = event();
         if (form == Form.WRAPPED_EXECUTION_REPORT) {
-            return event == Event.TRADE ? ofTrade(given) : given;
+            return event() == Event.TRADE ? ofTrade(given) : given;
         }
-        if (event == Event.TRADE) {
+        if (event() == Event.TRADE) {
             return report.find(Field.EXEC_ID).orElse(given);
         }
         String name = ofReport(given);
@@ -201,7 +237,7 @@ record Heading(FixSession session, Form form, Tags report, Tags own) {
             return name;
         }
         // Some venues keep a trade's TradeReportID for all that is later said of it.
-        return event == Event.BUST
+        return event() == Event.BUST
                 ? name + " cancelled"
                 : "%s replaced %s@%s %s"
                         .formatted(
@@ -241,10 +277,13 @@ record Heading(FixSession session, Form form, Tags report, Tags own) {
 
     /** Never from the time of sending, which differs between the copies of one fill. */
     private LocalDate tradeDate() {
-        return report.date(Field.TRADE_DATE)
-                .or(() -> report.time(Field.TRANSACT_TIME).map(time -> LocalDate.ofInstant(time, zone())))
-                .orElseThrow(() -> new InvalidInputException(
-                        Field.TRADE_DATE + " and " + Field.TRANSACT_TIME + " are both missing"));
+        if (tradeDate == null) {
+            tradeDate = report.date(Field.TRADE_DATE)
+                    .or(() -> report.time(Field.TRANSACT_TIME).map(made -> LocalDate.ofInstant(made, zone())))
+                    .orElseThrow(() -> new InvalidInputException(
+                            Field.TRADE_DATE + " and " + Field.TRANSACT_TIME + " are both missing"));
+        }
+        return tradeDate;
     }
 
     private ZoneId zone() {

@@ -3,6 +3,7 @@ package org.shortfall.fix.reports;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.YearMonth;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -80,6 +81,26 @@ record InstrumentFields(
 
     private static final Pattern MONTH_YEAR =
             Pattern.compile("(?<year>[0-9]{4})(?<month>[0-9]{2})(?:(?<day>[0-9]{2})|[wW](?<week>[1-5]))?");
+
+    /** Those that say which instrument it is, and whether the trade is an outright one. */
+    List<Field> describing() {
+        return List.of(
+                symbol,
+                suffix,
+                id,
+                description,
+                type,
+                cfi,
+                month,
+                day,
+                date,
+                putOrCall,
+                strike,
+                subtype,
+                product,
+                settlType,
+                settlDate);
+    }
 
     Description describe(Tags tags, String name, String root) {
         Set<Kind> kinds = Description.both(SecurityKinds.ofType(tags, type), SecurityKinds.ofCfi(tags, cfi));

@@ -36,7 +36,7 @@ record Legs(Heading heading, Securities securities) {
         for (Tags leg : legs) {
             boolean buys = (Heading.side(leg, Field.LEG_SIDE) == Side.BUY) != reversed;
             ExecutionId summary = heading.id(buys ? Side.BUY : Side.SELL);
-            String name = securities.name(leg, InstrumentFields.LEG, summary.tradeDate());
+            String name = securities.nameOfLeg(leg, summary.tradeDate());
             securities.requireUnits(leg, InstrumentFields.LEG, name, size(leg));
             fills.add(new Execution(
                     summary.withExecId(execId(summary.execId(), fills.size() + 1)),

@@ -12,6 +12,7 @@ import org.shortfall.model.UnknownTime;
  * @param givenId its ExecID or TradeReportID as sent, or empty
  * @param claims what it states of instruments that are not defined
  * @param refs the names that a refused bust or correction gives its trade
+ * @param isTentative it is refused, or is in an undefined instrument, which a very recent definition might change
  */
 record Meaning(
         String type,
@@ -21,4 +22,5 @@ record Meaning(
         List<UnbookedReport> doubts,
         Map<String, String> claims,
         List<String> refs,
-        List<UnknownTime> unknownTimes) {}
+        List<UnknownTime> unknownTimes,
+        boolean isTentative) {}

@@ -2,7 +2,6 @@ package org.shortfall.fix.reports;
 
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
@@ -10,15 +9,6 @@ import org.shortfall.model.Quantity;
 
 /** What a message says to one account, as far as that does not depend on earlier messages. */
 sealed interface Notice {
-    default Stream<String> instruments() {
-        return switch (this) {
-            case Traded traded -> Stream.of(traded.execution.instrument());
-            case Spread spread -> spread.legs.stream().map(Execution::instrument);
-            case SpreadAmended spread -> spread.legs.stream().map(Execution::instrument);
-            case Amended amended -> Stream.ofNullable(amended.figures).map(Figures::instrument);
-        };
-    }
-
     /** Its fills, if it reports a new trade that has other names than its ExecID. */
     default List<CapturedFill> captured() {
         return switch (this) {

@@ -2,121 +2,164 @@ package org.shortfall.fix.reports;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
 import org.shortfall.client.Consistency;
+import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionCorrection;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Input;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.OrderFill;
 import org.shortfall.model.Report;
 import org.shortfall.model.StatedTerms;
+import org.shortfall.model.naming.Directory;
 
 /** Decides what to journal for each message of a batch. It waits for whatever it must ask the cluster. */
 final class Planner {
     /** A message, and all that is to be journaled for it. */
-    record Plan(Meaning meaning, List<Input> reports, List<Input> notes, String refusal) {
-        Stream<Input> inputs() {
-            return Stream.concat(reports.stream(), notes.stream());
-        }
-    }
+    record Plan(Meaning meaning, List<Input> reports, List<Input> notes, String refusal) {}
 
+    /** The batch has each plan's reports, and then its notes. */
+    record Planned(List<Plan> plans, Unsaved.Batch batch) {}
+
+    private final FixSession session;
     private final ClusterDirectory directory;
+    private final Unsaved unsaved;
     private final Sightings sightings;
-    private final ReportReader translator;
     private final Spreads spreads;
     private final Targets targets;
+    private ReportReader reader;
 
-    Planner(FixSession session, ClusterDirectory directory, Sightings sightings) {
+    Planner(FixSession session, ClusterDirectory directory, ShortfallClient client, Unsaved unsaved) {
+        this.session = session;
         this.directory = directory;
-        this.sightings = sightings;
-        translator = new ReportReader(session, directory.present());
+        this.unsaved = unsaved;
+        sightings = new Sightings(client, unsaved);
+        reader = new ReportReader(session, directory.last());
         spreads = new Spreads(sightings);
         targets = new Targets(sightings, spreads);
     }
 
-    synchronized List<Plan> plan(List<String> messages) {
-        List<Meaning> meanings = translate(messages);
-        sightings.beginBatch();
-        sightings.fetch(notices(meanings).flatMap(Planner::toLookUp).toList(), Consistency.CONFIRMED);
-        // Nearly every fill has an order, and a round trip to the leader for each batch would slow them all.
-        sightings.fetch(notices(meanings).flatMap(Planner::ofPlainFill).toList(), Consistency.SESSION);
-        return meanings.stream().map(this::plan).toList();
+    synchronized Planned plan(List<Tags> messages) {
+        return plan(translate(messages), false);
     }
 
-    private List<Meaning> translate(List<String> messages) {
-        directory.beginBatch();
-        List<Meaning> meanings;
-        do {
-            meanings = messages.stream().map(translator::translate).toList();
-        } while (directory.refresh(
-                meanings.stream().allMatch(meaning -> meaning.refusal().isEmpty()),
-                notices(meanings).flatMap(Notice::instruments)));
+    /** For messages whose {@link OrderFill}s were refused. */
+    synchronized Planned planAgain(List<Meaning> meanings) {
+        return plan(meanings, true);
+    }
+
+    /** The leader is asked only before a report is refused, or left to wait for its instrument. */
+    private List<Meaning> translate(List<Tags> messages) {
+        Supplier<Directory> checked = directory.check(Consistency.SESSION);
+        List<Meaning> meanings = read(messages, directory.last());
+        meanings = reread(messages, meanings, checked.get());
+        for (Meaning meaning : meanings) {
+            if (meaning.isTentative()) {
+                return reread(
+                        messages,
+                        meanings,
+                        directory.check(Consistency.CONFIRMED).get());
+            }
+        }
         return meanings;
     }
 
-    private static Stream<Notice> notices(List<Meaning> meanings) {
-        return meanings.stream().flatMap(meaning -> meaning.notices().stream());
+    private List<Meaning> reread(List<Tags> messages, List<Meaning> meanings, Directory instruments) {
+        return reader.uses(instruments) ? meanings : read(messages, instruments);
+    }
+
+    private List<Meaning> read(List<Tags> messages, Directory instruments) {
+        if (!reader.uses(instruments)) {
+            reader = new ReportReader(session, instruments);
+        }
+        List<Meaning> meanings = new ArrayList<>(messages.size());
+        for (Tags message : messages) {
+            meanings.add(reader.translate(message));
+        }
+        return meanings;
+    }
+
+    private Planned plan(List<Meaning> meanings, boolean wereRefused) {
+        sightings.beginBatch();
+        List<ExecutionId> wanted = new ArrayList<>();
+        for (Meaning meaning : meanings) {
+            for (Notice notice : meaning.notices()) {
+                addLookUps(notice, wereRefused, wanted);
+            }
+        }
+        if (!wanted.isEmpty()) {
+            sightings.fetch(wanted);
+        }
+        Planned planned = new Planned(new ArrayList<>(meanings.size()), unsaved.begin());
+        try {
+            for (Meaning meaning : meanings) {
+                Plan plan = plan(meaning, wereRefused);
+                planned.plans.add(plan);
+                plan.reports.forEach(planned.batch.inputs::add);
+                plan.notes.forEach(planned.batch.inputs::add);
+            }
+        } catch (RuntimeException e) {
+            unsaved.failed(planned.batch);
+            throw e;
+        }
+        return planned;
     }
 
     /** Those of the common notices. The rest are rare enough to ask for themselves. */
-    private static Stream<ExecutionId> toLookUp(Notice notice) {
-        Stream<ExecutionId> own = switch (notice) {
+    private void addLookUps(Notice notice, boolean wasRefused, List<ExecutionId> wanted) {
+        switch (notice) {
             case Notice.Traded traded
-            when traded.isLeg() -> choices(traded.execution().id(), traded.order());
-            case Notice.Spread spread -> choices(spread.id(), spread.order());
+            when wasRefused || spreads.asksAbout(traded) ->
+                wanted.addAll(Spreads.signs(traded.execution().id(), traded.order()));
+            case Notice.Spread spread -> wanted.addAll(Spreads.signs(spread.id(), spread.order()));
             case Notice.Amended amended ->
-                amended.target().refs().stream().map(amended.target().id()::withExecId);
-            default -> Stream.empty();
-        };
-        return Stream.concat(own, notice.captured().stream().flatMap(fill -> fill.toLookUp().stream()));
-    }
-
-    private static Stream<ExecutionId> choices(ExecutionId report, String order) {
-        return Stream.concat(
-                Spreads.signsOfReports(report, order).stream(), Stream.of(Spreads.fromSummaries(report, order)));
-    }
-
-    private static Stream<ExecutionId> ofPlainFill(Notice notice) {
-        if (!(notice instanceof Notice.Traded traded) || traded.order().isEmpty()) {
-            return Stream.empty();
+                amended.target()
+                        .refs()
+                        .forEach(ref -> wanted.add(amended.target().id().withExecId(ref)));
+            default -> {}
         }
-        ExecutionId id = traded.execution().id();
-        return Stream.of(Spreads.fromSummaries(id, traded.order()), Spreads.firstFill(id, traded.order(), id.side()));
+        for (CapturedFill fill : notice.captured()) {
+            wanted.addAll(fill.toLookUp());
+        }
     }
 
-    private Plan plan(Meaning meaning) {
-        List<Input> reports = new ArrayList<>();
-        List<Input> notes = new ArrayList<>(meaning.doubts());
-        notes.addAll(meaning.unknownTimes());
+    private Plan plan(Meaning meaning, boolean wasRefused) {
+        List<Input> reports = new ArrayList<>(1);
+        List<Input> notes = new ArrayList<>();
+        meaning.doubts().forEach(notes::add);
+        meaning.unknownTimes().forEach(notes::add);
         String refusal = meaning.refusal();
         if (!meaning.refs().isEmpty() && !meaning.doubts().isEmpty()) {
             notes.addAll(targets.forHolders(meaning.doubts().getFirst(), meaning.refs()));
         }
         for (Notice notice : meaning.notices()) {
-            Step step = step(notice);
-            reports.addAll(step.reports());
-            notes.addAll(step.notes());
+            Step step = step(notice, wasRefused);
+            step.reports().forEach(reports::add);
+            step.notes().forEach(notes::add);
             refusal = refusal.isEmpty() ? step.refusal() : refusal;
         }
-        for (Input report : reports) {
-            String instrument = switch (report) {
-                case Execution fill -> fill.instrument();
-                case ExecutionCorrection correction -> correction.instrument();
-                default -> "";
-            };
-            String claims = meaning.claims().get(instrument);
-            if (claims != null) {
-                notes.add(new StatedTerms((ExecutionId) ((Report) report).id(), instrument, claims));
-            }
+        if (!meaning.claims().isEmpty()) {
+            reports.forEach(report -> addClaims(Unsaved.withoutOrder(report), meaning, notes));
         }
-        Plan plan = new Plan(meaning, reports, notes, refusal);
-        plan.inputs().forEach(sightings::sending);
-        return plan;
+        return new Plan(meaning, reports, notes, refusal);
     }
 
-    private Step step(Notice notice) {
+    private static void addClaims(Input report, Meaning meaning, List<Input> notes) {
+        String instrument = switch (report) {
+            case Execution fill -> fill.instrument();
+            case ExecutionCorrection correction -> correction.instrument();
+            default -> "";
+        };
+        String claims = meaning.claims().get(instrument);
+        if (claims != null) {
+            notes.add(new StatedTerms((ExecutionId) ((Report) report).id(), instrument, claims));
+        }
+    }
+
+    private Step step(Notice notice, boolean wasRefused) {
         List<CapturedFill> captured = notice.captured();
         try {
             captured.forEach(fill -> fill.requireCertain(sightings));
@@ -125,11 +168,13 @@ final class Planner {
             return new Step(List.of(), List.of(Step.unbooked(captured.getFirst().fill(), cause)), cause);
         }
         Step step = switch (notice) {
-            case Notice.Traded traded -> spreads.fill(traded);
+            case Notice.Traded traded -> spreads.fill(traded, wasRefused);
             case Notice.Spread spread -> spreads.summary(spread);
             case Notice.Amended amended -> targets.amendment(amended);
             case Notice.SpreadAmended amended -> targets.amendment(amended);
         };
-        return step.and(captured.stream().flatMap(CapturedFill::aliases).toList());
+        return captured.isEmpty()
+                ? step
+                : step.and(captured.stream().flatMap(CapturedFill::aliases).toList());
     }
 }

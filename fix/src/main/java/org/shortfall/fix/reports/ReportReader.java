@@ -1,11 +1,9 @@
 package org.shortfall.fix.reports;
 
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletionException;
-import org.shortfall.client.ShortfallException;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.fix.reports.Heading.Form;
 import org.shortfall.model.Execution;
@@ -34,16 +32,23 @@ final class ReportReader {
             "C", "CA", "D", "E", "F", "G", "H", "K", "L", "M", "N", "R", "S", "V", "W", "X", "Y", "Z", "a", "b", "c",
             "d", "e", "f", "g", "h", "i", "j", "q", "r", "s", "t", "u", "v", "w", "x", "y");
 
+    private static final Set<String> NO_LEGS = Set.of("", "0");
+
     private final FixSession session;
     private final Directory directory;
+    private final Contracts contracts;
 
     ReportReader(FixSession session, Directory directory) {
         this.session = session;
         this.directory = directory;
+        contracts = new Contracts(session);
     }
 
-    Meaning translate(String text) {
-        Tags sent = Tags.parse(text);
+    boolean uses(Directory other) {
+        return directory.equals(other);
+    }
+
+    Meaning translate(Tags sent) {
         String type = sent.first(Field.MSG_TYPE);
         String payload = type.equals(WRAPPER) ? sent.first(Field.XML_DATA).strip() : "";
         boolean isWrapped = payload.startsWith(OPENING) && payload.endsWith(CLOSING);
@@ -51,7 +56,7 @@ final class ReportReader {
                 isWrapped ? Tags.parse(payload.substring(OPENING.length(), payload.length() - CLOSING.length())) : sent;
         String reportType = report.first(Field.MSG_TYPE);
         if (NO_TRADE.contains(reportType)) {
-            return new Meaning(type, "", List.of(), "", List.of(), Map.of(), List.of(), List.of());
+            return new Meaning(type, "", List.of(), "", List.of(), Map.of(), List.of(), List.of(), false);
         }
         Form form = formOf(reportType, isWrapped);
         boolean isCapture = form == Form.TRADE_CAPTURE;
@@ -66,20 +71,22 @@ final class ReportReader {
             boolean isIdle = headings.getFirst().event() == Event.NONE;
             Directory then =
                     isIdle ? directory : directory.at(headings.getFirst().namesNs());
-            Securities securities = new Securities(session, then, new HashMap<>());
-            List<Notice> notices = isIdle
-                    ? List.of()
-                    : headings.stream()
-                            .map(heading -> notice(heading, securities))
-                            .toList();
+            Securities securities = new Securities(session, then, contracts);
+            List<Notice> notices = new ArrayList<>(headings.size());
+            for (int i = 0; !isIdle && i < headings.size(); i++) {
+                notices.add(notice(headings.get(i), securities));
+            }
             // A name that is too long is refused here, with the rest of what can't be read.
             notices.forEach(notice -> notice.captured().forEach(CapturedFill::toLookUp));
-            List<UnknownTime> times =
-                    headings.stream().flatMap(Heading::unknownTime).toList();
-            return new Meaning(type, givenId, notices, "", List.of(), securities.claims(), List.of(), times);
-        } catch (CompletionException | ShortfallException e) {
-            // A look-up failed, which says nothing about the report.
-            throw e;
+            List<UnknownTime> times = report.has(Field.TRANSACT_TIME)
+                    ? List.of()
+                    : headings.stream().flatMap(Heading::unknownTime).toList();
+            boolean isTentative = securities.lacksDefinition()
+                    || (!isIdle
+                            && notices.getFirst() instanceof Notice.Spread spread
+                            && !spread.flaw().isEmpty());
+            return new Meaning(
+                    type, givenId, notices, "", List.of(), securities.claims(), List.of(), times, isTentative);
         } catch (RuntimeException e) {
             // Reading the same text again would fail again, and hold up every fill behind it.
             String cause =
@@ -95,7 +102,8 @@ final class ReportReader {
                     doubts,
                     Map.of(),
                     headings.getFirst().readableRefs(),
-                    List.of());
+                    List.of(),
+                    true);
         }
     }
 
@@ -136,7 +144,7 @@ final class ReportReader {
         InstrumentFields block = InstrumentFields.REPORT;
         ExecutionId id = heading.id();
         boolean isNamed = event == Event.TRADE || securities.namesOne(report, block);
-        String name = isNamed ? securities.name(report, block, id.tradeDate()) : "";
+        String name = isNamed ? securities.name(report, id.tradeDate()) : "";
         Quantity size = Quantity.of(Field.LAST_QTY.toString(), report.number(Field.LAST_QTY));
         if (size.signum() < 0 || (size.signum() == 0 && event == Event.TRADE)) {
             throw report.invalid(Field.LAST_QTY, "positive");
@@ -178,9 +186,7 @@ final class ReportReader {
         return switch (report.text(Field.MULTI_LEG_REPORTING_TYPE)) {
             case "1", "2" -> false;
             case "3" -> true;
-            case "" ->
-                report.text(Field.SECURITY_TYPE).equals("MLEG")
-                        || !Set.of("", "0").contains(report.text(Field.NO_LEGS));
+            case "" -> report.text(Field.SECURITY_TYPE).equals("MLEG") || !NO_LEGS.contains(report.text(Field.NO_LEGS));
             default -> throw report.invalid(Field.MULTI_LEG_REPORTING_TYPE, "1, 2 or 3");
         };
     }

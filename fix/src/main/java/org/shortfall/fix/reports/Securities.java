@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.math.BigDecimal;
 import java.time.LocalDate;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Instrument;
@@ -24,15 +26,36 @@ import org.shortfall.model.naming.Description;
 import org.shortfall.model.naming.Directory;
 import org.shortfall.model.naming.Symbols;
 
-/**
- * Reads which instrument a report or a leg is in, and its price in that instrument's units.
- *
- * @param unchecked gathers the {@link Claims} that one message makes of instruments that are not defined
- */
-record Securities(FixSession session, Directory directory, Map<String, Set<String>> unchecked) {
+/** Reads which instrument one report or its leg is in, and its price in that instrument's units. */
+final class Securities {
     private static final Set<Kind> PRICED_PER_100 = Set.of(Kind.BOND, Kind.FUTURE);
+    private static final Set<String> QUANTITY_TYPES = Set.of("", "0", "1");
+
+    private final FixSession session;
+    private final Directory directory;
+    private final Contracts contracts;
+
+    /** The {@link Claims} that the report makes of instruments that are not defined. */
+    private final Map<String, Set<String>> unchecked = new HashMap<>();
+
+    private Contracts.@Nullable Found found;
+    private boolean lacksDefinition;
+
+    Securities(FixSession session, Directory directory, Contracts contracts) {
+        this.session = session;
+        this.directory = directory;
+        this.contracts = contracts;
+    }
+
+    /** Whether the report is in an instrument that is not defined. */
+    boolean lacksDefinition() {
+        return lacksDefinition;
+    }
 
     Map<String, String> claims() {
+        if (unchecked.isEmpty()) {
+            return Map.of();
+        }
         return unchecked.entrySet().stream()
                 .collect(Collectors.toMap(
                         Map.Entry::getKey,
@@ -47,7 +70,28 @@ record Securities(FixSession session, Directory directory, Map<String, Set<Strin
         return tags.has(nameField(block));
     }
 
-    String name(Tags tags, InstrumentFields block, LocalDate tradeDate) {
+    String name(Tags report, LocalDate tradeDate) {
+        return noted(contracts.find(
+                report, tradeDate, directory, fields -> search(fields, InstrumentFields.REPORT, tradeDate)));
+    }
+
+    /** The summary's own subtype, product and settlement count for each leg. */
+    String nameOfLeg(Tags leg, LocalDate tradeDate) {
+        return noted(search(leg, InstrumentFields.LEG, tradeDate));
+    }
+
+    private String noted(Contracts.Found contract) {
+        found = contract;
+        lacksDefinition |= contract.defined() == null;
+        return contract.name();
+    }
+
+    /** It spares a second look-up of the instrument that was just named. */
+    private @Nullable Instrument definition(String name) {
+        return found != null && found.name().equals(name) ? found.defined() : directory.find(name);
+    }
+
+    private Contracts.Found search(Tags tags, InstrumentFields block, LocalDate tradeDate) {
         Field field = nameField(block);
         boolean bySymbol = field.equals(block.symbol());
         String name = tags.required(field)
@@ -70,19 +114,19 @@ record Securities(FixSession session, Directory directory, Map<String, Set<Strin
         Stream<Description> said = symbols.stream().map(osi -> block.describe(tags, osi, osi));
         Instrument named = symbols.isEmpty() ? null : directory.find(name);
         boolean namesMore = symbols.isEmpty() || (named != null && named.kind().isOption());
-        List<String> found = Stream.concat(namesMore ? Stream.of(described) : Stream.of(), said)
+        List<String> names = Stream.concat(namesMore ? Stream.of(described) : Stream.of(), said)
                 .map(each -> withScaledStrike(each, tags.text(block.symbol())).identify(directory))
                 .toList();
-        for (String other : found.subList(1, found.size())) {
-            if (!unpadded(other).equals(unpadded(found.getFirst()))) {
-                throw new InvalidInputException("the report names both " + found.getFirst() + " and " + other);
+        for (String other : names.subList(1, names.size())) {
+            if (!unpadded(other).equals(unpadded(names.getFirst()))) {
+                throw new InvalidInputException("the report names both " + names.getFirst() + " and " + other);
             }
         }
-        String chosen = found.getFirst();
+        String chosen = names.getFirst();
         requireSameById(tags.first(block.id()), chosen);
         Kind kind = described.kinds().iterator().next();
-        Instrument defined = directory.findLately(chosen);
-        if (described.kinds().size() == 1 && !kind.isOption() && directory.find(chosen) == null) {
+        Instrument defined = directory.find(chosen);
+        if (described.kinds().size() == 1 && !kind.isOption() && defined == null) {
             claim(chosen, Claims.of(kind));
         }
         Set<Kind> stated = Symbols.isOsi(chosen) ? Description.OPTIONS : described.kinds();
@@ -91,14 +135,14 @@ record Securities(FixSession session, Directory directory, Map<String, Set<Strin
         if (block.equals(InstrumentFields.LEG)) {
             SecurityKinds.requirePlain(tags.message(), InstrumentFields.REPORT, chosen, kinds, tradeDate);
         }
-        return chosen;
+        return new Contracts.Found(chosen, defined);
     }
 
     /** A number is the venue's own code, whatever else has that name. An option's report may give its underlying's. */
     private void requireSameById(String id, String name) {
         boolean isComparable =
                 !id.equals(name) && !Symbols.isOsi(id) && !id.chars().allMatch(Character::isDigit);
-        Instrument byId = isComparable ? directory.findLately(id) : null;
+        Instrument byId = isComparable ? directory.find(id) : null;
         if (byId == null || unpadded(name).equals(unpadded(id))) {
             return;
         }
@@ -138,13 +182,13 @@ record Securities(FixSession session, Directory directory, Map<String, Set<Strin
             throw tags.invalid(block.factor(), "1");
         }
         String type = tags.text(Field.QTY_TYPE);
-        if (!Set.of("", "0", "1").contains(type)) {
+        if (!QUANTITY_TYPES.contains(type)) {
             throw tags.invalid(Field.QTY_TYPE, "units or contracts");
         }
         if (name.isEmpty() || (type.isEmpty() && !tags.has(block.multiplier()))) {
             return;
         }
-        Instrument defined = directory.find(name);
+        Instrument defined = definition(name);
         if (defined == null) {
             if (!type.equals("0") && isStated(tags, block.multiplier())) {
                 claim(name, Claims.inContractsOf(tags.number(block.multiplier())));
@@ -188,7 +232,7 @@ record Securities(FixSession session, Directory directory, Map<String, Set<Strin
         BigDecimal price = perUnit(tags, block, name).multiply(scale(name, tags.text(block.symbol())));
         if (!currency.isEmpty()) {
             Denomination stated = Denomination.of(currency);
-            Instrument defined = name.isEmpty() ? null : directory.find(name);
+            Instrument defined = name.isEmpty() ? null : definition(name);
             if (defined == null && !name.isEmpty()) {
                 claim(name, Claims.of(stated));
             }

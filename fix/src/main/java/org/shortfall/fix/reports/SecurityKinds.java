@@ -2,6 +2,8 @@ package org.shortfall.fix.reports;
 
 import java.time.LocalDate;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.shortfall.model.Kind;
 import org.shortfall.model.naming.Description;
 
@@ -19,17 +21,31 @@ final class SecurityKinds {
     /** The longest regular settlement, T+5, across a week of holidays. */
     private static final int MOST_DAYS_TO_SETTLE = 14;
 
+    private static final Predicate<String> FINANCING =
+            matching("(?i)(.*[^a-z])?(cfd|trs|repo|repurchase|secloan|buysell)([^a-z].*)?");
+    private static final Set<String> FUNDS_AND_HYBRIDS = Set.of("ETF", "ETN", "MF", "PS");
+    private static final Predicate<String> NAME_WHEN_ISSUED = matching(".*[. ]WI");
+    private static final Predicate<String> DEFERRED = matching("(?i)wi|when.?issued|tba|(.* )?(swap|forward)");
+    private static final Predicate<String> FORWARD_SETTLEMENT = matching("[678B]|[WMY][0-9]+|D[0-9]{2,}");
+    private static final Predicate<String> BET = matching("RF.*|J...[CS].");
+    private static final Predicate<String> TICKER = matching("[A-Z]+");
+    private static final Predicate<String> WARRANTS_TICKER = matching("[A-Z]{4}[WRZ]|[A-Z]+(WS|WT|RT)");
+
     private SecurityKinds() {}
+
+    private static Predicate<String> matching(String pattern) {
+        return Pattern.compile(pattern).asMatchPredicate();
+    }
 
     /** Refuses a report whose subtype, product or settlement shows that it is no plain trade in one of these kinds. */
     static void requirePlain(Tags report, InstrumentFields block, String name, Set<Kind> kinds, LocalDate tradeDate) {
         String subtype = report.first(block.subtype());
-        if (subtype.matches("(?i)(.*[^a-z])?(cfd|trs|repo|repurchase|secloan|buysell)([^a-z].*)?")) {
+        if (FINANCING.test(subtype)) {
             throw report.invalid(block.subtype(), OUTRIGHT);
         }
         // A future or an option gives its underlying's product, and may give its expiry as its settlement.
         boolean isContract = Description.CONTRACTS.containsAll(kinds);
-        boolean isFundOrHybrid = report.first(block.type()).matches("ETF|ETN|MF|PS");
+        boolean isFundOrHybrid = FUNDS_AND_HYBRIDS.contains(report.first(block.type()));
         Set<Kind> ofProduct = switch (isContract || isFundOrHybrid ? "" : report.first(block.product())) {
             case "1", "3", "6", "10", "11" -> BOND;
             case "2", "4" -> Set.of(Kind.FX);
@@ -40,15 +56,16 @@ final class SecurityKinds {
         if (kinds.stream().noneMatch(ofProduct::contains)) {
             throw report.invalid(block.product(), "that of an outright trade in " + name);
         }
-        if (isContract || name.matches(".*[. ]WI")) {
+        if (isContract || NAME_WHEN_ISSUED.test(name)) {
             return;
         }
-        if (subtype.matches("(?i)wi|when.?issued|tba|(.* )?(swap|forward)")) {
+        if (DEFERRED.test(subtype)) {
             throw report.invalid(block.subtype(), OUTRIGHT);
         }
         // Many senders call any settlement on a stated date a future one, so the date decides.
         boolean isDated = report.first(block.settlDate()).startsWith("2");
-        if (report.first(block.settlType()).matches(isDated ? "7" : "[678B]|[WMY][0-9]+|D[0-9]{2,}")) {
+        String settlement = report.first(block.settlType());
+        if (isDated ? settlement.equals("7") : FORWARD_SETTLEMENT.test(settlement)) {
             throw report.invalid(block.settlType(), "a regular settlement");
         }
         if (isDated && report.date(block.settlDate()).orElseThrow().isAfter(tradeDate.plusDays(MOST_DAYS_TO_SETTLE))) {
@@ -81,7 +98,7 @@ final class SecurityKinds {
             return Set.of(code.startsWith("OC") ? Kind.CALL : Kind.PUT);
         }
         // Contracts for difference and spread bets are filed as rights or forwards.
-        if (code.matches("RF.*|J...[CS].")) {
+        if (BET.test(code)) {
             throw tags.invalid(field, OUTRIGHT);
         }
         return switch (code.isEmpty() ? 'X' : code.charAt(0)) {
@@ -114,6 +131,6 @@ final class SecurityKinds {
      * number such as an ISIN. Under a plain ticker it must not be booked as that stock.
      */
     static boolean mayNameTheIssuersStock(String name) {
-        return name.matches("[A-Z]+") && !name.matches("[A-Z]{4}[WRZ]|[A-Z]+(WS|WT|RT)");
+        return TICKER.test(name) && !WARRANTS_TICKER.test(name);
     }
 }

@@ -6,25 +6,23 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.shortfall.client.Consistency;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.model.Execution;
-import org.shortfall.model.ExecutionAlias;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Input;
-import org.shortfall.model.Report;
 import org.shortfall.model.Sighting;
 import org.shortfall.protocol.service.Query;
 
 /** Tells which reports came before: those that the cluster has, and those of this session that are on their way. */
 final class Sightings {
     private final ShortfallClient client;
-    private final Map<ExecutionId, Input> unsaved = new ConcurrentHashMap<>();
+    private final Unsaved unsaved;
     private final Map<ExecutionId, Optional<Sighting>> known = new HashMap<>();
 
-    Sightings(ShortfallClient client) {
+    Sightings(ShortfallClient client, Unsaved unsaved) {
+        this.unsaved = unsaved;
         this.client = client;
     }
 
@@ -32,29 +30,12 @@ final class Sightings {
         known.clear();
     }
 
-    void sending(Input input) {
-        idOf(input).ifPresent(id -> unsaved.put(id, input));
-    }
-
-    /** May be called on any thread. */
-    void answered(Input input) {
-        idOf(input).ifPresent(unsaved::remove);
-    }
-
-    private static Optional<ExecutionId> idOf(Input input) {
-        return switch (input) {
-            case Report report -> Optional.of((ExecutionId) report.id());
-            case ExecutionAlias alias -> Optional.of(alias.id());
-            default -> Optional.empty();
-        };
-    }
-
     Optional<Input> onItsWay(ExecutionId id) {
-        return Optional.ofNullable(unsaved.get(id));
+        return unsaved.find(id);
     }
 
     /** Looks them all up in one call to each shard, for the rest of this batch. */
-    void fetch(Collection<ExecutionId> ids, Consistency consistency) {
+    void fetch(Collection<ExecutionId> ids) {
         // In this order, a report that is acknowledged meanwhile is found in one place or the other.
         for (ExecutionId id : ids) {
             onItsWay(id).ifPresent(report -> known.put(id, Optional.of(sighting(id, report))));
@@ -65,17 +46,16 @@ final class Sightings {
                 .collect(Collectors.groupingBy(id -> client.cluster().shardOf(id.account())))
                 .entrySet()
                 .stream()
-                .map(shard -> client.query(shard.getKey(), new Query.Reported(shard.getValue()), consistency))
+                .map(shard -> client.query(shard.getKey(), new Query.Reported(shard.getValue()), Consistency.CONFIRMED))
                 .toList();
         calls.forEach(call -> call.join().value().sightings().forEach(each -> known.put(each.id(), Optional.of(each))));
         wanted.forEach(id -> known.putIfAbsent(id, Optional.empty()));
     }
 
     List<ExecutionId> forAnyone(Query.ReportedForAnyone query) {
-        List<ExecutionId> found = unsaved.keySet().stream()
-                .filter(id -> query.execIds().contains(id.execId()))
-                .filter(id -> query.tradeDate() == null || id.tradeDate().equals(query.tradeDate()))
-                .collect(Collectors.toCollection(ArrayList::new));
+        List<ExecutionId> found =
+                new ArrayList<>(unsaved.matching(id -> query.execIds().contains(id.execId())
+                        && (query.tradeDate() == null || id.tradeDate().equals(query.tradeDate()))));
         client.queryEveryShard(query, Consistency.CONFIRMED)
                 .join()
                 .value()
@@ -85,7 +65,7 @@ final class Sightings {
 
     /** Those that were seen, in the order given. */
     List<Sighting> among(List<ExecutionId> ids) {
-        fetch(ids, Consistency.CONFIRMED);
+        fetch(ids);
         return ids.stream()
                 .flatMap(id -> known.getOrDefault(id, Optional.empty()).stream())
                 .toList();

@@ -1,16 +1,23 @@
 package org.shortfall.fix.reports;
 
+import static org.shortfall.model.OrderFill.firstFill;
+import static org.shortfall.model.OrderFill.fromReports;
+import static org.shortfall.model.OrderFill.fromSummaries;
+
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionAlias;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Input;
+import org.shortfall.model.OrderFill;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Side;
 import org.shortfall.model.UnbookedReport;
@@ -23,53 +30,73 @@ import org.shortfall.model.UnbookedReport;
  */
 final class Spreads {
     private static final Side FROM_REPORTS = Side.BUY;
-    private static final Side FROM_SUMMARIES = Side.SELL;
     private static final int MOST_RECENT_FILLS = 50_000;
     private static final int NEARBY_ORDERS = 100;
 
+    private record Key(String order, String account, LocalDate tradeDate) {
+        Key(ExecutionId report, String order) {
+            this(order, report.account(), report.tradeDate());
+        }
+    }
+
     private final Sightings sightings;
-    private final SequencedMap<ExecutionId, SpreadOrder> recent = new LinkedHashMap<>();
+    private final SequencedMap<Key, SpreadOrder> recent = new LinkedHashMap<>();
     private int recentFills;
+    private boolean hasSeenSpread;
 
     Spreads(Sightings sightings) {
         this.sightings = sightings;
     }
 
-    /** What is saved if the order is booked from its summaries. */
-    static ExecutionId fromSummaries(ExecutionId report, String order) {
-        return choice(report, order, FROM_SUMMARIES);
+    /** Whether {@link #fill} will ask the cluster about it, as far as earlier batches show. */
+    boolean asksAbout(Notice.Traded traded) {
+        SpreadOrder order = hasSeenSpread && !traded.order().isEmpty()
+                ? recent.get(new Key(traded.execution().id(), traded.order()))
+                : null;
+        return traded.isLeg() || (order != null && order.isSpreadWith(traded.execution()));
     }
 
-    private static ExecutionId fromReports(ExecutionId report, String order) {
-        return choice(report, order, FROM_REPORTS);
-    }
-
-    /** The alias that an order's first fill gets, unless it is known to be a leg. */
-    static ExecutionId firstFill(ExecutionId report, String order, Side side) {
-        return new ExecutionId(report.source(), report.tradeDate(), "fill of order " + order, report.account(), side);
-    }
-
-    /** Some venues don't mark a leg's report as one, so any fill of an order may be a leg. A second instrument shows that it is. */
-    Step fill(Notice.Traded traded) {
+    /**
+     * Some venues don't mark a leg's report as one, so any fill of an order may be a leg. A second instrument shows that it is.
+     *
+     * @param wasRefused the shard has refused it as an {@link OrderFill}, so it is not to be left to the shard again
+     */
+    Step fill(Notice.Traded traded, boolean wasRefused) {
         Execution fill = traded.execution();
         if (traded.order().isEmpty() && !traded.isLeg()) {
             return Step.of(List.of(fill));
         }
-        ExecutionId fromReports = fromReports(fill.id(), traded.order());
-        return withOrder(fromReports, order -> {
-            boolean books = !sightings.has(fromSummaries(fill.id(), traded.order()));
-            if (books && traded.isLeg() && !order.hasSummary && mayBeAnotherOrders(List.of(fill), false)) {
-                return leftInDoubt(List.of(fill));
+        return withOrder(new Key(fill.id(), traded.order()), order -> {
+            boolean isSpread = traded.isLeg() || order.isSpreadWith(fill);
+            hasSeenSpread |= isSpread;
+            if (isSpread || wasRefused) {
+                return possibleLeg(traded, order, isSpread);
             }
-            order.hasMarkedLeg |= traded.isLeg();
-            boolean isSpread = traded.isLeg()
-                    || order.hasSummary
-                    || order.anyReported()
-                            .filter(first -> !first.instrument().equals(fill.instrument()))
-                            .isPresent();
-            Step step = take(order, List.of(fill), false, books);
-            return books ? step.and(isSpread ? choose(fromReports, fill) : markIfFirst(fill, traded.order())) : step;
+            order.add(fill);
+            return Step.of(List.of(new OrderFill(fill, traded.order())));
         });
+    }
+
+    private Step possibleLeg(Notice.Traded traded, SpreadOrder order, boolean isSpread) {
+        Execution fill = traded.execution();
+        sightings.fetch(signs(fill.id(), traded.order()));
+        boolean books = !sightings.has(fromSummaries(fill.id(), traded.order()));
+        if (books && traded.isLeg() && !order.hasSummary && mayBeAnotherOrders(List.of(fill), false)) {
+            return leftInDoubt(List.of(fill));
+        }
+        order.hasMarkedLeg |= traded.isLeg();
+        Step step = take(order, List.of(fill), false, books);
+        if (!books) {
+            return step;
+        }
+        return step.and(
+                isSpread ? choose(fromReports(fill.id(), traded.order()), fill) : markIfFirst(fill, traded.order()));
+    }
+
+    /** All that may be saved of the form from which an order is booked. */
+    static List<ExecutionId> signs(ExecutionId report, String order) {
+        return Stream.concat(signsOfReports(report, order).stream(), Stream.of(fromSummaries(report, order)))
+                .toList();
     }
 
     /** Unlike a choice, an alias stays out of the account's activity and of suspense, so any plain order can have one. */
@@ -80,7 +107,7 @@ final class Spreads {
     }
 
     /** What is saved, one or another, once a fill of the order has been booked from a report of its own. */
-    static List<ExecutionId> signsOfReports(ExecutionId report, String order) {
+    private static List<ExecutionId> signsOfReports(ExecutionId report, String order) {
         return List.of(
                 fromReports(report, order), firstFill(report, order, Side.BUY), firstFill(report, order, Side.SELL));
     }
@@ -89,7 +116,8 @@ final class Spreads {
         ExecutionId fromReports = fromReports(spread.id(), spread.order());
         ExecutionId fromSummaries = fromSummaries(spread.id(), spread.order());
         List<Execution> legs = spread.legs();
-        return withOrder(fromReports, order -> {
+        hasSeenSpread = true;
+        return withOrder(new Key(spread.id(), spread.order()), order -> {
                     order.hasSummary = true;
                     Optional<Execution> reported = order.anyReported();
                     boolean isChosen = sightings.has(fromSummaries);
@@ -124,12 +152,14 @@ final class Spreads {
         return recent.entrySet().stream()
                 .anyMatch(order -> order.getKey().account().equals(leg.account())
                         && order.getValue().awaitsLegOf(summary)
-                        && !sightings.has(new ExecutionId(
-                                leg.source(),
-                                order.getKey().tradeDate(),
-                                order.getKey().execId(),
-                                leg.account(),
-                                FROM_SUMMARIES)));
+                        && !sightings.has(fromSummaries(
+                                new ExecutionId(
+                                        leg.source(),
+                                        order.getKey().tradeDate,
+                                        leg.execId(),
+                                        leg.account(),
+                                        leg.side()),
+                                order.getKey().order)));
     }
 
     /** Some venues give the legs other OrderIDs than their summary, and then nothing certain ties the two. */
@@ -179,12 +209,7 @@ final class Spreads {
         return new UnbookedReport(id.source(), id.tradeDate(), awaited, account, side, "", cause);
     }
 
-    private static ExecutionId choice(ExecutionId report, String order, Side form) {
-        String name = order.isEmpty() ? "legs of no order" : "legs of order " + order;
-        return new ExecutionId(report.source(), report.tradeDate(), name, report.account(), form);
-    }
-
-    private Step withOrder(ExecutionId key, Function<SpreadOrder, Step> action) {
+    private Step withOrder(Key key, Function<SpreadOrder, Step> action) {
         SpreadOrder known = recent.get(key);
         SpreadOrder order = known == null ? new SpreadOrder() : known;
         recentFills -= known == null ? 0 : known.size();

@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -79,6 +80,8 @@ class ReportReaderTest {
                     "ACME  270319C00065000",
                     "ACME1 270319C00065000"));
 
+    private static final Map<FixSession, ReportReader> USED_READERS = new HashMap<>();
+
     private FixSession session = FixSession.of("venue", "4.4", "V");
 
     private static Instrument defined(
@@ -88,8 +91,13 @@ class ReportReaderTest {
                 name, kind, ONE, 1, underlying, strike * ONE, date, 0, Rates.DEFAULT, 0, currency, "main");
     }
 
+    /** Every case is also given to a reader that has kept the contracts of all the cases before it. */
     private Meaning translate(String fields) {
-        return new ReportReader(session, DEFINED).translate(Texts.message(FILL, fields));
+        Tags report = Tags.parse(Texts.message(FILL, fields));
+        Meaning meaning = new ReportReader(session, DEFINED).translate(report);
+        ReportReader used = USED_READERS.computeIfAbsent(session, _ -> new ReportReader(session, DEFINED));
+        assertThat(List.of(used.translate(report), used.translate(report))).containsOnly(meaning);
+        return meaning;
     }
 
     private Execution booked(String fields) {
@@ -112,8 +120,12 @@ class ReportReaderTest {
                         .map(old -> new PastMeaning(old.instrument(), TIME_NS + splitAfterNs, old))
                         .toList());
 
-        Meaning meaning =
-                new ReportReader(session, split).translate(Texts.message(FILL, "167=OPT|201=1|202=50|541=20270319"));
+        ReportReader reader = new ReportReader(session, split);
+        String terms = "167=OPT|201=1|202=50|541=20270319";
+        String otherSpan = splitAfterNs == 0 ? "|60=20260303-01:30:00.249" : "|60=20260303-01:30:00.251";
+        reader.translate(Tags.parse(Texts.message(FILL, terms + otherSpan)));
+
+        Meaning meaning = reader.translate(Tags.parse(Texts.message(FILL, terms)));
 
         assertThat(((Notice.Traded) meaning.notices().getFirst()).execution().instrument())
                 .isEqualTo(name);
@@ -329,7 +341,9 @@ class ReportReaderTest {
         for (int i = 0; i < 200; i++) {
             Collections.shuffle(parts, random);
             String text = Texts.message("35=8", String.join("|", parts));
-            assertThat(new ReportReader(session, DEFINED).translate(text).notices())
+            assertThat(new ReportReader(session, DEFINED)
+                            .translate(Tags.parse(text))
+                            .notices())
                     .containsExactly(bust);
         }
     }
@@ -348,7 +362,7 @@ class ReportReaderTest {
             for (int changes = 0; changes < 3; changes++) {
                 text[random.nextInt(text.length)] = "\001=0123456789-.".charAt(random.nextInt(14));
             }
-            Meaning meaning = new ReportReader(session, DEFINED).translate(new String(text));
+            Meaning meaning = new ReportReader(session, DEFINED).translate(Tags.parse(new String(text)));
             assertThat(meaning.refusal().isEmpty() ? meaning.doubts() : meaning.notices())
                     .isEmpty();
         }

@@ -12,11 +12,6 @@ public interface Directory {
     @Nullable
     Instrument find(String name);
 
-    /** The same, for a name that is seldom defined. A new definition may be missed for some seconds. */
-    default @Nullable Instrument findLately(String name) {
-        return find(name);
-    }
-
     /** The present symbol of whatever a name means, for comparing it with those of {@link #contracts}. */
     default String symbolOf(String name) {
         Instrument named = find(name);
@@ -42,7 +37,7 @@ public interface Directory {
         return of(instruments, aliases, List.of());
     }
 
-    static Directory of(Collection<Instrument> instruments, Map<String, String> aliases, List<PastMeaning> past) {
+    static ListedDirectory of(Collection<Instrument> instruments, Map<String, String> aliases, List<PastMeaning> past) {
         return ListedDirectory.of(instruments, aliases, past);
     }
 }

@@ -6,39 +6,102 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Instrument;
 
-/**
- * A list of instruments, read as of one time.
- *
- * @param byStrike each option under every strike that it has had, and the futures under 0
- * @param past each name's, earliest first
- */
-record ListedDirectory(
-        Map<String, Instrument> byName,
-        Map<String, String> aliases,
-        Map<Long, List<Instrument>> byStrike,
-        Map<String, List<PastMeaning>> past,
-        long timeNs)
-        implements Directory {
+/** A list of instruments, read as of one time. It never changes, and any thread may read it. */
+public final class ListedDirectory implements Directory {
+    private final Map<String, Instrument> byName;
+    private final Map<String, String> aliases;
 
-    static Directory of(Collection<Instrument> instruments, Map<String, String> aliases, List<PastMeaning> past) {
-        Map<String, Instrument> byName = new HashMap<>();
-        instruments.forEach(each -> byName.put(each.instrument(), each));
-        Map<Long, List<Instrument>> byStrike = Stream.concat(
-                        byName.values().stream(), past.stream().flatMap(each -> Stream.ofNullable(each.terms())))
-                .filter(each -> Description.CONTRACTS.contains(each.kind()))
-                .distinct()
-                .collect(groupingBy(each -> each.kind().isOption() ? each.strike() : 0));
-        return new ListedDirectory(
-                byName, aliases, byStrike, past.stream().collect(groupingBy(PastMeaning::name)), Long.MAX_VALUE);
+    /** Each option under every strike that it has had, and the futures under 0. */
+    private final Map<Long, List<Instrument>> byStrike;
+
+    /** Each name's, earliest first. */
+    private final Map<String, List<PastMeaning>> past;
+
+    /** The list as of each span of time in which no name changed its meaning, by the span's last nanosecond. */
+    private final NavigableMap<Long, ListedDirectory> spans;
+
+    private final long timeNs;
+
+    private ListedDirectory(
+            Map<String, Instrument> byName,
+            Map<String, String> aliases,
+            Map<Long, List<Instrument>> byStrike,
+            Map<String, List<PastMeaning>> past) {
+        this.byName = byName;
+        this.aliases = aliases;
+        this.byStrike = byStrike;
+        this.past = past;
+        timeNs = Long.MAX_VALUE;
+        spans = new TreeMap<>(Map.of(timeNs, this));
+        past.values().stream()
+                .flatMap(List::stream)
+                .forEach(each -> spans.computeIfAbsent(each.untilNs() - 1, last -> new ListedDirectory(this, last)));
     }
 
+    private ListedDirectory(ListedDirectory present, long timeNs) {
+        byName = present.byName;
+        aliases = present.aliases;
+        byStrike = present.byStrike;
+        past = present.past;
+        spans = present.spans;
+        this.timeNs = timeNs;
+    }
+
+    static ListedDirectory of(Collection<Instrument> instruments, Map<String, String> aliases, List<PastMeaning> past) {
+        Map<String, Instrument> byName = HashMap.newHashMap(instruments.size());
+        instruments.forEach(each -> byName.put(each.instrument(), each));
+        Stream<Instrument> former = past.stream()
+                .flatMap(each -> Stream.ofNullable(each.terms()))
+                .distinct()
+                .filter(each -> !each.equals(byName.get(each.instrument())));
+        return new ListedDirectory(
+                byName,
+                aliases,
+                byStrike(Stream.concat(byName.values().stream(), former)),
+                past.stream().collect(groupingBy(PastMeaning::name)));
+    }
+
+    private static Map<Long, List<Instrument>> byStrike(Stream<Instrument> instruments) {
+        return instruments
+                .filter(each -> Description.CONTRACTS.contains(each.kind()))
+                .collect(groupingBy(each -> each.kind().isOption() ? each.strike() : 0));
+    }
+
+    /** The present list after these definitions, of instruments that have no past. It is this one if they change nothing. */
+    public ListedDirectory with(List<Instrument> defined) {
+        List<Instrument> changed = defined.stream()
+                .filter(each -> !each.equals(byName.get(each.instrument())))
+                .toList();
+        if (changed.isEmpty()) {
+            return this;
+        }
+        Map<String, Instrument> names = new HashMap<>(byName);
+        Map<Long, List<Instrument>> strikes = new HashMap<>(byStrike);
+        byStrike(changed.stream().flatMap(each -> Stream.ofNullable(byName.get(each.instrument()))))
+                .forEach((strike, replaced) -> strikes.put(
+                        strike,
+                        strikes.getOrDefault(strike, List.of()).stream()
+                                .filter(each -> !replaced.contains(each))
+                                .toList()));
+        byStrike(changed.stream())
+                .forEach((strike, added) -> strikes.merge(
+                        strike,
+                        added,
+                        (old, _) -> Stream.concat(old.stream(), added.stream()).toList()));
+        changed.forEach(each -> names.put(each.instrument(), each));
+        return new ListedDirectory(names, aliases, strikes, past);
+    }
+
+    /** Times with no change between them give the same object. */
     @Override
     public Directory at(long otherNs) {
-        return new ListedDirectory(byName, aliases, byStrike, past, otherNs);
+        return spans.ceilingEntry(otherNs).getValue();
     }
 
     @Override

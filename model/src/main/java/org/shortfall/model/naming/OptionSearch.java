@@ -75,7 +75,10 @@ record OptionSearch(Description wanted, Directory directory) {
     /** A holiday may move a month's standard option to the Thursday, so that day serves if the Friday has none. */
     private @Nullable String match(Maturity maturity) {
         List<Instrument> fitting = directory.contracts(wanted.strike()).stream()
-                .filter(it -> wanted.kinds().contains(it.kind()) && hasRoot(it) && matures(it, maturity))
+                .filter(it -> wanted.kinds().contains(it.kind())
+                        && mayMature(it, maturity)
+                        && hasRoot(it)
+                        && matures(it, maturity))
                 .toList();
         boolean hasFriday =
                 fitting.stream().anyMatch(it -> maturity.optionExpiry().equals(it.expiry()));
@@ -139,13 +142,18 @@ record OptionSearch(Description wanted, Directory directory) {
                 || Symbols.isOfMonth(Objects.requireNonNull(option.underlying()), maturity.nearestMonth());
     }
 
+    /** A strike may have thousands of options, and comparing dates costs far less than comparing roots. */
+    private static boolean mayMature(Instrument option, Maturity maturity) {
+        return maturity.date() == null || maturity.date().equals(option.expiry());
+    }
+
     /**
      * A month alone means its standard option. One on a future may expire in the month before, and share its future
      * with weekly and serial ones, so only its own root and the month in its name can tell.
      */
     private boolean matures(Instrument option, Maturity maturity) {
         if (maturity.date() != null) {
-            return maturity.date().equals(option.expiry());
+            return mayMature(option, maturity);
         }
         Instrument underlying = directory.find(Objects.requireNonNull(option.underlying()));
         if (Symbols.isExchangeName(option.instrument()) || (underlying != null && underlying.kind() == Kind.FUTURE)) {

@@ -17,7 +17,7 @@ public record OsiSymbol(String root, String series, long strike) {
     static final long STRIKE_STEP = Decimals.ONE / 1000;
     private static final int PADDED_ROOT = 6;
     private static final int SERIES_LENGTH = 7;
-    private static final int STRIKE_DIGITS = 8;
+    static final int STRIKE_DIGITS = 8;
 
     /** Null if the name is not one. */
     public static @Nullable OsiSymbol parse(String name) {

@@ -22,6 +22,7 @@ public final class Symbols {
     private static final Pattern EXCHANGE_NAME = Pattern.compile(FUTURE_FORM + "(?: [CP][0-9.]+)?");
     private static final Pattern OSI =
             Pattern.compile("(?<root>\\S+?) *(?<date>[0-9]{6})(?<right>[CP])(?<strike>[0-9]{8})");
+    private static final DateTimeFormatter OSI_DATE = DateTimeFormatter.ofPattern("uuMMdd", Locale.ROOT);
     private static final long OSI_STRIKE_LIMIT = 100_000 * Decimals.ONE;
     private static final int SHORTEST_OSI = 16;
     private static final int LONGEST_FUTURES_ROOT = 3;
@@ -53,13 +54,14 @@ public final class Symbols {
         if (strike <= 0 || strike % OsiSymbol.STRIKE_STEP != 0 || strike >= OSI_STRIKE_LIMIT) {
             return null;
         }
-        return String.format(
-                Locale.ROOT,
-                "%-6s%ty%<tm%<td%s%08d",
-                withoutPunctuation(root),
-                expiry,
-                kind == Kind.CALL ? "C" : "P",
-                strike / OsiSymbol.STRIKE_STEP);
+        String bare = withoutPunctuation(root);
+        String digits = Long.toString(strike / OsiSymbol.STRIKE_STEP);
+        return bare
+                + " ".repeat(Math.max(0, LONGEST_OPTIONS_ROOT - bare.length()))
+                + OSI_DATE.format(expiry)
+                + (kind == Kind.CALL ? "C" : "P")
+                + "0".repeat(OsiSymbol.STRIKE_DIGITS - digits.length())
+                + digits;
     }
 
     /** The terms in an OSI symbol, however its root is padded, or null if the name is not one. */
@@ -92,7 +94,7 @@ public final class Symbols {
 
     /** The root in an option's name of either form, or null. */
     static @Nullable String rootOfOption(String name) {
-        String root = root(OSI, name);
+        String root = name.length() < SHORTEST_OSI ? null : root(OSI, name);
         return root != null || name.indexOf(' ') < 0 ? root : root(EXCHANGE_NAME, name);
     }
 

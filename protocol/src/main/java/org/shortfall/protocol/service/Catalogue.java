@@ -8,6 +8,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.naming.Directory;
+import org.shortfall.model.naming.ListedDirectory;
 import org.shortfall.model.naming.PastMeaning;
 
 /**
@@ -25,7 +26,7 @@ public record Catalogue(List<Instrument> instruments, Map<String, String> aliase
         this(instruments, Map.of());
     }
 
-    public Directory directory() {
+    public ListedDirectory directory() {
         return Directory.of(instruments, aliases, past);
     }
 

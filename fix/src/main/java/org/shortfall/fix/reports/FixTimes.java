@@ -1,0 +1,59 @@
+package org.shortfall.fix.reports;
+
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import quickfix.FieldConvertError;
+import quickfix.field.converter.UtcTimestampConverter;
+
+/** Reads FIX's dates and times. Nearly every report has the date and the second of the one before it, so those are kept. */
+final class FixTimes {
+    private static final int TO_THE_SECOND = "20270319-14:30:00".length();
+
+    /** By the number of decimals in a second. FIX has them in threes. */
+    private static final int[] NS_PER_LAST_DIGIT = {0, 0, 0, 1_000_000, 0, 0, 1000, 0, 0, 1};
+
+    private record Read<T>(String text, T value) {}
+
+    private static volatile Read<LocalDate> lastDate = new Read<>("19700101", LocalDate.EPOCH);
+    private static volatile Read<Instant> lastSecond = new Read<>("19700101-00:00:00", Instant.EPOCH);
+
+    private FixTimes() {}
+
+    static LocalDate date(String text) {
+        Read<LocalDate> last = lastDate;
+        if (!last.text.equals(text)) {
+            last = new Read<>(text, LocalDate.parse(text, DateTimeFormatter.BASIC_ISO_DATE));
+            lastDate = last;
+        }
+        return last.value;
+    }
+
+    static Instant time(String text) throws FieldConvertError {
+        Read<Instant> last = lastSecond;
+        int fractionNs = text.startsWith(last.text) ? fractionNs(text) : -1;
+        if (fractionNs >= 0) {
+            return Instant.ofEpochSecond(last.value.getEpochSecond(), fractionNs);
+        }
+        // FIX allows a leap second, which Java's times don't have.
+        Instant time = UtcTimestampConverter.convertToLocalDateTime(text.replace("-23:59:60", "-23:59:59"))
+                .toInstant(ZoneOffset.UTC);
+        lastSecond = new Read<>(text.substring(0, TO_THE_SECOND), time);
+        return time;
+    }
+
+    /** Negative unless the text ends in one of the usual ways. */
+    private static int fractionNs(String text) {
+        int decimals = text.length() - TO_THE_SECOND - 1;
+        if (decimals < 0) {
+            return 0;
+        }
+        if (decimals >= NS_PER_LAST_DIGIT.length
+                || NS_PER_LAST_DIGIT[decimals] == 0
+                || text.charAt(TO_THE_SECOND) != '.') {
+            return -1;
+        }
+        return FieldTable.count(text.substring(TO_THE_SECOND + 1)) * NS_PER_LAST_DIGIT[decimals];
+    }
+}

@@ -1,0 +1,78 @@
+package org.shortfall.fix.reports;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.model.ExecutionAlias;
+import org.shortfall.model.ExecutionId;
+import org.shortfall.model.Input;
+import org.shortfall.model.OrderFill;
+import org.shortfall.model.Report;
+
+/**
+ * A session's inputs that are on their way to the cluster. Most batches are answered before anything is looked up, so
+ * they are indexed only on demand. Safe on any thread, but only the one that looks up may add to a batch.
+ */
+final class Unsaved {
+    static final class Batch {
+        final List<Input> inputs = new ArrayList<>();
+        private int indexed;
+    }
+
+    private final List<Batch> batches = new ArrayList<>();
+    private final Map<ExecutionId, Input> byId = new HashMap<>();
+
+    synchronized Batch begin() {
+        batches.add(new Batch());
+        return batches.getLast();
+    }
+
+    synchronized void answered(Batch batch) {
+        batches.remove(batch);
+        if (!byId.isEmpty()) {
+            batch.inputs.forEach(input -> byId.remove(idOf(withoutOrder(input))));
+        }
+    }
+
+    /** Any of its inputs may yet be saved, so they stay until they are sent again and answered. */
+    synchronized void failed(Batch batch) {
+        index(batch);
+        batches.remove(batch);
+    }
+
+    synchronized Optional<Input> find(ExecutionId id) {
+        batches.forEach(this::index);
+        return Optional.ofNullable(byId.get(id));
+    }
+
+    synchronized List<ExecutionId> matching(Predicate<ExecutionId> test) {
+        batches.forEach(this::index);
+        return byId.keySet().stream().filter(test).toList();
+    }
+
+    private void index(Batch batch) {
+        for (; batch.indexed < batch.inputs.size(); batch.indexed++) {
+            Input input = withoutOrder(batch.inputs.get(batch.indexed));
+            ExecutionId id = idOf(input);
+            if (id != null) {
+                byId.put(id, input);
+            }
+        }
+    }
+
+    static Input withoutOrder(Input input) {
+        return input instanceof OrderFill fill ? fill.execution() : input;
+    }
+
+    private static @Nullable ExecutionId idOf(Input input) {
+        return switch (input) {
+            case Report report -> (ExecutionId) report.id();
+            case ExecutionAlias alias -> alias.id();
+            default -> null;
+        };
+    }
+}
