@@ -104,21 +104,16 @@ final class Dictionary {
                 instrumentHashes[count++] = position.instrument().hashCode();
             }
         }
-        fetchBoth(count);
-    }
-
-    /** The same, for one run of rows. */
-    void expectRows(TradeColumns rows, int from, int to) {
-        for (int row = from; row < to; row++) {
-            accountHashes[row - from] = rows.accounts[row].hashCode();
-            instrumentHashes[row - from] = rows.instruments[row].hashCode();
-        }
-        fetchBoth(to - from);
-    }
-
-    private void fetchBoth(int count) {
         tables[NameSpace.ACCOUNT.index()].fetch(accountHashes, count);
         tables[NameSpace.INSTRUMENT.index()].fetch(instrumentHashes, count);
+    }
+
+    /** The same, for at most {@link Window#MAX_RUN} names of a column. */
+    void expect(NameSpace space, String[] names, int from, int to) {
+        for (int row = from; row < to; row++) {
+            accountHashes[row - from] = names[row].hashCode();
+        }
+        tables[space.index()].fetchWithLetters(accountHashes, to - from);
     }
 
     /** Only makes the look-ups for these accounts faster. */

@@ -19,6 +19,7 @@ import org.shortfall.model.SettledRange;
 import org.shortfall.model.Subject;
 import org.shortfall.model.Timing;
 import org.shortfall.model.Trade;
+import org.shortfall.protocol.NameSpace;
 import org.shortfall.protocol.service.Gate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -119,7 +120,8 @@ final class Dispatcher {
 
     /** The handler counts from the run's first row. */
     void submit(TradeColumns rows, int from, int to, boolean withAnswers, Handler<Ack> handler) {
-        context.dictionary().expectRows(rows, from, to);
+        context.dictionary().expect(NameSpace.ACCOUNT, rows.accounts, from, to);
+        context.dictionary().expect(NameSpace.INSTRUMENT, rows.instruments, from, to);
         ToIntFunction<String> shardOf = context.cluster()::shardOf;
         for (int row = from; row < to; row++) {
             if (!rows.isExecution(row)) {

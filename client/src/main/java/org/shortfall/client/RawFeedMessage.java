@@ -1,5 +1,6 @@
 package org.shortfall.client;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.shortfall.model.Limits;
@@ -10,12 +11,23 @@ import org.shortfall.protocol.FeedOutcome;
 import org.shortfall.protocol.NameSpace;
 
 /** A message that its feed has numbered itself. It goes in parts to every shard's node at the home site. */
-record RawFeedMessage(FeedMessage header, List<Tick> ticks) {
-    RawFeedMessage {
-        ticks = List.copyOf(ticks);
-        for (Tick tick : ticks) {
-            Validator.name(NameSpace.INSTRUMENT.label(), tick.instrument());
-            Limits.whole("a tick's time", tick.timeNs(), 0, Long.MAX_VALUE);
+final class RawFeedMessage {
+    private final FeedMessage header;
+    private final String[] instruments;
+    private final long[] prices;
+    private final long[] timesNs;
+
+    /** Runs on the caller's thread, which leaves the client's only the names to look up. */
+    RawFeedMessage(FeedMessage header, List<Tick> ticks) {
+        this.header = header;
+        Tick[] rows = ticks.toArray(Tick[]::new);
+        instruments = new String[rows.length];
+        prices = new long[rows.length];
+        timesNs = new long[rows.length];
+        for (int row = 0; row < rows.length; row++) {
+            instruments[row] = Validator.name(NameSpace.INSTRUMENT.label(), rows[row].instrument());
+            prices[row] = rows[row].price();
+            timesNs[row] = Limits.whole("a tick's time", rows[row].timeNs(), 0, Long.MAX_VALUE);
         }
     }
 
@@ -24,15 +36,18 @@ record RawFeedMessage(FeedMessage header, List<Tick> ticks) {
      * for each outcome, and turn the other shards stale.
      */
     void send(List<ShardRouter> routers, Handler<FeedOutcome> handler) {
-        int parts = Math.max(1, Math.ceilDiv(ticks.size(), PublishCall.MAX_TICKS));
+        int parts = Math.max(1, Math.ceilDiv(instruments.length, PublishCall.MAX_TICKS));
+        FeedMessage[] messages = new FeedMessage[parts];
+        Arrays.setAll(
+                messages,
+                part -> part(part, part == parts - 1, routers.getFirst().dictionary()));
         Handler<FeedOutcome> every = new EveryShard<>(parts * routers.size(), RawFeedMessage::graver, handler);
         boolean someAnswer =
                 routers.stream().anyMatch(router -> router.choice().home().isAnswering());
         for (ShardRouter router : routers) {
             NodeLink home = router.choice().home();
             boolean isAwaited = !someAnswer || home.isAnswering() || home.isOpeningForTheFirstTime();
-            for (int part = 0; part < parts; part++) {
-                FeedMessage message = part(part, part == parts - 1, router.dictionary());
+            for (FeedMessage message : messages) {
                 if (isAwaited) {
                     router.start(new PublishCall(router, message, every));
                 } else if (home.isOpen()) {
@@ -48,14 +63,19 @@ record RawFeedMessage(FeedMessage header, List<Tick> ticks) {
 
     private FeedMessage part(int part, boolean last, Dictionary dictionary) {
         int from = part * PublishCall.MAX_TICKS;
-        List<Tick> rows = ticks.subList(from, Math.min(ticks.size(), from + PublishCall.MAX_TICKS));
+        int to = Math.min(instruments.length, from + PublishCall.MAX_TICKS);
+        int[] refs = new int[to - from];
+        for (int row = from; row < to; row++) {
+            if ((row - from) % Window.MAX_RUN == 0) {
+                dictionary.expect(NameSpace.INSTRUMENT, instruments, row, Math.min(to, row + Window.MAX_RUN));
+            }
+            refs[row - from] = dictionary.ref(NameSpace.INSTRUMENT, instruments[row]);
+        }
         FeedMessage.Ticks columns = PublishCall.ticks(
-                rows.stream()
-                        .mapToInt(tick -> dictionary.ref(NameSpace.INSTRUMENT, tick.instrument()))
-                        .toArray(),
-                row -> rows.get(row).instrument(),
-                rows.stream().mapToLong(Tick::price).toArray(),
-                rows.stream().mapToLong(Tick::timeNs).toArray());
+                refs,
+                row -> instruments[from + row],
+                Arrays.copyOfRange(prices, from, to),
+                Arrays.copyOfRange(timesNs, from, to));
         return new FeedMessage(
                 header.feed(), header.sequence(), header.image(), part, last, header.watermarkNs(), columns);
     }

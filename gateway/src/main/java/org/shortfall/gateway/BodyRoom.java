@@ -32,9 +32,13 @@ final class BodyRoom {
         }
 
         void release() {
-            if (heldBytes > 0) {
-                free.release(heldBytes);
-                heldBytes = 0;
+            giveBack(heldBytes);
+        }
+
+        void giveBack(int bytes) {
+            if (bytes > 0) {
+                free.release(bytes);
+                heldBytes -= bytes;
             }
         }
     }

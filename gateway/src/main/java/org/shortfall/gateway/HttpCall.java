@@ -1,12 +1,9 @@
 package org.shortfall.gateway;
 
 import io.netty.handler.codec.http.HttpHeaders;
-import java.io.ByteArrayInputStream;
-import java.io.InputStream;
-import java.io.SequenceInputStream;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -35,7 +32,7 @@ final class HttpCall {
     private final @Nullable Bearer bearer;
     private final Supplier<OptionalLong> agreedNs;
     private final Token emptyToken;
-    private final List<InputStream> body = new ArrayList<>(0);
+    private final List<byte[]> body = new ArrayList<>(0);
 
     HttpCall(
             HttpRoute route,
@@ -72,11 +69,19 @@ final class HttpCall {
     }
 
     void append(byte[] piece) {
-        body.add(new ByteArrayInputStream(piece));
+        body.add(piece);
     }
 
-    InputStream body() {
-        return new SequenceInputStream(Collections.enumeration(body));
+    /** Joins the pieces, and lets them go. */
+    byte[] body() {
+        if (body.size() != 1) {
+            ByteBuffer whole = ByteBuffer.allocate(
+                    body.stream().mapToInt(piece -> piece.length).sum());
+            body.forEach(whole::put);
+            body.clear();
+            body.add(whole.array());
+        }
+        return body.getFirst();
     }
 
     @Nullable

@@ -1,7 +1,6 @@
 package org.shortfall.gateway;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -14,12 +13,12 @@ import java.util.stream.Stream;
 import org.shortfall.client.Ack;
 import org.shortfall.client.Reconciler;
 import org.shortfall.client.ShortfallClient;
+import org.shortfall.client.TradeColumns;
 import org.shortfall.model.CloseSource;
 import org.shortfall.model.CutOff;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
-import org.shortfall.model.Outcome;
 import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.Role;
 import org.shortfall.model.Tick;
@@ -42,8 +41,6 @@ record InputEndpoints(
         ShortfallClient ownSite,
         Function<List<Input>, Optional<String>> lackOfRoom) {
     private static final String AS_OF = "as_of";
-    private static final List<String> FEED_FIELDS = List.of("feed", "sequence", "image", "time", "ticks");
-    private static final List<String> TICK_FIELDS = List.of("instrument", "price", "time");
 
     List<HttpRoute> routes() {
         return List.of(
@@ -84,6 +81,14 @@ record InputEndpoints(
         List<String> fields = kind.columns();
         ShortfallClient client = role == Role.ADMIN ? admin : anySite;
         return HttpRoute.post(path, role, call -> {
+            TradeColumns plain = switch (kind) {
+                case FILLS -> plainRows(call).fills();
+                case EXECUTIONS -> plainRows(call).executions();
+                default -> null;
+            };
+            if (plain != null) {
+                return submit(client, call, plain);
+            }
             Set<UnknownTime> unknownTimes = new LinkedHashSet<>();
             List<Input> inputs = JsonBody.read(
                     call,
@@ -139,55 +144,34 @@ record InputEndpoints(
         requireRoom(inputs);
         Token after = call.after();
         // Of two such inputs the later time wins, so one that waited would undo a later call.
-        CompletableFuture<List<Ack>> sent =
-                inputs.stream().anyMatch(input -> input instanceof Tick || input instanceof PriceConfirmation)
-                        ? call.caller
-                                .requireJustSent()
-                                .toCompletableFuture()
-                                .thenComposeAsync(_ -> client.submitAll(inputs, call.caller), Gateway.WORKERS)
-                        : client.submitAll(inputs, call.caller);
+        CompletableFuture<List<Ack>> sent = !(inputs instanceof TradeColumns)
+                        && inputs.stream()
+                                .anyMatch(input -> input instanceof Tick || input instanceof PriceConfirmation)
+                ? call.caller
+                        .requireJustSent()
+                        .toCompletableFuture()
+                        .thenComposeAsync(_ -> client.submitAll(inputs, call.caller), Gateway.WORKERS)
+                : client.submitAll(inputs, call.caller);
         // Off the client's thread, since there may be very many.
-        return sent.thenApplyAsync(acks -> replyTo(acks, after), Gateway.WORKERS);
+        return sent.thenApplyAsync(acks -> AckReplies.of(acks, after), Gateway.WORKERS);
     }
 
-    private static HttpReply replyTo(List<Ack> acks, Token after) {
-        Token token = after;
-        Map<String, Object> body = new JsonObject();
-        List<Map<String, Object>> results = new ArrayList<>(acks.size());
-        for (Ack ack : acks) {
-            token = token.merge(ack.token());
-            boolean refused = ack.outcome() == Outcome.REFUSED;
-            results.add(
-                    !ack.reason().isEmpty()
-                            ? Json.object("status", ack.outcome()).with("reason", ack.reason())
-                            : Map.of("status", ack.outcome()));
-            if (refused && body.isEmpty()) {
-                body.put("error", "row " + results.size() + ": " + ack.reason());
-                body.put("row", results.size());
-            }
-        }
-        HttpResponseStatus status = body.isEmpty() ? HttpResponseStatus.OK : HttpResponseStatus.UNPROCESSABLE_ENTITY;
-        body.put("results", results);
-        body.put("token", token);
-        return HttpReply.json(status, body);
+    private static PlainRows plainRows(HttpCall call) {
+        return new PlainRows(call.body(), call.room, call.agreedNs());
     }
 
     private CompletableFuture<HttpReply> publish(HttpCall call) {
         Token after = call.after();
-        List<Tick> ticks = new ArrayList<>();
-        JsonBody.Reading<?> readTicks = body -> ticks.addAll(body.rows(TICK_FIELDS, InputEndpoints::tick));
-        JsonRow message = JsonBody.read(call, body -> body.object(FEED_FIELDS, Map.of("ticks", readTicks)));
+        FeedBody plain = plainRows(call).feedMessage();
+        FeedBody body = plain != null ? plain : JsonBody.read(call, FeedBody::read);
+        JsonRow message = body.header();
         return ownSite.publish(
                         message.name("feed", Instrument.MAIN_FEED),
                         message.whole("sequence"),
                         message.flag("image"),
                         message.timeNs("time"),
-                        ticks)
+                        body.ticks())
                 .thenApply(outcome -> replyTo(outcome, after));
-    }
-
-    private static Tick tick(JsonRow row) {
-        return new Tick(row.name("instrument"), row.price("price"), row.timeNs("time"));
     }
 
     private static HttpReply replyTo(FeedOutcome outcome, Token after) {

@@ -18,7 +18,7 @@ final class JsonBody {
     static final int MAX_ROWS = 250_000;
 
     /** What a row takes beyond its text: its input, its acknowledgement and its part of the reply. */
-    private static final int BYTES_PER_ROW = 320;
+    static final int BYTES_PER_ROW = 320;
 
     @FunctionalInterface
     interface Reading<T> {
@@ -37,9 +37,13 @@ final class JsonBody {
     }
 
     static <T> T read(HttpCall call, Reading<T> reading) {
-        try (JsonParser parser = Json.MAPPER.createParser(call.body())) {
+        return read(call.body(), call.room, call.agreedNs(), reading);
+    }
+
+    static <T> T read(byte[] body, BodyRoom.Share room, OptionalLong agreedNs, Reading<T> reading) {
+        try (JsonParser parser = Json.MAPPER.createParser(body)) {
             parser.nextToken();
-            T value = reading.from(new JsonBody(parser, call.room, call.agreedNs()));
+            T value = reading.from(new JsonBody(parser, room, agreedNs));
             if (parser.nextToken() != null) {
                 throw new InvalidInputException("the body has more after its JSON value");
             }

@@ -62,10 +62,14 @@ record JsonRow(Map<String, String> texts, OptionalLong agreedNs) implements Fiel
 
     @Override
     public @Nullable LocalDate dateOrNull(String column) {
+        return has(column) ? parseDate(column, required(column)) : null;
+    }
+
+    static LocalDate parseDate(String column, String text) {
         try {
-            return has(column) ? LocalDate.parse(required(column)) : null;
+            return LocalDate.parse(text);
         } catch (DateTimeParseException e) {
-            throw new InvalidInputException(column + " '" + required(column) + "' is not a date such as 2027-03-19");
+            throw new InvalidInputException(column + " '" + text + "' is not a date such as 2027-03-19");
         }
     }
 
@@ -81,14 +85,17 @@ record JsonRow(Map<String, String> texts, OptionalLong agreedNs) implements Fiel
     }
 
     long timeNs(String column) {
+        return parseTime(column, required(column));
+    }
+
+    static long parseTime(String column, String text) {
         try {
             // RFC 3339 gives -00:00 to a time in UTC whose local offset is not known, which the parser refuses.
-            String text = required(column);
             return Times.toNs(ITU.parseDateTime(text.endsWith("-00:00") ? text.replace("-00:00", "Z") : text)
                     .toInstant());
         } catch (DateTimeException e) {
             throw new InvalidInputException(
-                    column + " '" + required(column) + "' is not an RFC 3339 time such as 2027-03-19T14:30:00.25Z");
+                    column + " '" + text + "' is not an RFC 3339 time such as 2027-03-19T14:30:00.25Z");
         }
     }
 
