@@ -63,9 +63,21 @@ came back under today's symbol, so its repeat was a conflict (seed 134).
 The code did not get shorter, as I had hoped. The old readings must stay for old tags, and the guess that stops a reloaded file of positions from opening a symbol's next owner is still needed, since such a file has no time. It is
 narrower now: it had also dropped the second of two equal positions in neighbouring strikes.
 
+## A reused ticker
+
+A late fill under a reused ticker went to its new owner, so a name that is taken from another instrument now has a span too.
+
+| Where its time comes from | Verdict |
+|---|---|
+| The time of the row's arrival | A change that is loaded in the evening would send that day's fills, closes and statement to the old company |
+| The same, and a flag on whatever is dated earlier | Fills, prices, openings, statements and dividends would each need a flag of their own |
+| The row must state it | Chosen. Such a row is rare, and every other change of symbol still needs no time |
+
+A site hears of a renaming a commit after the journal, and meanwhile gives quotes to the old owner. Epochs could carry the name that each quote came under, but every tick
+would pay for that. Dropping the old owner's quotes for a moment would leave an old mark unflagged. So a quote from the next second is used, and doubted until a later one.
+
 ## What is left
 
-- A change of symbol or an alias has no time, so a late fill under a reused ticker goes to its new owner.
-- A feed's names are read as they are at its site, which hears of a renaming a commit later. A quote in between reaches the old owner, and only the checks on prices can flag it.
+- A site whose ledger is over a second behind at a renaming can give later quotes to the old owner, and only the checks on prices can flag those.
 - What reached the wrong contract before a late split is flagged, and not moved.
 - A renamed option is never forgotten after it expires.

@@ -39,6 +39,9 @@ missed one that is netted with a large fee the other way. Now any break is, unle
 A payment that is also loaded as cash looked like an unpaid dividend for 90 days. Now cash of the same amount ends the note, so the next statement takes it out.
 Until then it counts twice with no flag: only a worker knows the amount, and only the ledger's thread can flag. Leaving the cash out would swallow a true deposit of that size.
 
+A dividend that came after a statement was taken to be in it, so a short position's payment was lost until the pay date. A statement that had it would have booked a break of its size.
+So it is paid where the breaks since its ex time come to under half of it. A larger break that has another cause still hides it. At the upgrade, the dividends that no statement has covered get their notes.
+
 ## No time
 
 The rule had two exceptions, and both were guesses: that HTTP and Java are live, and that foreign cash is an opening balance. Rows now say
@@ -46,7 +49,7 @@ what goes ahead of them in one place, for files and HTTP. Cash with no date goes
 the account has had that currency or a statement. A repeat of such cash therefore flags nothing, while a repeat of a fill with no time still does.
 
 A split names no account. Flagging every holder with a cut-off would flag each ordinary split that is sent as it happens, so it flags only those whose
-statement changed the holding. An opening that already had the new shares is not caught.
+statement changed the holding. An opening that already had the new shares shows only at the next price, which is then suspect.
 
 ## Booking what a cut-off held back
 

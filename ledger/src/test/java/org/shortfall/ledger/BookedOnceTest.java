@@ -42,6 +42,7 @@ import org.shortfall.model.StatementAdjustment;
 import org.shortfall.model.StatementAdjustment.OfCash;
 import org.shortfall.model.StatementAdjustment.OfPosition;
 import org.shortfall.model.Version;
+import org.shortfall.protocol.Activation;
 
 /** Whatever reaches an account by two routes counts once. Account A opens at hour 1, and it is now hour 200. */
 class BookedOnceTest {
@@ -97,6 +98,38 @@ class BookedOnceTest {
         Arrays.setAll(dividends, i -> new Dividend("d", i, "X", amounts[i], 96 * HOUR));
 
         assertThat(desk.rig.apply(dividends).outcomes()).containsExactly(SAVED, SAVED, REFUSED, SAVED, REFUSED);
+        assertThat(desk.cash("A")).isEqualByComparingTo("1100");
+    }
+
+    /** The dividend is 100 on what was held at its ex time. A statement that had it has booked it as a break. */
+    @ParameterizedTest
+    @CsvSource({"96, 0, 1100", "96, -1, 1099", "96, 100, 1100", "96, 99, 1099", "1, 0, 1000"})
+    void aDividendThatComesAfterAStatementIsPaidIfThatLackedItToo(long hour, long cashBreak, String cash) {
+        desk.rig.apply(
+                new Fill("s", 1, "A", "", "X", -100, 60 * ONE, TRADE_NS),
+                new CashMovement("bank", 1, "A", BigDecimal.valueOf(-6000), "USD", TRADE_NS));
+        reconcile(STATEMENT_NS, "X", 0, "USD", cashBreak);
+        desk.restart();
+        desk.send(new Dividend("late", 1, "X", ONE, hour * HOUR));
+
+        assertThat(desk.cash("A")).isEqualByComparingTo(cash);
+    }
+
+    @Test
+    void aDividendFromBeforeTheUpgradeMayStillBeLackedByAStatement() {
+        desk = newDesk(Version.V3);
+        desk.send(new Dividend("a", 1, "X", ONE, 96 * HOUR));
+        desk.rig.apply(new Activation(Version.V4));
+        desk.restart();
+
+        FrozenHoldings frozen =
+                desk.rig.await(done -> desk.rig.ledger.frozenHoldings(List.of("A"), STATEMENT_NS, done));
+        assertThat(frozen.inventory((empty, _) -> empty.get())
+                        .accounts()
+                        .getFirst()
+                        .dividends())
+                .singleElement()
+                .satisfies(unpaid -> assertThat(unpaid.amount()).isEqualByComparingTo("100"));
         assertThat(desk.cash("A")).isEqualByComparingTo("1100");
     }
 

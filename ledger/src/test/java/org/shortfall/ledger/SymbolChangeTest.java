@@ -14,8 +14,11 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.ledger.state.InstrumentNames;
 import org.shortfall.model.Alias;
+import org.shortfall.model.Dividend;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionBust;
 import org.shortfall.model.ExecutionId;
@@ -25,9 +28,13 @@ import org.shortfall.model.FillCorrection;
 import org.shortfall.model.Input;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Outcome;
+import org.shortfall.model.Reason;
 import org.shortfall.model.Side;
 import org.shortfall.model.Split;
 import org.shortfall.model.SymbolChange;
+import org.shortfall.model.Version;
+import org.shortfall.protocol.Epoch;
+import org.shortfall.protocol.Marks;
 import org.shortfall.protocol.Records;
 
 class SymbolChangeTest {
@@ -66,7 +73,7 @@ class SymbolChangeTest {
                             Inputs.stock("N" + (i + 1), 1),
                             Inputs.stock("Z" + i, 1),
                             new Alias("N" + (i + 1), "N" + i),
-                            new Alias("Z" + i, "N" + i)))
+                            new Alias("Z" + i, "N" + i, 2 * SECOND)))
                     .toArray(Input[]::new));
         }
         desk.restart();
@@ -85,7 +92,7 @@ class SymbolChangeTest {
         desk.restart();
         assertThat(desk.refusal(new Alias("FB", "FB100"))).isEqualTo("FB would have more than 100 names");
         assertThat(desk.refusal(new Alias("OTHER", "FB"))).isEqualTo("OTHER would have more than 100 names");
-        assertThat(desk.send(new Alias("OTHER", "FB1"))).isEqualTo(Outcome.SAVED);
+        assertThat(desk.send(new Alias("OTHER", "FB1", 1))).isEqualTo(Outcome.SAVED);
         assertThat(desk.send(new Alias("FB", "FB100"))).isEqualTo(Outcome.SAVED);
     }
 
@@ -183,7 +190,7 @@ class SymbolChangeTest {
     void aTickerThatIsGivenToAnotherCompanyLeavesTheFirstAlone() {
         desk.send(RENAMED);
         desk.send(terms("FB-ETF kind=stock price=30"));
-        desk.send(new SymbolChange("FB-ETF", "FB"));
+        desk.send(new SymbolChange("FB-ETF", "FB", SECOND));
         desk.restart();
 
         desk.fill("A", "FB", 10, "30", 1);
@@ -192,6 +199,102 @@ class SymbolChangeTest {
         assertThat(desk.quantity("A", "META")).isEqualTo(1000);
         assertThat(desk.quantity("A", "FB")).isEqualTo(10);
         assertThat(desk.equity("A")).isEqualByComparingTo("20010");
+    }
+
+    /** FB has become META, and it is second 100. */
+    private void listAnotherCompany() {
+        desk.rig.apply(RENAMED, terms("NEW kind=stock price=80"), account("B", 1000));
+        desk.clock(100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void whatIsDatedBeforeANameChangedHandsReachesItsOldOwner(boolean isSymbol) {
+        listAnotherCompany();
+        Input change = isSymbol ? new SymbolChange("NEW", "FB", 50 * SECOND) : new Alias("NEW", "FB", 50 * SECOND);
+        assertThat(desk.send(change)).isEqualTo(Outcome.SAVED);
+        desk.restart();
+
+        Fill late = new Fill("desk", 1, "B", "", "FB", 10, price("100"), 20 * SECOND);
+        ExecutionId id = new ExecutionId("fix", LocalDate.of(2027, 1, 4), "E1", "B", Side.BUY);
+        Execution own = new Execution(id, "", "NEW", 1, price("80"), 20 * SECOND);
+        desk.rig.apply(late, own);
+        desk.fill("B", "FB", 2, "80", 50);
+        desk.tick("FB", "101", 25);
+        desk.send(new Dividend("actions", 1, "FB", price("1"), 30 * SECOND));
+        desk.send(new Split("actions", 2, "FB", 2, 1, 40 * SECOND, 100 * SECOND));
+        desk.restart();
+
+        assertThat(desk.rig.apply(late, own, RENAMED, change).outcomes()).containsOnly(Outcome.DUPLICATE);
+        assertThat(desk.quantity("B", "META")).isEqualTo(20);
+        assertThat(desk.quantity("B", "NEW")).isEqualTo(3);
+        assertThat(desk.listing("META").mark()).isEqualTo(price("50"));
+        assertThat(desk.equity("B")).isEqualByComparingTo("1010");
+        assertThat(desk.rig.margin("B").reasons()).isEmpty();
+    }
+
+    @Test
+    void aNameChangesHandsOnlyAtAStatedTimeThatHasCome() {
+        listAnotherCompany();
+
+        assertThat(desk.refusal(new SymbolChange("NEW", "FB"))).contains("FB is a name of META", "state effective");
+        assertThat(desk.refusal(new Alias("NEW", "FB", 200 * SECOND))).contains("still to come");
+        assertThat(desk.quantity("A", "FB")).isEqualTo(1000);
+    }
+
+    @Test
+    void versionThreeGivesANameAwayForAllTime() {
+        Desk old = new Desk(
+                Version.V3, terms("FB kind=stock price=100"), terms("NEW kind=stock price=80"), account("A", 0));
+        old.rig.apply(RENAMED, new SymbolChange("NEW", "FB"));
+        old.fill("A", "FB", 10, "80", 1);
+
+        assertThat(old.quantity("A", "NEW")).isEqualTo(10);
+    }
+
+    @Test
+    void aFillThatCameBeforeALateChangeOfHandsIsFlagged() {
+        listAnotherCompany();
+        desk.fill("A", "FB", 1, "100", 49);
+        desk.fill("B", "FB", 1, "80", 60);
+        desk.send(new SymbolChange("NEW", "FB", 50 * SECOND));
+
+        assertThat(desk.rig.margin("A").incomplete()).isFalse();
+        assertThat(desk.rig.margin("B").reasons()).map(Reason::cause).containsExactly(Reason.Cause.LATE_SPLIT);
+    }
+
+    @Test
+    void aQuoteFromBeforeItsSiteHadHeardOfTheChangeIsFlaggedUntilALaterOne() {
+        listAnotherCompany();
+        desk.send(new SymbolChange("NEW", "FB", 100 * SECOND));
+        quote("META", "99", 99_990);
+        assertThat(desk.listing("META").mark()).isEqualTo(price("99"));
+        assertThat(desk.rig.margin("A").incomplete()).isFalse();
+
+        quote("META", "80", 100_020);
+        assertThat(desk.rig.margin("A").reasons()).map(Reason::cause).containsExactly(Reason.Cause.LATE_SPLIT);
+        quote("META", "99", 101_000);
+        assertThat(desk.rig.margin("A").incomplete()).isFalse();
+    }
+
+    @Test
+    void theOldOwnersLastQuoteInANewImageFlagsTheNewOwner() {
+        listAnotherCompany();
+        desk.fill("B", "NEW", 1, "80", 100);
+        desk.send(new Alias("NEW", "FB", 100 * SECOND));
+
+        quote("FB", "100", 40_000);
+        assertThat(desk.rig.margin("B").reasons()).map(Reason::cause).containsExactly(Reason.Cause.LATE_SPLIT);
+        quote("FB", "81", 100_001);
+        assertThat(desk.rig.margin("B").incomplete()).isFalse();
+    }
+
+    private void quote(String name, String price, long timeMs) {
+        int id = desk.rig.ledger.names().instruments().id(name);
+        Marks.Builder marks = new Marks.Builder(1);
+        marks.add(id, price(price), timeMs * 1_000_000);
+        desk.rig.apply(Epoch.of(101 * SECOND, marks.build()));
+        desk.restart();
     }
 
     @Test
@@ -214,7 +317,7 @@ class SymbolChangeTest {
         ExecutionId id = new ExecutionId("fix", LocalDate.of(2027, 1, 4), "E1", "A", Side.BUY);
         Execution execution = new Execution(id, "", "TICKER", 40, price("100"), SECOND);
         desk.rig.apply(waited, new Alias("FB", "TICKER"), direct, execution);
-        desk.rig.apply(terms("ETF kind=stock price=100"), new Alias("ETF", "TICKER"));
+        desk.rig.apply(terms("ETF kind=stock price=100"), new Alias("ETF", "TICKER", 2 * SECOND));
         desk.restart();
 
         assertThat(desk.rig.apply(waited, direct, execution).outcomes()).containsOnly(Outcome.DUPLICATE);

@@ -226,7 +226,7 @@ class BrokerExportsTest {
             DIVIDENDS   | ex_time=2027-02-01T14:30Z; Dr/Cr=DR
             BUSTS       | Cancelled Qty=4
             EXERCISES   | Status=Requested
-            SYMBOL_CHANGES | new_symbol=ELM; Effective=2027-02-01
+            SYMBOL_CHANGES | new_symbol=ELM; Ex Date=2027-02-01
             POSITIONS   | Date=2027-01-04
             """)
     void anyOtherColumnRefusesTheFileUntilItIsIgnored(RowKind kind, String cells) throws IOException {

@@ -978,6 +978,7 @@ components:
       properties:
         instrument: {$ref: "#/components/schemas/Name"}
         new_symbol: {$ref: "#/components/schemas/Name"}
+        effective: {type: string, format: date-time}
     Alias:
       type: object
       additionalProperties: false
@@ -985,6 +986,7 @@ components:
       properties:
         instrument: {$ref: "#/components/schemas/Name"}
         alias: {$ref: "#/components/schemas/Name"}
+        effective: {type: string, format: date-time}
     Dividend:
       type: object
       additionalProperties: false

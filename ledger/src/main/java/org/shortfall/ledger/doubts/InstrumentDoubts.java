@@ -102,6 +102,11 @@ public final class InstrumentDoubts implements Section {
         return new BookEffect.DoubtedMarks(toRaise, toEnd);
     }
 
+    public boolean has(int instrument, Reason.Cause cause, Wording detail) {
+        Entry doubt = find(instrument, cause);
+        return doubt != null && doubt.stored.detail().wording() == detail;
+    }
+
     private @Nullable Entry find(int instrument, Reason.Cause cause) {
         for (Entry doubt : open.getOrDefault(instrument, List.of())) {
             if (doubt.stored.cause() == cause) {

@@ -1,16 +1,23 @@
 package org.shortfall.ledger.effects;
 
+import java.math.BigDecimal;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import org.shortfall.ledger.actions.PaidDividends;
 import org.shortfall.ledger.actions.Payout;
 import org.shortfall.ledger.actions.Payouts;
+import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.actions.Settlements;
 import org.shortfall.margin.engine.Book;
 import org.shortfall.margin.rules.InstrumentReason;
 import org.shortfall.margin.rules.RiskVector;
 import org.shortfall.margin.rules.Terms;
+import org.shortfall.model.Accrual;
+import org.shortfall.model.Dividend;
+import org.shortfall.model.Quantity;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Version;
 
@@ -149,6 +156,48 @@ public sealed interface BookEffect extends Effect {
         @Override
         public void applyTo(Book book) {
             book.history().noteOpeningQuantities();
+        }
+    }
+
+    /**
+     * Pays a dividend that came after a statement, to the accounts whose statements plainly lacked it too. One that had it would
+     * have shown a break of about its size.
+     *
+     * @param breaks for each account that has been reconciled since the ex time, the size of its cash breaks in this currency
+     * @param fillsSince those from the ex time on
+     */
+    record LackedDividend(
+            int instrument,
+            Dividend dividend,
+            PaidDividends terms,
+            int currency,
+            Map<Integer, BigDecimal> breaks,
+            List<RecentFills.Trade> fillsSince)
+            implements BookEffect {
+        @Override
+        public void applyTo(Book book) {
+            BitSet paying = new BitSet();
+            paying.set(instrument);
+            Map<Integer, BigDecimal> owed = new TreeMap<>();
+            for (Book.Holder holder : book.holders(paying)) {
+                owed.merge(
+                        holder.account(),
+                        terms.worth(dividend, holder.lot().quantity(), Long.MAX_VALUE),
+                        BigDecimal::add);
+            }
+            for (RecentFills.Trade fill : fillsSince) {
+                if (book.hasAccount(fill.account())) {
+                    BigDecimal undone = Quantity.toBigDecimal(-fill.millionths());
+                    owed.merge(fill.account(), terms.worth(dividend, undone, fill.timeNs()), BigDecimal::add);
+                }
+            }
+            owed.forEach((account, amount) -> {
+                BigDecimal broken = breaks.get(account);
+                if (broken != null && broken.multiply(BigDecimal.TWO).compareTo(amount.abs()) < 0) {
+                    book.addCash(account, currency, amount);
+                    book.history().accrue(account, new Accrual(dividend.exTimeNs(), instrument), amount);
+                }
+            });
         }
     }
 }

@@ -8,14 +8,19 @@ import org.shortfall.margin.engine.Book;
 import org.shortfall.model.Accrual;
 import org.shortfall.model.Dividend;
 
-/** What one instrument's holders are paid, or give back. */
+/**
+ * What one instrument's holders are paid, or give back.
+ *
+ * @param movesCash false for dividends that were paid before accounts kept accruals
+ */
 public record DividendPayment(
         int instrument,
         List<Dividend> dividends,
         PaidDividends terms,
         int currency,
         boolean reversed,
-        boolean accrues) {
+        boolean accrues,
+        boolean movesCash) {
     void make(Book book, int account, Closed closed, BigDecimal quantity, long sinceNs) {
         BigDecimal total = BigDecimal.ZERO;
         for (Dividend dividend : dividends) {
@@ -27,6 +32,8 @@ public record DividendPayment(
                 }
             }
         }
-        book.addCash(account, currency, total);
+        if (movesCash) {
+            book.addCash(account, currency, total);
+        }
     }
 }

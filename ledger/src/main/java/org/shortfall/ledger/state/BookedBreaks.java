@@ -3,7 +3,9 @@ package org.shortfall.ledger.state;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -33,6 +35,9 @@ final class BookedBreaks {
     /** The instrument of a line that gives the size of the cash breaks in USD, or zero if that is not known. */
     private static final int CASH = Integer.MAX_VALUE;
 
+    /** The instrument of a line from whose time on every statement's breaks are kept. It is an earlier cut-off, or the opening. */
+    private static final int KEPT_SINCE = CASH - 1;
+
     record Line(long cutOffNs, int instrument, long millionths) {}
 
     /** An account that had no trade at its cut-off has no entry, so a statement that opens a whole firm keeps nothing. */
@@ -46,12 +51,34 @@ final class BookedBreaks {
 
     void closed(int account, long cutOffNs) {
         if (state.accounts.isDefined(account) && !state.newAccounts.contains(account)) {
-            lines.put(
-                    account,
-                    of(account)
-                            .filter(line -> line.cutOffNs > cutOffNs - KEPT_NS)
-                            .toList());
+            Stream<Line> kept = of(account).filter(line -> line.cutOffNs > cutOffNs - KEPT_NS);
+            long previousNs = Math.max(state.cutOffs.of(account).cashNs(), state.undated.loadedNs(account));
+            if (previousNs != 0 && state.versions.has(RuleChange.ACCRUED_DIVIDENDS)) {
+                kept = Stream.concat(kept, Stream.of(new Line(previousNs, KEPT_SINCE, 0)));
+            }
+            lines.put(account, kept.toList());
         }
+    }
+
+    /** The sum of the sizes of the cash breaks since this time, for each account whose statements show it. */
+    Map<Integer, BigDecimal> ofCashSince(long timeNs, int currency) {
+        Map<Integer, BigDecimal> sizes = new HashMap<>();
+        BigDecimal rate = inDollars(currency, BigDecimal.ONE);
+        for (int account = 0; account < state.names.accounts().size() && rate.signum() > 0; account++) {
+            if (!state.cutOffs.coversCash(account, timeNs)
+                    || of(account).noneMatch(line -> line.instrument == KEPT_SINCE && line.cutOffNs < timeNs)) {
+                continue;
+            }
+            List<BigDecimal> since = of(account)
+                    .filter(line -> line.instrument == CASH && line.cutOffNs >= timeNs)
+                    .map(line -> Quantity.toBigDecimal(line.millionths))
+                    .toList();
+            if (since.stream().allMatch(size -> size.signum() != 0)) {
+                BigDecimal dollars = since.stream().reduce(BigDecimal.ZERO, BigDecimal::add);
+                sizes.put(account, dollars.divide(rate, Decimals.PLACES, RoundingMode.UP));
+            }
+        }
+        return sizes;
     }
 
     void booked(int account, StatementAdjustment adjustment) {

@@ -21,6 +21,7 @@ import org.shortfall.ledger.effects.BookEffect;
 import org.shortfall.ledger.effects.ClosedPasts;
 import org.shortfall.ledger.effects.DividendPayment;
 import org.shortfall.ledger.state.Dividends.Entry;
+import org.shortfall.model.Accrual;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Kind;
@@ -45,11 +46,21 @@ public final class DividendPayer {
         this.state = state;
         dividends = state.dividends;
         this.effects = effects;
+        state.versions.onActivation(RuleChange.ACCRUED_DIVIDENDS, this::accrueEarlier);
+    }
+
+    /** A statement may lack a dividend from before the upgrade too, unless one has covered it already. */
+    private void accrueEarlier() {
+        List<Entry> recent = dividends.paid().stream()
+                .filter(dividend -> dividend.exTimeNs() >= state.calendar.bodyNs() - Accrual.LONGEST_NS)
+                .map(dividend -> Objects.requireNonNull(dividends.find(dividend.id())))
+                .toList();
+        pay(recent, false, false);
     }
 
     /** One whose time has passed is paid at once, so that its acknowledgement covers the cash. */
     Verdict take(Dividend dividend, Consumer<Tick> marks) {
-        int id = state.instruments.listedId(dividend.instrument());
+        int id = state.instruments.listedId(symbolOf(dividend));
         Entry earlier = dividends.find(dividend.id());
         if (earlier != null) {
             Dividend first = earlier.dividend();
@@ -65,6 +76,10 @@ public final class DividendPayer {
         dividends.add(new Entry(id, dividend));
         payDue(state.calendar.bodyNs(), marks);
         return Verdict.SAVED;
+    }
+
+    private String symbolOf(Dividend dividend) {
+        return state.names.instruments().symbolAt(dividend.instrument(), dividend.exTimeNs());
     }
 
     private @Nullable String refusal(Dividend dividend, int id) {
@@ -105,7 +120,7 @@ public final class DividendPayer {
     /** What this shard's own fills have against a dividend, or null. */
     @Nullable
     public String objection(Dividend dividend) {
-        int id = state.names.instruments().id(dividend.instrument());
+        int id = state.names.instruments().id(symbolOf(dividend));
         long forgottenNs = state.instruments.isListed(id) ? state.recentFills.forgottenUntilNs(id) : 0;
         return forgottenNs < dividend.exTimeNs() || dividends.find(dividend.id()) != null
                 ? null
@@ -125,8 +140,9 @@ public final class DividendPayer {
                 .collect(Collectors.partitioningBy(entry -> !state.adjustments.isSettled(entry.instrument())));
         Objects.requireNonNull(byHeld.get(false)).forEach(dividends::forget);
         List<Entry> payable = Objects.requireNonNull(byHeld.get(true));
-        pay(payable, false);
+        pay(payable, false, true);
         for (Entry entry : payable) {
+            payWhereStatementsLackedIt(entry);
             doubtIfTooLate(entry);
             doubtPriceAndOptions(entry);
             state.undated.paidDividend(entry.instrument(), entry.dividend().exTimeNs());
@@ -135,19 +151,44 @@ public final class DividendPayer {
         }
     }
 
+    private void payWhereStatementsLackedIt(Entry entry) {
+        Dividend dividend = entry.dividend();
+        if (!state.cutOffs.coversAny(dividend.exTimeNs()) || !state.versions.has(RuleChange.ACCRUED_DIVIDENDS)) {
+            return;
+        }
+        int currency = state.instruments.get(entry.instrument()).terms().currency();
+        Map<Integer, BigDecimal> breaks = state.bookedBreaks.ofCashSince(dividend.exTimeNs(), currency);
+        if (breaks.isEmpty()) {
+            return;
+        }
+        // A comparison that has yet to be booked may have found this dividend as a break.
+        breaks.keySet().stream()
+                .filter(account -> state.cutOffs.of(account).parts() == 0)
+                .forEach(account -> state.cutOffs.pastChanged(account, state.progress.position()));
+        BitSet paying = new BitSet();
+        paying.set(entry.instrument());
+        effects.toHolders(new BookEffect.LackedDividend(
+                entry.instrument(),
+                dividend,
+                dividends.valued(entry.instrument(), new DividendTotals(List.of(dividend))),
+                currency,
+                breaks,
+                state.recentFills.since(dividend.exTimeNs(), paying)));
+    }
+
     /** A split that comes late changes what was held at the ex times after it. */
     void around(int stock, long effectiveNs, Runnable split) {
         List<Entry> later = dividends.paid(stock).stream()
                 .filter(dividend -> dividend.exTimeNs() >= effectiveNs)
                 .map(dividend -> new Entry(stock, dividend))
                 .toList();
-        pay(later, true);
+        pay(later, true, true);
         split.run();
-        pay(later, false);
+        pay(later, false, true);
     }
 
     /** What was held at an ex time is what is held now, less the fills since. All share one search of the accounts. */
-    private void pay(List<Entry> entries, boolean reversed) {
+    private void pay(List<Entry> entries, boolean reversed, boolean movesCash) {
         if (entries.isEmpty()) {
             return;
         }
@@ -156,8 +197,8 @@ public final class DividendPayer {
                         Entry::instrument, Collectors.mapping(Entry::dividend, Collectors.toList())))
                 .entrySet()
                 .stream()
-                .collect(
-                        Collectors.toMap(Map.Entry::getKey, each -> payment(each.getKey(), each.getValue(), reversed)));
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, each -> payment(each.getKey(), each.getValue(), reversed, movesCash)));
         BitSet paying = new BitSet();
         payments.keySet().forEach(paying::set);
         long firstNs = entries.stream()
@@ -175,14 +216,15 @@ public final class DividendPayer {
         }
     }
 
-    private DividendPayment payment(int instrument, List<Dividend> chosen, boolean reversed) {
+    private DividendPayment payment(int instrument, List<Dividend> chosen, boolean reversed, boolean movesCash) {
         return new DividendPayment(
                 instrument,
                 chosen,
                 dividends.valued(instrument, new DividendTotals(chosen)),
                 state.instruments.get(instrument).terms().currency(),
                 reversed,
-                state.versions.has(RuleChange.ACCRUED_DIVIDENDS));
+                state.versions.has(RuleChange.ACCRUED_DIVIDENDS),
+                movesCash);
     }
 
     /**
@@ -244,7 +286,7 @@ public final class DividendPayer {
                 && latest.timeNs() != ListedInstrument.NEVER_TICKED
                 && timeNs <= entry.dividend().exTimeNs()) {
             long price = Math.clamp(mark - entry.dividend().amount(), 0, Limits.MAX_PRICE);
-            marks.accept(new Tick(state.names.instruments().name(id), price, timeNs));
+            marks.accept(new Tick(state.names.instruments().nameToPrice(id, timeNs), price, timeNs));
         }
     }
 }

@@ -20,8 +20,13 @@ final class FormerNames implements Section {
      *
      * @param buyer the stock that it was merged into, or {@link Names#UNKNOWN} for an option
      * @param position where the journal ended the span, or zero if an input with no time is not to go by that
+     * @param isKept the instrument kept its terms, so its earlier quotes still count
      */
-    record Former(int spelling, int instrument, long untilNs, int buyer, long position) {
+    record Former(int spelling, int instrument, long untilNs, int buyer, long position, boolean isKept) {
+        Former(int spelling, int instrument, long untilNs, int buyer, long position) {
+            this(spelling, instrument, untilNs, buyer, position, false);
+        }
+
         /** Whether the names that followed it began only then. Before version 4 they held for all time. */
         boolean isWholeSpan() {
             return position != 0;
@@ -87,7 +92,7 @@ final class FormerNames implements Section {
         return Items.of(List.copyOf(all), (name, out) -> {
             out.varint(name.spelling).varint(name.instrument).i64(name.untilNs).signed(name.buyer);
             if (name.position != 0) {
-                out.varint(name.position);
+                out.varint(name.position).bool(name.isKept);
             }
         });
     }
@@ -99,6 +104,7 @@ final class FormerNames implements Section {
                 (int) item.varint(),
                 item.i64(),
                 (int) item.signed(),
-                item.remaining() == 0 ? 0 : item.varint()));
+                item.remaining() == 0 ? 0 : item.varint(),
+                item.remaining() != 0 && item.bool()));
     }
 }

@@ -186,6 +186,22 @@ public final class InstrumentNames extends Names {
         formerOwners.add(new FormerNames.Former(spelling, meaning(spelling), timeNs, UNKNOWN, position));
     }
 
+    /**
+     * Ends the span of a name that is about to go to another instrument. The symbols of both come first, as those are what
+     * they are called at any earlier time.
+     */
+    void handOver(int spelling, int to, long timeNs, long position) {
+        for (int each : List.of(at(symbols, meaning(spelling)), at(symbols, to), spelling)) {
+            formerOwners.add(new FormerNames.Former(each, meaning(each), timeNs, UNKNOWN, position, true));
+        }
+    }
+
+    /** The present symbol of whatever the name meant at this time, if it has since been handed to another instrument. */
+    String symbolAt(String name, long timeNs) {
+        FormerNames.Former former = formerOwners.ofSpelling(spellings.id(name), timeNs);
+        return former != null && former.isKept() ? name(survivor(former.instrument())) : symbol(name);
+    }
+
     /** The spelling has its present meaning only from this time. Until then it keeps the one that it had before. */
     void beginSpan(int spelling, long timeNs, long position) {
         List<Integer> former = formerMeanings.get(spelling);
@@ -237,6 +253,12 @@ public final class InstrumentNames extends Names {
         return lost != null && lost.isWholeSpan() ? spellings.name(lost.spelling()) : name(survivor);
     }
 
+    /** A name under which a tick of this time reaches the instrument. */
+    String nameToPrice(int instrument, long timeNs) {
+        FormerNames.Former name = formerOwners.ofInstrument(instrument, timeNs);
+        return name != null && name.isKept() ? spellings.name(name.spelling()) : name(instrument);
+    }
+
     /**
      * Whether a feed's quote of this time may have been about another contract. A feed's names are read as they are now,
      * and an epoch does not say which of them a quote came under.
@@ -244,7 +266,7 @@ public final class InstrumentNames extends Names {
     boolean hadAnotherOwner(int instrument, long timeNs) {
         FormerNames.Former name = formerOwners.ofSpelling(at(symbols, instrument), timeNs);
         FormerNames.Former own = formerOwners.ofInstrument(instrument, timeNs);
-        return (name != null && name.instrument() != instrument) || (own != null && own.isWholeSpan());
+        return (name != null && name.instrument() != instrument) || (own != null && own.isWholeSpan() && !own.isKept());
     }
 
     /** Every name that means the instrument now, in the same order at every replica. */

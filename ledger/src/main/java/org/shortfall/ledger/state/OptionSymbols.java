@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.RecentFills;
+import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.model.Reason;
@@ -86,6 +87,9 @@ record OptionSymbols(Sections state, Effects effects) {
         }
         if (!lost.isEmpty()) {
             doubtWhatCameFirst(option, lost.getFirst(), effectiveNs, since);
+            if (hasSpans) {
+                state.renamedQuotes.watchOldOwner(option, lost.getFirst(), effectiveNs);
+            }
         }
     }
 
@@ -106,11 +110,15 @@ record OptionSymbols(Sections state, Effects effects) {
 
     /** What came under the old name since the effective time was about another contract. */
     private void doubtWhatCameFirst(int option, String old, long effectiveNs, List<RecentFills.Trade> since) {
-        StoredReason reason = StoredReason.of(Reason.Cause.LATE_SPLIT).withInstrument(names().name(option));
-        since.forEach(trade -> state.doubts.raise(trade.account(), reason.withDetail(Wording.TRADED_AS, old)));
+        doubtTradesAs(option, old, since);
         if (state.instruments.latestTick(option).timeNs() >= effectiveNs) {
-            state.doubts.raiseOnInstrument(option, reason.withDetail(Wording.QUOTED_AS, old));
+            state.doubts.raiseOnInstrument(option, Reason.Cause.LATE_SPLIT, Phrase.of(Wording.QUOTED_AS, old));
         }
+    }
+
+    void doubtTradesAs(int instrument, String old, List<RecentFills.Trade> trades) {
+        StoredReason reason = StoredReason.of(Reason.Cause.LATE_SPLIT).withInstrument(names().name(instrument));
+        trades.forEach(trade -> state.doubts.raise(trade.account(), reason.withDetail(Wording.TRADED_AS, old)));
     }
 
     private InstrumentNames names() {

@@ -73,8 +73,8 @@ record OwnShares(Sections state, long acceptedNs) {
             case PriceConfirmation it
             when state.versions.has(RuleChange.NAMES_HAVE_SPANS) ->
                 new PriceConfirmation(ownName(it.instrument(), null), it.operator(), it.reason(), it.timeNs());
-            case Alias it -> new Alias(ownName(it.instrument(), null), it.alias());
-            case SymbolChange it -> new SymbolChange(ownName(it.instrument(), null), it.newSymbol());
+            case Alias it -> new Alias(ownName(it.instrument(), null), it.alias(), it.effectiveNs());
+            case SymbolChange it -> new SymbolChange(ownName(it.instrument(), null), it.newSymbol(), it.effectiveNs());
             default -> input;
         };
     }

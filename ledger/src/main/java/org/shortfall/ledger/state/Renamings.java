@@ -1,5 +1,6 @@
 package org.shortfall.ledger.state;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +40,29 @@ final class Renamings {
     }
 
     Verdict alias(Alias alias) {
-        return give(alias.alias(), instruments.listedId(alias.instrument())) ? Verdict.SAVED : Verdict.DUPLICATE;
+        int id = namedBy(alias.instrument(), alias.effectiveNs());
+        return !hasHad(id, alias.alias(), alias.effectiveNs()) && give(alias.alias(), id, alias.effectiveNs())
+                ? Verdict.SAVED
+                : Verdict.DUPLICATE;
+    }
+
+    /** The instrument that a row names. A row applies as it comes, so its time must have come too. */
+    private int namedBy(String name, long effectiveNs) {
+        if (effectiveNs > state.calendar.bodyNs() + CutOffs.CLOCK_SKEW_NS && !state.propagation.isTaking()) {
+            throw new InvalidInputException(
+                    "effective is still to come, and a change of name applies at once: send it then");
+        }
+        boolean hasChangedHands = effectiveNs != 0 && names.idAt(name, effectiveNs - 1) != names.id(name);
+        return instruments.listedId(hasChangedHands ? names.symbolAt(name, effectiveNs - 1) : name);
+    }
+
+    /** A file of changes that is loaded again must not take back a name that has been handed on since. */
+    private boolean hasHad(int id, String name, long effectiveNs) {
+        return names.id(name) != id
+                && names.formerOwners.of(names.spellings().id(name)).stream()
+                        .filter(span -> span.isKept() && span.untilNs() > effectiveNs)
+                        .limit(effectiveNs == 0 ? Long.MAX_VALUE : 1)
+                        .anyMatch(span -> names.survivor(span.instrument()) == id);
     }
 
     /**
@@ -47,11 +70,13 @@ final class Renamings {
      * a repeat, and must not undo the changes made since.
      */
     Verdict change(SymbolChange change) {
-        int id = instruments.listedId(change.instrument());
-        if (names.id(change.newSymbol()) == id && !names.name(id).equals(change.instrument())) {
+        int id = namedBy(change.instrument(), change.effectiveNs());
+        int buyer = names.id(change.newSymbol());
+        if ((buyer == id && !names.name(id).equals(change.instrument()))
+                || hasHad(buyer, change.instrument(), change.effectiveNs())
+                || hasHad(id, change.newSymbol(), change.effectiveNs())) {
             return Verdict.DUPLICATE;
         }
-        int buyer = names.id(change.newSymbol());
         if (state.versions.has(RuleChange.STOCK_MERGERS)
                 && buyer != id
                 && isStock(id)
@@ -74,7 +99,7 @@ final class Renamings {
                 return Verdict.SAVED;
             }
         }
-        give(change.newSymbol(), id);
+        give(change.newSymbol(), id, change.effectiveNs());
         if (state.calendar.of(id).count() > 0) {
             state.splitAgreement.rename(names.name(id), change.newSymbol());
         }
@@ -83,7 +108,7 @@ final class Renamings {
     }
 
     /** Returns false if the name means this instrument already. */
-    private boolean give(String name, int id) {
+    private boolean give(String name, int id, long effectiveNs) {
         // Terms name their currency by its symbol, so a foreign currency with the base currency's name would be read as
         // the base currency itself.
         if (instruments.isCurrency(id) && List.of(name, names.name(id)).contains(Instrument.BASE_CURRENCY)) {
@@ -99,6 +124,9 @@ final class Renamings {
         requireRoomForNames(id, merges ? names.spellingsOf(other).size() : 1);
         int spelling = names.spellings().intern(name);
         boolean wasItsSymbol = other != Names.UNKNOWN && names.name(other).equals(name);
+        if (!merges && instruments.isListed(other) && state.versions.has(RuleChange.REUSED_NAMES)) {
+            handOver(name, other, id, effectiveNs);
+        }
         point(spelling, name, id);
         if (merges) {
             merge(other, id);
@@ -108,6 +136,23 @@ final class Renamings {
         }
         state.met.add(Need.instrument(spelling));
         return true;
+    }
+
+    /** No time can stand in for the stated one: by any guess, some late fill, price or statement would reach the wrong one. */
+    private void handOver(String name, int from, int to, long effectiveNs) {
+        if (effectiveNs == 0 && !state.propagation.isTaking()) {
+            throw new InvalidInputException(
+                    "%1$s is a name of %2$s. To give it to %3$s, state effective: a time from which %1$s has meant only %3$s"
+                            .formatted(name, names.name(from), names.name(to)));
+        } else if (effectiveNs == 0) {
+            return;
+        }
+        names.handOver(names.spellings().id(name), to, effectiveNs, state.progress.position());
+        BitSet former = new BitSet();
+        former.set(from);
+        new OptionSymbols(state, effects).doubtTradesAs(from, name, state.recentFills.since(effectiveNs, former));
+        state.renamedQuotes.watchOldOwner(from, name, effectiveNs);
+        state.renamedQuotes.watchNewOwner(to, name, effectiveNs);
     }
 
     private void requireRoomForNames(int id, int more) {
@@ -231,7 +276,7 @@ final class Renamings {
         moveHoldings(from, into);
         Quote latest = instruments.latestTick(from);
         if (latest.timeNs() != ListedInstrument.NEVER_TICKED) {
-            var _ = ticks.tick(new Tick(names.name(into), latest.price(), latest.timeNs()));
+            var _ = ticks.tick(new Tick(names.nameToPrice(into, latest.timeNs()), latest.price(), latest.timeNs()));
         }
     }
 

@@ -56,6 +56,7 @@ public final class Sections {
     public final ExpiredInstruments expired;
     final SplitAgreement splitAgreement;
     final SessionLeases leases = new SessionLeases(this);
+    final RenamedQuotes renamedQuotes = new RenamedQuotes(this);
     final Stamps stamps = new Stamps(names);
     public final Propagation propagation = new Propagation();
 
@@ -128,6 +129,7 @@ public final class Sections {
         sections.put(Part.INSTRUMENT_DOUBTS, doubts.onInstruments);
         sections.put(Part.SESSION_LEASES, leases);
         sections.put(Part.GAP_DOUBTS, doubts.ofGaps);
+        sections.put(Part.RENAMED_QUOTES, renamedQuotes);
         sections.put(Part.TRUSTED_MARKS, prices.suspectMarks.table);
         sections.put(Part.TRUSTED_QUOTES, prices.jumps.table);
         sections.put(Part.LAGGING_OPTIONS, prices.lagging);

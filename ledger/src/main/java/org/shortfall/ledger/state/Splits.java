@@ -52,7 +52,9 @@ public final class Splits {
     }
 
     Verdict take(Split sent) {
-        Split split = sent.of(state.names.instruments().symbol(sent.instrument()));
+        // The deciding shard carries a split under the stock's present symbol.
+        long namedNs = state.propagation.isTaking() ? Long.MAX_VALUE : sent.effectiveNs();
+        Split split = sent.of(state.names.instruments().symbolAt(sent.instrument(), namedNs));
         Split earlier = calendar.find(split);
         if (state.propagation.isTaking()) {
             return takeCarried(split, earlier);
@@ -70,6 +72,7 @@ public final class Splits {
         int stock = state.names.instruments().id(split.instrument());
         String refusal = refusal(split, stock);
         if (state.versions.has(RuleChange.STOCK_MERGERS)
+                && stock == state.names.instruments().id(sent.instrument())
                 && state.names.instruments().wasMergedAway(sent.instrument(), instruments::isListed)) {
             refusal = "%1$s has been merged into %2$s, so this would split %2$s. If that is meant, name it"
                     .formatted(sent.instrument(), split.instrument());

@@ -163,12 +163,14 @@ public final class Ticks {
         }
         for (int row = 0; row < changed.size(); row++) {
             if (state.dividends.anyPaidAfter(changed.instrument(row), changed.timeNs(row)) && isUsable(changed, row)) {
-                takeAndLower(new Tick(names.name(changed.instrument(row)), changed.price(row), changed.timeNs(row)));
+                String name = names.nameToPrice(changed.instrument(row), changed.timeNs(row));
+                takeAndLower(new Tick(name, changed.price(row), changed.timeNs(row)));
             }
         }
         for (int from = 0; from < changed.size(); from += MARKS_AT_ONCE) {
             mark(changed, from, Math.min(changed.size(), from + MARKS_AT_ONCE), periodAt(epoch.timeNs()));
         }
+        state.renamedQuotes.afterEpoch();
         state.prices.afterEpoch(epoch, beforeNs);
         state.repricing.afterEpoch(beforeNs, dayBefore);
     }

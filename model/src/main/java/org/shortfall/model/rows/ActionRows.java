@@ -34,16 +34,20 @@ final class ActionRows {
                 row.has("strike") ? row.price("strike") : null,
                 row.has("multiplier") ? row.multiplier("multiplier") : null,
                 row.has("deliverable") ? row.multiplier("deliverable") : null,
-                row.has("effective") ? row.timeNsOrNow("effective") : OptionAdjustment.UNSTATED,
+                statedEffective(row),
                 row.nowNs());
     }
 
     static SymbolChange symbolChange(Fields row) {
-        return new SymbolChange(row.name("instrument"), row.name("new_symbol"));
+        return new SymbolChange(row.name("instrument"), row.name("new_symbol"), statedEffective(row));
     }
 
     static Alias alias(Fields row) {
-        return new Alias(row.name("instrument"), row.name("alias"));
+        return new Alias(row.name("instrument"), row.name("alias"), statedEffective(row));
+    }
+
+    private static long statedEffective(Fields row) {
+        return row.has("effective") ? row.timeNsOrNow("effective") : OptionAdjustment.UNSTATED;
     }
 
     /** The time has no default: "now" would pay whoever has bought since the real one. */
