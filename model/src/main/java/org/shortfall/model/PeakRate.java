@@ -2,21 +2,16 @@ package org.shortfall.model;
 
 /**
  * The best rate that something has lately reached, which is its capacity if it was ever kept busy. It rises at once, and
- * by default fades over about a second, so that the gap of a failover hardly lowers it. Confined to one thread.
+ * fades over about a second, so that the gap of a failover hardly lowers it. Confined to one thread.
  */
 public final class PeakRate {
-    private final double fadesOverNs;
+    private static final double FADES_OVER_NS = 4.0 * Timing.FRESH_NS;
 
     private double perNs;
     private long amount;
     private long sinceNs;
 
     public PeakRate(long nowNs) {
-        this(4 * Timing.FRESH_NS, nowNs);
-    }
-
-    public PeakRate(long fadesOverNs, long nowNs) {
-        this.fadesOverNs = (double) fadesOverNs;
         sinceNs = nowNs;
     }
 
@@ -25,7 +20,7 @@ public final class PeakRate {
         amount += more;
         long elapsedNs = nowNs - sinceNs;
         if (elapsedNs >= Timing.ROUND_NS) {
-            perNs = Math.max((double) amount / elapsedNs, perNs * Math.exp(-elapsedNs / fadesOverNs));
+            perNs = Math.max((double) amount / elapsedNs, perNs * Math.exp(-elapsedNs / FADES_OVER_NS));
             amount = 0;
             sinceNs = nowNs;
         }

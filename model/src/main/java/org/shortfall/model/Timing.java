@@ -30,6 +30,12 @@ public final class Timing {
     /** The longest round, which is the time from one epoch to the next, unless a member falls further behind than that. */
     public static final long ROUND_NS = share(5);
 
+    /** A burst is in the journal within this time. Inputs that go on waiting for longer are an overload. */
+    public static final long BURST_NS = share(5);
+
+    /** The longest that an input, once journaled, holds later ones back for a follower's sake. */
+    public static final long PATIENCE_NS = share(2);
+
     /**
      * The longest round trip with which prices stay fresh through a failover. That has a third of the limit to notice the
      * loss, and then needs three round trips: to elect, to commit, and to tell the far site.

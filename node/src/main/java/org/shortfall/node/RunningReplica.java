@@ -44,14 +44,14 @@ final class RunningReplica implements AutoCloseable {
             loop = opened.keep(new NetworkLoop(node.name() + "-sequencer"));
             threads = new StageThreads(node.name(), onFailure);
             Sizing sizing = Sizing.of(cluster.config(), node);
-            Stages stages = threads.start(loop, sizing.workers());
+            Stages stages = threads.start(loop, sizing);
             PeerLinks links = new PeerLinks(
                     node.name(), cluster.path().resolve(node.name() + ".audit.log"), loop, threads, onDiverged);
             Supplier<Audit> files = () -> Audit.of(
                     cluster.dataFolder(node), cluster.archiveFolder(node).orElse(null));
             replica = CompletableFuture.supplyAsync(
                             () -> new Replica(
-                                    settings(cluster.config(), node),
+                                    settings(cluster.config(), node, sizing),
                                     folder,
                                     files,
                                     stages,
@@ -82,7 +82,7 @@ final class RunningReplica implements AutoCloseable {
         }
     }
 
-    private static ReplicaSettings settings(ClusterConfig config, NodeConfig node) {
+    private static ReplicaSettings settings(ClusterConfig config, NodeConfig node, Sizing sizing) {
         List<NodeConfig> members = config.members(node.shard());
         List<Integer> priorities = members.stream()
                 .map(member -> config.isPreferredLeader(member) ? 1 : 0)
@@ -93,6 +93,7 @@ final class RunningReplica implements AutoCloseable {
                 members.stream().map(NodeConfig::name).toList(),
                 Settings.of(config.memberNumber(node), priorities),
                 Long.getLong("shortfall.snapshotEveryBytes", ReplicaSettings.SNAPSHOT_EVERY_BYTES),
+                sizing.workers() * ReplicaSettings.WINDOW_BYTES_PER_WORKER,
                 config.feedClockErrorNs());
     }
 

@@ -1,19 +1,34 @@
 package org.shortfall.node;
 
+import java.util.BitSet;
+import java.util.List;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.NodeConfig;
 
-/** How many threads a node gives to the stages that can have several. */
-record Sizing(int workers, int clientLoops) {
+/**
+ * How many threads a node gives to the stages that can have several.
+ *
+ * @param workersCores the core that each worker keeps to, or none if the system is to place them
+ */
+record Sizing(int workers, int clientLoops, List<Integer> workersCores) {
     private static final int MOST_WORKERS = 8;
 
-    /** Nodes on one host share its cores. The property {@code shortfall.partitions} sets the count outright. */
+    /** Nodes on one host share its cores. The JVM's {@code ActiveProcessorCount} gives a node fewer, and then no worker keeps to one. */
     static Sizing of(ClusterConfig config, NodeConfig node) {
         long neighbours = config.nodes().stream()
                 .filter(other -> other.host().equals(node.host()))
                 .count();
         long cores = Runtime.getRuntime().availableProcessors() / neighbours;
-        int workers = Integer.getInteger("shortfall.partitions", Math.clamp(cores * 7 / 8, 1, MOST_WORKERS));
-        return new Sizing(workers, Math.clamp(cores / 4, 1, 4));
+        int workers = Math.clamp(cores * 7 / 8, 1, MOST_WORKERS);
+        return new Sizing(workers, Math.clamp(cores / 4, 1, 4), coresFor(workers, cores, Cores.allowed()));
+    }
+
+    /**
+     * An epoch ends with its slowest worker, and two that the system wakes on one core both take twice as long. So where cores
+     * are scarce each worker keeps to one. A node with only a share of the allowed cores can't tell which are its own.
+     */
+    static List<Integer> coresFor(int workers, long ownCores, BitSet allowed) {
+        boolean keeps = allowed.cardinality() == ownCores && workers < ownCores && ownCores < 2L * workers;
+        return keeps ? allowed.stream().boxed().toList().reversed().subList(0, workers) : List.of();
     }
 }

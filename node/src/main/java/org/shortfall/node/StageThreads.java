@@ -29,14 +29,15 @@ final class StageThreads implements AutoCloseable {
         this.onFailure = onFailure;
     }
 
-    Stages start(Executor sequencer, int workers) {
+    Stages start(Executor sequencer, Sizing sizing) {
+        int workers = sizing.workers();
         return new Stages(
                 guarded("sequencer", sequencer),
                 thread("journal"),
                 thread("snapshots"),
                 ledgerThread("ledger"),
                 IntStream.range(0, workers)
-                        .mapToObj(i -> ledgerThread("book-" + i))
+                        .mapToObj(i -> worker(i, sizing.workersCores()))
                         .toList(),
                 thread("prices"),
                 thread("queries"),
@@ -74,6 +75,14 @@ final class StageThreads implements AutoCloseable {
     public void close() {
         stopped = true;
         threads.forEach(StageThread::close);
+    }
+
+    private Executor worker(int index, List<Integer> cores) {
+        Executor worker = ledgerThread("book-" + index);
+        if (!cores.isEmpty()) {
+            worker.execute(() -> Cores.keepTo(cores.get(index)));
+        }
+        return worker;
     }
 
     private Executor ledgerThread(String stage) {

@@ -20,6 +20,8 @@ final class EpochPacer {
      */
     private static final long BRISK_NS = 3 * LONGEST_NS / 5;
 
+    private static final int MOST_UNSWEPT = 4;
+
     private final IntSupplier unsweptEpochs;
     private final ArrayDeque<Long> uncommittedCutsNs = new ArrayDeque<>();
     private long roundWorkNs;
@@ -71,9 +73,14 @@ final class EpochPacer {
         return nowNs - earliestCutAtNs >= 0;
     }
 
-    /** No epoch is cut while the workers have a longest round's work on earlier ones, as it would only queue. */
+    /**
+     * No epoch is cut while the workers have a longest round's work on earlier ones, as it would only queue. Their count is
+     * limited too, since the time that a worker waits for a core between slices is not measured as work.
+     */
     boolean mayCut(long nowNs) {
-        return firstOfTerm || (nowNs - cutAtNs >= plannedNs(nowNs) && unsweptEpochs() * roundWorkNs < LONGEST_NS);
+        return firstOfTerm
+                || (nowNs - cutAtNs >= plannedNs(nowNs)
+                        && unsweptEpochs() * Math.max(roundWorkNs, LONGEST_NS / MOST_UNSWEPT) < LONGEST_NS);
     }
 
     /** Call for each epoch proposed. */

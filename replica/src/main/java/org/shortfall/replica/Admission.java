@@ -4,29 +4,25 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.IntToLongFunction;
-import org.shortfall.consensus.Settings;
-import org.shortfall.model.PeakRate;
 import org.shortfall.model.Timing;
 
 /**
  * How many bytes of clients' inputs the leader may journal now. An epoch must wait for every input ahead of it in the
- * journal, so inputs that the ledgers have no time for wait outside, where epochs pass them.
+ * journal, so inputs that the workers have no time for wait outside, where epochs pass them.
  *
- * <p>The leader has a window, which keeps its ledger a short queue of work, and so has a follower while it lags. So the shard goes at the pace
- * of its slowest ledger, and that one is always busy and never far behind.
+ * <p>There is one bound: the journal may be a window ahead of the workers. Those are the leader's own, so a burst goes at
+ * their pace, and a slow follower delays only its own clients. In an overload inputs must wait anyway, and a follower that is
+ * even a little slower would turn stale. So then its workers count too, as they always do for a backlog.
+ * journal/overload.md has the alternatives.
  */
 final class Admission {
-    /** A window grows from this, which is about two full batches of fills. */
+    /** A follower that lags with under one part in this many of a window to apply does not lag because of inputs. */
+    private static final int FEW_INPUTS = 4;
+
+    /** For a follower that keeps up. The far one's word is a round trip old, and one window in that time would be too few. */
+    private static final int WINDOWS_ON_THE_WAY = 4;
+
     static final long LEAST_WINDOW_BYTES = 32 << 10;
-
-    /** Of the leader's own best rate. No follower can slow the shard further, however slow it is. */
-    private static final double LEAST_SHARE = 0.25;
-
-    /** Of the wait behind an epoch. The best rate is reached between them, so allowing for all of it would overfill the queue. */
-    private static final double EPOCHS_SHARE = 0.6;
-
-    private static final long CAPACITY_FADES_OVER_NS = 40 * Timing.FRESH_NS;
 
     private record Proposal(long bytesBefore, long atNs) {}
 
@@ -36,78 +32,53 @@ final class Admission {
     private final NavigableMap<Long, Proposal> proposals = new TreeMap<>();
 
     private final Map<Integer, Follower> followers = new HashMap<>();
-    private final IntToLongFunction roundTripsNs;
 
-    /** It soon follows a shard that has slowed, so a follower's pace and the floor go by it. */
-    private final PeakRate rate;
-
-    /** It lasts from one burst to the next, so that the leader's window is open when that comes, or until it proves too high. */
-    private PeakRate capacity;
-
+    private final long windowBytes;
     private long proposedBytes;
-    private long commitIndex;
     private long appliedIndex;
-    private long epochNs;
     private long nowNs;
+    private long noneWaitedAtNs;
 
-    /** What may go although a follower's window is full. */
-    private long floorBytes;
-
-    /** @param roundTripsNs by member, with no queue on the way */
-    Admission(IntToLongFunction roundTripsNs, long nowNs) {
-        this.roundTripsNs = roundTripsNs;
+    Admission(long windowBytes, long nowNs) {
+        this.windowBytes = windowBytes;
         this.nowNs = nowNs;
-        rate = new PeakRate(nowNs);
-        capacity = new PeakRate(CAPACITY_FADES_OVER_NS, nowNs);
-    }
-
-    /** Of one epoch. Allowing for all that are queued would widen a ledger's window as it falls behind. */
-    void setEpochWork(long workNs) {
-        epochNs = workNs;
+        noneWaitedAtNs = nowNs;
     }
 
     /**
-     * How long a round must be for the shard to keep moving. While inputs wait, epochs may take two thirds of a ledger's
-     * time. And a follower that lags although it has no more inputs than the floor lets through needs fewer epochs.
+     * How long a round must be for the shard to keep moving. While inputs wait, epochs may take two thirds of the slowest
+     * member's time. And a follower that lags although it has few inputs needs fewer epochs.
+     *
+     * @param epochNs the work that the leader's last epoch took
      */
-    long leastRoundNs(long waitingBytes) {
+    long leastRoundNs(long waitingBytes, long epochNs) {
         long mostWorkNs = epochNs;
         long mostLagNs = 0;
         for (Follower follower : followers.values()) {
             Pace pace = follower.pace;
-            if (Priority.LIVE.waitsFor(pace.lagNs())) {
+            if (pace.isLagging() && Priority.LIVE.waitsFor(pace.lagNs())) {
                 mostWorkNs = Math.max(mostWorkNs, pace.epochNs());
-                if (bytesAfter(pace.appliedIndex()) <= LEAST_WINDOW_BYTES + floorOver(waitNs(pace.appliedIndex()))) {
+                if (bytesAfter(pace.appliedIndex()) <= windowBytes / FEW_INPUTS) {
                     mostLagNs = Math.max(mostLagNs, pace.lagNs() - waitNs(appliedIndex));
                 }
             }
         }
-        return Math.max(mostLagNs, waitingBytes > LEAST_WINDOW_BYTES ? 3 * mostWorkNs / 2 : 0);
+        return Math.max(mostLagNs, waitingBytes > windowBytes / FEW_INPUTS ? 3 * mostWorkNs / 2 : 0);
     }
 
-    /** A follower calls this too, for its own {@link #pace}. */
-    void onProgress(long newCommitIndex, long newAppliedIndex, long appliedBytes, long newNowNs) {
-        rate.add(appliedBytes, newNowNs);
-        // A follower's rate may be that of a replay, which values nothing.
-        capacity.add(proposals.isEmpty() ? 0 : appliedBytes, newNowNs);
-        floorBytes =
-                Math.min(floorBytes + floorOver(Math.min(newNowNs - nowNs, Timing.BEAT_NS)), floorOver(Timing.BEAT_NS));
-        commitIndex = newCommitIndex;
+    /**
+     * An entry is forgotten once the leader has applied it and has waited long enough for the followers. So a follower,
+     * however slow, lets a window go in each {@link Timing#PATIENCE_NS}. If it can't take that much, it falls behind.
+     */
+    void onProgress(long newAppliedIndex, long newNowNs) {
         appliedIndex = newAppliedIndex;
         nowNs = newNowNs;
-        if (waitNs(appliedIndex) > allowedNs(epochNs) + Timing.LAG_NS) {
-            capacity = new PeakRate(CAPACITY_FADES_OVER_NS, nowNs);
-        }
         followers.values().removeIf(follower -> nowNs - follower.heardAtNs >= Timing.SILENCE_NS);
         while (!proposals.isEmpty()
                 && proposals.firstKey() <= appliedIndex
-                && !Priority.BACKLOG.waitsFor(waitNs(Long.MIN_VALUE))) {
+                && waitNs(Long.MIN_VALUE) >= Timing.PATIENCE_NS) {
             proposals.pollFirstEntry();
         }
-    }
-
-    Pace pace(long lagNs) {
-        return new Pace(appliedIndex, lagNs, rate.over(Timing.FRESH_NS), epochNs);
     }
 
     void onPace(int member, Pace pace, long heardAtNs) {
@@ -122,8 +93,12 @@ final class Admission {
         if (inputBytes > 0) {
             proposals.put(index, new Proposal(proposedBytes, atNs));
             proposedBytes += inputBytes;
-            floorBytes = Math.max(floorBytes - inputBytes, -floorOver(Timing.BEAT_NS) - LEAST_WINDOW_BYTES / 2);
         }
+    }
+
+    /** Every live input has been journaled, so whatever came before was only a burst. */
+    void onNoneWaiting() {
+        noneWaitedAtNs = nowNs;
     }
 
     void onLeaderChanged() {
@@ -131,30 +106,24 @@ final class Admission {
         followers.clear();
     }
 
-    /** While this is above zero, one more batch of any size may go. */
+    /** While this is above zero, one more batch of any size may go. A backlog leaves half of the window to live inputs. */
     long roomBytes(Priority priority) {
-        long peakBytes = Math.max(rate.over(Timing.FRESH_NS), capacity.over(Timing.FRESH_NS));
-        long roomBytes = roomBytes(new Pace(appliedIndex, 0, peakBytes, epochNs), 0);
-        for (Map.Entry<Integer, Follower> follower : followers.entrySet()) {
-            Pace pace = follower.getValue().pace;
-            if (priority.waitsFor(pace.lagNs())) {
-                long reportNs = roundTripsNs.applyAsLong(follower.getKey()) + Timing.BEAT_NS;
-                roomBytes = Math.min(roomBytes, Math.max(floorBytes, roomBytes(pace, reportNs)));
+        long ownBytes = priority == Priority.LIVE ? windowBytes : windowBytes / 2;
+        long roomBytes = ownBytes - bytesAfter(appliedIndex);
+        if (priority == Priority.BACKLOG || isOverloaded()) {
+            for (Follower follower : followers.values()) {
+                Pace pace = follower.pace;
+                if (priority.waitsFor(pace.lagNs())) {
+                    long itsBytes = pace.isLagging() ? windowBytes : WINDOWS_ON_THE_WAY * windowBytes;
+                    roomBytes = Math.min(roomBytes, itsBytes - bytesAfter(pace.appliedIndex()));
+                }
             }
         }
         return roomBytes;
     }
 
-    /**
-     * A window also allows for the time that inputs wait for their commit, behind an epoch, and to be reported. Otherwise a
-     * long wait would lower the rate, and so the window, and so the rate again. The best rate may have been for cheaper
-     * inputs, or before the machine slowed, so the window shrinks steeply once its oldest input is overdue.
-     */
-    private long roomBytes(Pace pace, long reportNs) {
-        long allowedNs = allowedNs(pace.epochNs()) + reportNs;
-        double onTime = Math.min(1, (double) (allowedNs + Timing.LAG_NS) / Math.max(1, waitNs(pace.appliedIndex())));
-        long windowBytes = (long) (onTime * onTime * pace.bytesOver(Timing.QUEUE_NS + allowedNs));
-        return Math.max(LEAST_WINDOW_BYTES, windowBytes) - bytesAfter(pace.appliedIndex());
+    private boolean isOverloaded() {
+        return nowNs - noneWaitedAtNs >= Timing.BURST_NS;
     }
 
     private long bytesAfter(long index) {
@@ -162,23 +131,9 @@ final class Admission {
         return first == null ? 0 : proposedBytes - first.getValue().bytesBefore;
     }
 
-    private long allowedNs(long epochWorkNs) {
-        long farNs = 0;
-        for (int member = 0; member < Settings.VOTERS; member++) {
-            farNs = Math.max(farNs, roundTripsNs.applyAsLong(member));
-        }
-        return Math.min(waitNs(commitIndex), Timing.commitNs(farNs))
-                + (long) (EPOCHS_SHARE * Math.min(epochWorkNs, Timing.ROUND_NS));
-    }
-
     /** How long ago the first inputs after this index were proposed. */
     private long waitNs(long index) {
         Map.Entry<Long, Proposal> first = proposals.higherEntry(index);
         return first == null ? 0 : Math.max(0, nowNs - first.getValue().atNs);
-    }
-
-    private long floorOver(long durationNs) {
-        return (long)
-                (LEAST_SHARE * Math.max(LEAST_WINDOW_BYTES * durationNs / Timing.QUEUE_NS, rate.over(durationNs)));
     }
 }

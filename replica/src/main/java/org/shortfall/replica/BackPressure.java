@@ -5,17 +5,13 @@ import java.util.Deque;
 import org.shortfall.consensus.Sequencer;
 import org.shortfall.model.Timing;
 
-/**
- * Tells the leader this follower's {@link Pace} at every beat, from when its ledger or link lags until it has time to spare.
- * A follower that keeps up says nothing, because the far one's word comes a round trip late and would slow every burst.
- */
+/** Tells the leader this follower's {@link Pace} at each beat in which it has lagged or moved on. */
 final class BackPressure {
     private static final int MOST_COMMITS = 2048;
 
     private record Commit(long index, long knownAtNs) {}
 
     private final Sequencer sequencer;
-    private final Admission admission;
     private final ReplicaState progress;
     private final Environment environment;
     private final StatusReport report;
@@ -24,17 +20,10 @@ final class BackPressure {
     private final Deque<Commit> unapplied = new ArrayDeque<>();
 
     private long beatAtNs;
-    private boolean isLagging;
+    private Pace last = new Pace(0, 0, false, 0);
 
-    BackPressure(
-            Sequencer sequencer,
-            Admission admission,
-            ReplicaState progress,
-            Environment environment,
-            StatusReport report,
-            long nowNs) {
+    BackPressure(Sequencer sequencer, ReplicaState progress, Environment environment, StatusReport report, long nowNs) {
         this.sequencer = sequencer;
-        this.admission = admission;
         this.progress = progress;
         this.environment = environment;
         this.report = report;
@@ -42,24 +31,27 @@ final class BackPressure {
     }
 
     /** @param appliedIndex negative while a snapshot loads, when slowing the shard would not help */
-    void onProgress(long appliedIndex, long nowNs) {
+    void onProgress(long appliedIndex, long epochNs, long nowNs) {
         if (nowNs - beatAtNs < Timing.BEAT_NS) {
             return;
         }
         if (appliedIndex < 0 || sequencer.isLeader()) {
             unapplied.clear();
         } else {
-            tellLeader(admission.pace(lagNs(appliedIndex, nowNs)), nowNs - beatAtNs);
+            long lagNs = lagNs(appliedIndex, nowNs);
+            boolean isLagging = lagNs > (last.isLagging() ? Timing.QUEUE_NS : Timing.LAG_NS);
+            tellLeader(new Pace(appliedIndex, lagNs, isLagging, epochNs), nowNs - beatAtNs);
         }
         beatAtNs = nowNs;
     }
 
     private void tellLeader(Pace pace, long elapsedNs) {
-        isLagging = pace.lagNs() > (isLagging ? Timing.QUEUE_NS : Timing.LAG_NS);
-        if (isLagging && sequencer.leader() != Sequencer.NOBODY && Priority.BACKLOG.waitsFor(pace.lagNs())) {
+        boolean isNews = pace.lagNs() > 0 || pace.appliedIndex() != last.appliedIndex();
+        last = pace;
+        if (isNews && sequencer.leader() != Sequencer.NOBODY && Priority.BACKLOG.waitsFor(pace.lagNs())) {
             environment.send(sequencer.leader(), Topic.BACK_PRESSURE.wrap(pace.encode()), true);
         }
-        if (isLagging && Priority.LIVE.waitsFor(pace.lagNs())) {
+        if (pace.isLagging() && Priority.LIVE.waitsFor(pace.lagNs())) {
             report.add("back_pressure_ns", elapsedNs);
         }
     }

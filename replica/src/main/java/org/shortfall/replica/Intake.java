@@ -83,8 +83,15 @@ final class Intake {
     }
 
     void propose() {
+        noteIfNoneWaits();
         if (canPropose()) {
             spacing.request();
+        }
+    }
+
+    private void noteIfNoneWaits() {
+        if (!inputs.has(LIVE)) {
+            admission.onNoneWaiting();
         }
     }
 
@@ -118,6 +125,7 @@ final class Intake {
         while (canPropose()) {
             proposeEntry(clock.monotonicNs());
         }
+        noteIfNoneWaits();
         return ENTRY_SPACING_NS;
     }
 

@@ -5,29 +5,25 @@ import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
 
 /**
- * How far a member's ledger has come, and how fast it can go. A follower tells its leader's {@link Admission}.
+ * How far a follower's ledger has come, which it tells its leader's {@link Admission}.
  *
  * @param lagNs how long it has known of a commit that it has not applied, or perhaps not even received
- * @param peakBytes the clients' inputs that it applies in {@link Timing#FRESH_NS}, at the best rate that it has lately had
+ * @param isLagging from when that is over {@link Timing#LAG_NS} until it has time to spare
  * @param epochNs the work that its last epoch took
  */
-record Pace(long appliedIndex, long lagNs, long peakBytes, long epochNs) {
-    double bytesOver(long durationNs) {
-        return (double) peakBytes * durationNs / Timing.FRESH_NS;
-    }
-
+record Pace(long appliedIndex, long lagNs, boolean isLagging, long epochNs) {
     byte[] encode() {
         return new ByteWriter()
                 .varint(appliedIndex)
                 .varint(lagNs)
-                .varint(peakBytes)
+                .varint(isLagging ? 1 : 0)
                 .varint(epochNs)
                 .toArray();
     }
 
     static Pace decode(byte[] content) {
         ByteReader in = new ByteReader(content);
-        Pace pace = new Pace(in.varint(), in.varint(), in.varint(), in.varint());
+        Pace pace = new Pace(in.varint(), in.varint(), in.varint() != 0, in.varint());
         in.expectEnd();
         return pace;
     }

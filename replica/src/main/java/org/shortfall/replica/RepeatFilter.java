@@ -22,6 +22,8 @@ import org.shortfall.replica.index.FillIndex;
  * this replica's ledger answers it, and the others never hear of it. Confined to the sequencer's thread.
  */
 final class RepeatFilter {
+    private static final long MOST_CHECKING_BYTES = 32 << 10;
+
     private record Held(Call call, Ledger ledger) {}
 
     private final Submissions submissions;
@@ -55,7 +57,7 @@ final class RepeatFilter {
     }
 
     private void check() {
-        while (!waiting.isEmpty() && checkingBytes < Admission.LEAST_WINDOW_BYTES) {
+        while (!waiting.isEmpty() && checkingBytes < MOST_CHECKING_BYTES) {
             Held next = waiting.remove();
             checkingBytes += next.call.body().length;
             next.ledger.checkRepeats(

@@ -128,7 +128,7 @@ public final class Replica {
                 clock.monotonicNs());
 
         long boot = random.nextLong() | 1;
-        admission = new Admission(environment::roundTripNs, clock.monotonicNs());
+        admission = new Admission(settings.windowBytes(), clock.monotonicNs());
         versions = new MemberVersions(self, Version.CURRENT, MemberVersions.LEAST);
         desk = new PriceDesk(
                 new PriceDesk.Options(self, Settings.VOTERS, boot, settings.feedClockErrorNs()),
@@ -168,7 +168,7 @@ public final class Replica {
                 new HistoryReach(files, stages.history(), agreed),
                 environment,
                 clock);
-        backPressure = new BackPressure(sequencer, admission, progress, environment, report, clock.monotonicNs());
+        backPressure = new BackPressure(sequencer, progress, environment, report, clock.monotonicNs());
         unreadable = new UnreadableMessages(settings.members(), report, environment, clock.monotonicNs());
         gates = new ReadGates(sequencer, progress, stages.sequencer(), clock, report::explanation);
         forks = new Forks(progress, submissions, folder.forkFiles(), stages, clock.monotonicNs());
@@ -345,11 +345,10 @@ public final class Replica {
         progress.setLeftOut(sequencer.isLeftOut());
         submissions.send();
         long nowNs = clock.monotonicNs();
-        long appliedBytes = applier.poll();
-        admission.setEpochWork(desk.lastEpochWorkNs());
-        admission.onProgress(sequencer.commitIndex(), applier.appliedIndex(), appliedBytes, nowNs);
-        desk.setLeastRound(admission.leastRoundNs(intake.waitingBytes()));
-        backPressure.onProgress(applier.appliedIndex(), nowNs);
+        var _ = applier.poll();
+        admission.onProgress(applier.appliedIndex(), nowNs);
+        desk.setLeastRound(admission.leastRoundNs(intake.waitingBytes(), desk.lastEpochWorkNs()));
+        backPressure.onProgress(applier.appliedIndex(), desk.lastEpochWorkNs(), nowNs);
         intake.propose();
         applier.advance(nowNs);
         gates.release(applier.appliedIndex());
@@ -440,8 +439,9 @@ public final class Replica {
                     }
                 }
                 case BACK_PRESSURE -> {
-                    report.count("requests_for_ease");
-                    admission.onPace(member, Pace.decode(Topic.content(message)), clock.monotonicNs());
+                    Pace pace = Pace.decode(Topic.content(message));
+                    report.add("requests_for_ease", pace.isLagging() ? 1 : 0);
+                    admission.onPace(member, pace, clock.monotonicNs());
                 }
                 case VERSION -> versions.onReport(member, Topic.content(message));
                 case ROOM -> room.onReport(member, Topic.content(message), clock.monotonicNs());

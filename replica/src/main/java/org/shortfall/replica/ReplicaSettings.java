@@ -8,6 +8,7 @@ import org.shortfall.consensus.Settings;
  *
  * @param members the names of the shard's three nodes, in the sequencer's order
  * @param snapshotEveryBytes must be the same at all three, which compare their states at each snapshot
+ * @param windowBytes how far the inputs that it journals as the leader may be ahead of the slowest ledger
  */
 public record ReplicaSettings(
         int shard,
@@ -15,8 +16,12 @@ public record ReplicaSettings(
         List<String> members,
         Settings sequencer,
         long snapshotEveryBytes,
+        long windowBytes,
         long feedClockErrorNs) {
     public static final long SNAPSHOT_EVERY_BYTES = 128L << 20;
+
+    /** About 8,000 fills, which take a worker 16 ms or so. Seven such shares hold most bursts of the benchmark whole. */
+    public static final long WINDOW_BYTES_PER_WORKER = 80 << 10;
 
     int self() {
         return sequencer.self();

@@ -126,6 +126,7 @@ final class Machine implements Environment {
                 NAMES,
                 fullSize ? Settings.of(site, sequencer.priorities()) : sequencer,
                 snapshotEveryBytes,
+                ReplicaSettings.WINDOW_BYTES_PER_WORKER,
                 Limits.DEFAULT_FEED_CLOCK_ERROR_NS);
     }
 
