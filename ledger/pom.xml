@@ -16,6 +16,11 @@
     </dependency>
     <dependency>
       <groupId>org.shortfall</groupId>
+      <artifactId>shortfall-storage</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.shortfall</groupId>
       <artifactId>shortfall-protocol</artifactId>
       <version>${project.version}</version>
     </dependency>

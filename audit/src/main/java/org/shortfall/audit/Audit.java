@@ -1,6 +1,5 @@
 package org.shortfall.audit;
 
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,8 +26,6 @@ import org.shortfall.protocol.service.AccountAt;
 import org.shortfall.storage.FileDisk;
 import org.shortfall.storage.History;
 import org.shortfall.storage.Replay;
-import org.shortfall.storage.ScratchFile;
-import org.shortfall.storage.ScratchSpace;
 import org.shortfall.storage.StorageException;
 
 /**
@@ -44,29 +41,24 @@ public final class Audit {
 
     private final History history;
     private final Recording recording;
-    private final Supplier<ScratchSpace> scratch;
 
     public Audit(History history) {
-        this(history, () -> ByteBuffer::allocate, () -> {});
+        this(history, () -> {});
     }
 
-    private Audit(History history, Supplier<ScratchSpace> scratch, Runnable checkpoint) {
+    private Audit(History history, Runnable checkpoint) {
         recording = new Recording(checkpoint);
-        this.scratch = scratch;
         this.history = history;
     }
 
     /** {@code folder} is a data folder, or an archive by itself. */
     public static Audit of(Path folder, @Nullable Path archive) {
-        return new Audit(
-                History.open(FileDisk.readOnly(folder), archive == null ? null : FileDisk.readOnly(archive)),
-                () -> new ScratchFile(Path.of(System.getProperty("java.io.tmpdir"))),
-                () -> {});
+        return new Audit(History.open(FileDisk.readOnly(folder), archive == null ? null : FileDisk.readOnly(archive)));
     }
 
     /** The same audit, whose replays run the checkpoint between their steps. It may throw, to end one that has no room. */
     public Audit withCheckpoint(Runnable checkpoint) {
-        return new Audit(history, scratch, checkpoint);
+        return new Audit(history, checkpoint);
     }
 
     /** Every account, at the last position that the files show as committed. */
@@ -75,7 +67,7 @@ public final class Audit {
     }
 
     public Census recompute(LentThreads lentThreads) {
-        try (ScratchSpill spill = new ScratchSpill(scratch, Runnable::run)) {
+        try (ReplayStores spill = new ReplayStores(history)) {
             Reconstruction reconstruction = new Reconstruction(history, _ -> true, spill);
             play(reconstruction, Long.MAX_VALUE, Long.MAX_VALUE);
             return reconstruction.census(lentThreads);
@@ -146,7 +138,7 @@ public final class Audit {
     }
 
     private <T> T withTimes(Function<JournalTimes, T> question) {
-        try (ScratchSpill spill = new ScratchSpill(scratch, Runnable::run)) {
+        try (ReplayStores spill = new ReplayStores(history)) {
             return question.apply(new JournalTimes(history, spill, recording));
         }
     }
@@ -176,7 +168,7 @@ public final class Audit {
 
     /** Fills one of the empty gatherings with what was dated after its cut-off, as of a position between bodies. */
     public LaterPostings gather(Supplier<LaterPostings> empty, long position) {
-        try (ScratchSpill spill = new ScratchSpill(scratch, Runnable::run)) {
+        try (ReplayStores spill = new ReplayStores(history)) {
             return new Lookback(history, spill, recording).gather(empty, position);
         }
     }
@@ -193,7 +185,7 @@ public final class Audit {
     }
 
     private Pass visitInOnePass(Predicate<String> chosen, Stops stops) {
-        try (ScratchSpill spill = new ScratchSpill(scratch, Runnable::run)) {
+        try (ReplayStores spill = new ReplayStores(history)) {
             Reconstruction reconstruction = new Reconstruction(history, chosen, spill);
             reconstruction.observe(position -> stops.arrive(position, reconstruction));
             boolean endedAtGap = play(reconstruction, stops.nextPosition(), stops.lastPosition());

@@ -20,6 +20,7 @@ public enum RuleChange {
     // Prices and marks.
     OPTION_JUMPS(V4, "An option's mark or fill is suspect if it has moved far more than its underlying explains."),
     LAGGING_INDEX_OPTIONS(V4, "An index option under the floor is doubted until it is quoted there."),
+    A_DAY_OF_IDENTITIES(V4, "A trade date holds 1 TiB of reports, and no longer 3 GiB."),
     ONE_PRICE_AT_A_TIME(V4, "Outside a feed, a second price for the same time is refused."),
     WHOLE_IMAGES(V4, "An instrument is unmentioned again once no site's latest image of its feed names it."),
     EXERCISE_FROM_A_CENT(V4, "An option that lapses 0.01 or more in the money awaits a delivery."),

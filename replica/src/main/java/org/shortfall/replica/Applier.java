@@ -78,7 +78,7 @@ final class Applier {
         run = null;
         progress.dropLatest();
         snapshots.onRestored(snapshot);
-        ledgers.restore(snapshot, ledger -> {
+        ledgers.restore(snapshot, snapshots.segmentPages(), ledger -> {
             if (restore == restores) {
                 run = new Run(ledger, new LedgerQueue(ledger, snapshot.index(), heap.sizeBytes()));
                 progress.setLatest(ledger);
@@ -113,6 +113,7 @@ final class Applier {
         }
         Entry entry;
         while (!current.queue.isFull(current.catchingUp && current.willLast)
+                && !ledgers.awaitsDisk()
                 && (entry = sequencer.nextCommitted()) != null) {
             give(entry, current);
         }

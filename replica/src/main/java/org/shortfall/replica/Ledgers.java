@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.shortfall.audit.ScratchSpill;
 import org.shortfall.consensus.Snapshot;
 import org.shortfall.ledger.Crossings;
 import org.shortfall.ledger.Ledger;
@@ -17,6 +16,7 @@ import org.shortfall.prices.PriceDesk;
 import org.shortfall.protocol.Epoch;
 import org.shortfall.replica.index.FillIndex;
 import org.shortfall.storage.DataFolder;
+import org.shortfall.storage.identities.IdentityStore;
 
 /** Makes each ledger that a replica runs, and connects the newest to the price desk and the shortfall stream. */
 final class Ledgers {
@@ -30,6 +30,7 @@ final class Ledgers {
     private final ShortfallStream stream;
     private final WarmUp warmUp;
     private volatile @Nullable LedgerListener newest;
+    private @Nullable IdentityStore store;
 
     Ledgers(
             int shard,
@@ -53,23 +54,20 @@ final class Ledgers {
     }
 
     /** {@code ready} gets, on the sequencer's thread, a ledger that holds the snapshot. */
-    void restore(Snapshot snapshot, Consumer<Ledger> ready) {
+    void restore(Snapshot snapshot, int segmentPages, Consumer<Ledger> ready) {
         Connections connections = new Connections();
         newest = connections;
         lateTicks.dropLedger();
         stages.applyThread().execute(() -> stream.interrupt("this node is loading a snapshot"));
-        Ledger ledger = new Ledger(
-                shard,
-                stages.applyThread(),
-                stages.workers(),
-                connections,
-                new ScratchSpill(folder::scratch, stages.history()));
+        IdentityStore newStore = index.newStore(segmentPages, stages.applyThread());
+        store = newStore;
+        Ledger ledger = new Ledger(shard, stages.applyThread(), stages.workers(), connections, () -> newStore);
         ledger.setSkipMarkers(folder.skipMarkers());
-        Runnable announce = () -> {
+        Runnable announce = () -> index.whenWhole(newStore, () -> {
             ledger.passOriginalsTo(index);
             lateTicks.follow(ledger);
             stages.sequencer().execute(() -> ready.accept(ledger));
-        };
+        });
         if (snapshot.equals(Snapshot.NONE)) {
             announce.run();
         } else {
@@ -77,9 +75,15 @@ final class Ledgers {
                     folder.snapshots(),
                     SnapshotTransfers.id(snapshot),
                     ledger,
+                    newStore,
                     stages.snapshots(),
                     _ -> announce.run());
         }
+    }
+
+    /** Whether the newest ledger should be given nothing more until its identities have reached the disk. */
+    boolean awaitsDisk() {
+        return store != null && store.isBehind();
     }
 
     /** A ledger that has been replaced may still be working off its queue, and is not listened to. */

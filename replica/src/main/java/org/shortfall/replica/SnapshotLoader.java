@@ -8,6 +8,7 @@ import org.shortfall.protocol.SnapshotChunks;
 import org.shortfall.storage.SnapshotId;
 import org.shortfall.storage.SnapshotReader;
 import org.shortfall.storage.Snapshots;
+import org.shortfall.storage.identities.IdentityStore;
 
 /** Reads a snapshot file into a new ledger, some chunks ahead of it. Confined to the snapshots' executor. */
 final class SnapshotLoader {
@@ -16,20 +17,23 @@ final class SnapshotLoader {
 
     private final SnapshotReader file;
     private final Ledger ledger;
+    private final IdentityStore store;
     private final Executor disk;
     private final Consumer<Tag> done;
     private boolean ended;
 
-    private SnapshotLoader(SnapshotReader file, Ledger ledger, Executor disk, Consumer<Tag> done) {
+    private SnapshotLoader(SnapshotReader file, Ledger ledger, IdentityStore store, Executor disk, Consumer<Tag> done) {
         this.file = file;
         this.ledger = ledger;
+        this.store = store;
         this.disk = disk;
         this.done = done;
     }
 
-    static void load(Snapshots snapshots, SnapshotId id, Ledger ledger, Executor disk, Consumer<Tag> done) {
+    static void load(
+            Snapshots snapshots, SnapshotId id, Ledger ledger, IdentityStore store, Executor disk, Consumer<Tag> done) {
         disk.execute(() -> {
-            SnapshotLoader loader = new SnapshotLoader(snapshots.read(id), ledger, disk, done);
+            SnapshotLoader loader = new SnapshotLoader(snapshots.read(id), ledger, store, disk, done);
             for (int i = 0; i < CHUNKS_AHEAD; i++) {
                 loader.passChunk();
             }
@@ -42,7 +46,8 @@ final class SnapshotLoader {
         }
         byte[] chunk = SnapshotChunks.read(file);
         if (chunk != null) {
-            ledger.restore(chunk, () -> disk.execute(this::passChunk));
+            // An earlier release's snapshot holds every report, and they must not pile up on the heap.
+            ledger.restore(chunk, () -> store.whenNotBehind(() -> disk.execute(this::passChunk)));
         } else {
             ended = true;
             file.close();

@@ -14,9 +14,12 @@ import org.shortfall.replica.room.Footprint;
 import org.shortfall.storage.DataFolder;
 import org.shortfall.storage.SnapshotId;
 import org.shortfall.storage.SnapshotWriter;
+import org.shortfall.storage.identities.IdentityStore;
 
 /** Writes a snapshot whenever the journal has grown enough. Every replica picks the same entries to do so at. */
 final class SnapshotTaker {
+    private static final int JOURNAL_BYTES_PER_OPEN_BYTE = 16;
+
     // Replaying and storing an entry costs something, however small it is.
     private static final int ENTRY_OVERHEAD_BYTES = 1024;
 
@@ -83,6 +86,11 @@ final class SnapshotTaker {
         this.everyBytes = everyBytes;
         this.listener = listener;
         footprint = measure();
+    }
+
+    /** A snapshot holds each log's open segment of reports, so those are kept small beside the journal between two. */
+    int segmentPages() {
+        return IdentityStore.pagesWithin(everyBytes / JOURNAL_BYTES_PER_OPEN_BYTE);
     }
 
     void onRestored(Snapshot snapshot) {
@@ -183,6 +191,12 @@ final class SnapshotTaker {
 
         @Override
         public void begin(Tag tag) {
+            fillIndex.sweep(
+                    tag.position(),
+                    () -> folder.snapshots().list().stream()
+                            .mapToLong(SnapshotId::position)
+                            .min()
+                            .orElse(0));
             stages.snapshots().execute(() -> file = folder.snapshots().write(id(tag)));
         }
 

@@ -88,6 +88,9 @@ final class StatusReport {
             return "its state differs from a peer's, so it answers nothing until the third replica says which is right";
         } else if (waitingFor != null) {
             return "waiting for " + waitingFor;
+        } else if (progress.latest() == null && index.missingSegments() > 0) {
+            return "fetching text identities from its peers: %d files of the fill index to go"
+                    .formatted(index.missingSegments());
         } else if (!progress.hasOwnAccounts()) {
             return "waiting for its shard and its cluster.toml to have the same slot table";
         } else if (progress.readable() == null) {

@@ -2,12 +2,16 @@ package org.shortfall.storage;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Set;
+import org.shortfall.storage.identities.SegmentFile;
 
 /**
  * Keeps the history that a data folder drops. Its files form runs: a new run begins whenever the folder's journal does
  * not continue the last one, as after the folder was emptied or restored, when segment numbers come round again.
  */
 final class ArchiveFolder {
+    private static final int MOST_REPORT_SEGMENTS_AT_ONCE = 64;
+
     private final Disk disk;
 
     private ArchiveFolder(Disk disk) {
@@ -44,8 +48,29 @@ final class ArchiveFolder {
         PendingFile.copy(oldest.disk(), oldest.name(), runFor(oldest), oldest.name());
     }
 
+    /** Copies segments of reports as they appear, so that few are left to copy when a snapshot that names them comes. */
+    void keepSomeReports(Disk folder) {
+        keepReports(folder, MOST_REPORT_SEGMENTS_AT_ONCE);
+    }
+
     void keep(SnapshotFile snapshot, Segment oldest) {
+        keepReports(snapshot.disk(), Long.MAX_VALUE);
         PendingFile.copy(snapshot.disk(), snapshot.name(), runFor(oldest), snapshot.name());
+    }
+
+    /** All runs share them, since a name says what its segment holds. */
+    private void keepReports(Disk folder, long most) {
+        Disk from = folder.subfolder(DataFolder.FILL_INDEX);
+        List<String> names = SegmentFile.namesIn(from);
+        if (!names.isEmpty()) {
+            Disk to = disk.subfolder(DataFolder.FILL_INDEX);
+            PendingFile.deleteLeftovers(to);
+            Set<String> archived = Set.copyOf(to.list());
+            names.stream()
+                    .filter(name -> !archived.contains(name))
+                    .limit(most)
+                    .forEach(name -> PendingFile.copyIfStillThere(from, name, to, Long.MAX_VALUE));
+        }
     }
 
     private Disk runFor(Segment oldest) {

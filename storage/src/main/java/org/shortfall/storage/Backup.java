@@ -45,7 +45,7 @@ public final class Backup {
                 continue;
             }
             long bytes = segment.equals(end.segment()) ? Block.offsetOf(end.place()) : Long.MAX_VALUE;
-            if (!copyIfStillThere(segment.name(), bytes)) {
+            if (!PendingFile.copyIfStillThere(from, segment.name(), to, bytes)) {
                 return;
             } else if (!segment.exists()) {
                 to.delete(segment.name());
@@ -86,7 +86,7 @@ public final class Backup {
         }
     }
 
-    /** A file that is not full is replaced by a longer one, so a listing that has lost a file is taken again. */
+    /** Files are replaced by longer ones, so a listing that has lost a file is taken again. */
     private void copyIndex() {
         boolean whole;
         do {
@@ -97,18 +97,6 @@ public final class Backup {
     }
 
     private boolean copyIfStillThere(String name) {
-        return copyIfStillThere(name, Long.MAX_VALUE);
-    }
-
-    private boolean copyIfStillThere(String name, long mostBytes) {
-        try {
-            PendingFile.copy(from, name, to, name, mostBytes);
-            return true;
-        } catch (StorageException e) {
-            if (from.exists(name)) {
-                throw e;
-            }
-            return false;
-        }
+        return PendingFile.copyIfStillThere(from, name, to, Long.MAX_VALUE);
     }
 }

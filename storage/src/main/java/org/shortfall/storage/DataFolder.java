@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.storage.identities.SegmentFile;
 
 /**
  * One node's files, locked for its use. Recover the journal first. After that the journal belongs to one thread, and
@@ -86,12 +87,7 @@ public final class DataFolder implements AutoCloseable {
         return origin;
     }
 
-    /** See {@link Disk#scratch}. Any thread may call it. */
-    public ScratchSpace scratch() {
-        return disk.scratch();
-    }
-
-    /** The folder of the fill index, which is emptied whenever this one starts afresh. */
+    /** The folder of the fill index. */
     public Disk fillIndex() {
         return disk.subfolder(FILL_INDEX);
     }
@@ -125,6 +121,9 @@ public final class DataFolder implements AutoCloseable {
     public void trim() {
         retention(options.budgetBytes(retention(0).usedBytes(), disk.freeBytes()))
                 .trim();
+        if (archive != null) {
+            archive.keepSomeReports(disk);
+        }
     }
 
     /**
@@ -179,10 +178,13 @@ public final class DataFolder implements AutoCloseable {
     }
 
     private static void create(Disk disk, FolderIdentity identity, SegmentSupply supply) {
-        // What is left of an index may come from a state that was wrong, or from another cluster.
+        // What is left of an index may come from a state that was wrong, or from another cluster. Only segments
+        // of reports stay: their names say what they hold, so they are either right or never used.
         if (disk.exists(FILL_INDEX)) {
             Disk index = disk.subfolder(FILL_INDEX);
-            index.list().forEach(index::delete);
+            index.list().stream()
+                    .filter(name -> SegmentFile.ofName(name).isEmpty())
+                    .forEach(index::delete);
             index.syncFolder();
         }
         new IdentityFile(identity, Origin.REBUILT).write(disk);

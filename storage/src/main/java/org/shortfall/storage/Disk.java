@@ -1,6 +1,5 @@
 package org.shortfall.storage;
 
-import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
@@ -35,11 +34,6 @@ public interface Disk {
     Disk subfolder(String name);
 
     long freeBytes();
-
-    /** A real disk keeps it out of the heap. */
-    default ScratchSpace scratch() {
-        return ByteBuffer::allocate;
-    }
 
     /** Claims the folder for this process, or fails if it is claimed already. */
     Lock lock();

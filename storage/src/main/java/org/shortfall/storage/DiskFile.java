@@ -1,5 +1,7 @@
 package org.shortfall.storage;
 
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 
 /** An open file. Writes are durable only after {@link #sync()}. */
@@ -11,6 +13,13 @@ public interface DiskFile extends AutoCloseable {
 
     /** Writes all that remains in {@code bytes}. */
     void write(long offset, ByteBuffer bytes);
+
+    /** Bytes that will never change, for reading until the arena is closed. A real file's stay out of the heap. */
+    default MemorySegment map(long offset, long sizeBytes, Arena arena) {
+        ByteBuffer copy = ByteBuffer.allocate(Math.toIntExact(sizeBytes));
+        read(offset, copy);
+        return MemorySegment.ofArray(copy.array());
+    }
 
     void sync();
 

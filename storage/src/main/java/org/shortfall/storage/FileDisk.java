@@ -6,6 +6,8 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
@@ -76,11 +78,6 @@ public final class FileDisk implements Disk {
     }
 
     @Override
-    public ScratchSpace scratch() {
-        return new ScratchFile(folder);
-    }
-
-    @Override
     public void rename(String from, String to) {
         Path source = toChange(from);
         run("rename", source, () -> Files.move(source, folder.resolve(to), StandardCopyOption.ATOMIC_MOVE));
@@ -105,7 +102,7 @@ public final class FileDisk implements Disk {
 
     @Override
     public Disk subfolder(String name) {
-        return open(toChange(name));
+        return writable ? open(folder.resolve(name)) : readOnly(folder.resolve(name));
     }
 
     @Override
@@ -224,6 +221,11 @@ public final class FileDisk implements Disk {
                     channel.write(bytes, origin + bytes.position());
                 }
             });
+        }
+
+        @Override
+        public MemorySegment map(long offset, long sizeBytes, Arena arena) {
+            return call("map", path, () -> channel.map(FileChannel.MapMode.READ_ONLY, offset, sizeBytes, arena));
         }
 
         @Override

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 public final class History {
     private final FolderIdentity identity;
     private final List<String> skipMarkers;
+    private final List<Disk> folders;
     /** Oldest first. */
     private final List<Stretch> stretches;
 
@@ -32,7 +33,8 @@ public final class History {
 
     private record Start(SnapshotFile snapshot, Stretch stretch) {}
 
-    private History(Disk folder, FolderIdentity identity, List<Stretch> stretches) {
+    private History(Disk folder, @Nullable Disk archive, FolderIdentity identity, List<Stretch> stretches) {
+        folders = archive == null ? List.of(folder) : List.of(folder, archive);
         skipMarkers = SkipMarkers.in(folder);
         this.identity = identity;
         this.stretches = stretches;
@@ -49,6 +51,7 @@ public final class History {
         if (found.origin() == Origin.ARCHIVE) {
             return new History(
                     folder,
+                    null,
                     found.identity(),
                     ArchiveRun.list(folder).stream().map(Stretch::of).toList());
         }
@@ -65,11 +68,19 @@ public final class History {
             }
         }
         stretches.add(own);
-        return new History(folder, found.identity(), stretches);
+        return new History(folder, archive, found.identity(), stretches);
     }
 
     public List<String> skipMarkers() {
         return skipMarkers;
+    }
+
+    /** The folders that have the segments which the snapshots name. */
+    public List<Disk> fillIndexes() {
+        return folders.stream()
+                .filter(folder -> folder.exists(DataFolder.FILL_INDEX))
+                .map(folder -> folder.subfolder(DataFolder.FILL_INDEX))
+                .toList();
     }
 
     public FolderIdentity identity() {

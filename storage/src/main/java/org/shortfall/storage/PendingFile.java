@@ -14,7 +14,7 @@ public final class PendingFile implements AutoCloseable {
     private final String temporaryName;
     private final DiskFile file;
     private long size;
-    private long syncedSize;
+    private long unsyncedBytes;
     private boolean closed;
 
     public PendingFile(Disk disk, String name) {
@@ -55,22 +55,40 @@ public final class PendingFile implements AutoCloseable {
         }
     }
 
+    /** Returns false if the file's owner has deleted it. */
+    static boolean copyIfStillThere(Disk from, String name, Disk to, long mostBytes) {
+        try {
+            copy(from, name, to, name, mostBytes);
+            return true;
+        } catch (StorageException e) {
+            if (from.exists(name)) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
     public long size() {
         return size;
     }
 
     public void append(ByteBuffer bytes) {
+        write(size, bytes);
+    }
+
+    public void write(long offset, ByteBuffer bytes) {
         int count = bytes.remaining();
-        file.write(size, bytes);
-        size += count;
-        if (size - syncedSize >= SYNC_EVERY_BYTES) {
+        file.write(offset, bytes);
+        size = Math.max(size, offset + count);
+        unsyncedBytes += count;
+        if (unsyncedBytes >= SYNC_EVERY_BYTES) {
             file.sync();
-            syncedSize = size;
+            unsyncedBytes = 0;
         }
     }
 
     /** Opens what has been written so far. */
-    DiskFile reopen() {
+    public DiskFile reopen() {
         return disk.open(temporaryName);
     }
 

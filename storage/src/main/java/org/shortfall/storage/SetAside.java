@@ -3,6 +3,7 @@ package org.shortfall.storage;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import org.shortfall.storage.identities.SegmentFile;
 
 /**
  * Empties a data folder that can't be trusted, and keeps its files in a subfolder as evidence. One rename, of the
@@ -59,6 +60,7 @@ enum SetAside {
             evidence.delete(IdentityFile.NAME);
         }
         evidence.syncFolder();
+        shareReports(disk, evidence);
         filesBut(marker(), disk).forEach(name -> disk.rename(name, folderName() + "/" + name));
         evidence.syncFolder();
         disk.syncFolder();
@@ -66,6 +68,15 @@ enum SetAside {
         evidence.syncFolder();
         disk.syncFolder();
         events.accept("rebuilds from its peers, because %s. Its old files are in %s".formatted(cause, evidence));
+    }
+
+    /** The old snapshots name segments of reports, which the rebuilt folder keeps too. */
+    private static void shareReports(Disk disk, Disk evidence) {
+        Disk from = disk.subfolder(DataFolder.FILL_INDEX);
+        Disk to = evidence.subfolder(DataFolder.FILL_INDEX);
+        to.list().forEach(to::delete);
+        SegmentFile.namesIn(from).forEach(name -> from.share(name, to));
+        to.syncFolder();
     }
 
     /**

@@ -1,21 +1,22 @@
 package org.shortfall.ledger.reports;
 
-import java.util.ArrayList;
-import java.util.List;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.LongArrayList;
+import org.shortfall.model.ExecutionId;
 import org.shortfall.protocol.ByteWriter;
+import org.shortfall.storage.identities.KeyBatch;
 
 /**
  * The identities of a batch of executions, whose names are ids already. Add them all, {@link #readAhead}, and then judge
  * each by its row. The answers stay right whatever is kept in between, by this batch or otherwise.
  */
 public final class ExecutionKeys {
-    @SuppressWarnings("ArrayRecordComponent")
-    private record Row(long day, byte[] key) {}
-
     private final KeptReports kept;
     private final KeptCodec codec;
     private final ByteWriter out = new ByteWriter();
-    private final List<Row> rows = new ArrayList<>();
+    private final KeyBatch keys = new KeyBatch();
+    private final LongArrayList days = new LongArrayList();
+    private final IntArrayList sourcesAndAccounts = new IntArrayList();
 
     ExecutionKeys(KeptReports kept, KeptCodec codec) {
         this.kept = kept;
@@ -23,27 +24,53 @@ public final class ExecutionKeys {
     }
 
     public void clear() {
-        rows.clear();
+        keys.clear();
+        days.clear();
+        sourcesAndAccounts.clear();
     }
 
     /** Returns the identity's row. The trade date is in days since 1970, and the ExecID in UTF-8. */
     public int add(long day, int source, int account, boolean isSell, byte[] execId, int offset, int length) {
         out.clear().varint(source).varint(account).bool(isSell).varint(length).raw(execId, offset, length);
-        rows.add(new Row(day, out.toArray()));
-        return rows.size() - 1;
+        if (!days.containsLong(day) && days.size() < ExecutionId.KEPT_TRADE_DATES) {
+            days.addLong(day);
+        }
+        sourcesAndAccounts.addInt(source);
+        sourcesAndAccounts.addInt(account);
+        return keys.add(day, out.array(), out.size());
     }
 
     /** Probes for all rows at once, so that their cache misses overlap. */
-    public void readAhead() {}
+    public void readAhead() {
+        for (int i = 0; i < days.size(); i++) {
+            ReportLog log = kept.find(days.getLong(i));
+            if (log != null) {
+                keys.readAhead(log.records);
+            }
+        }
+    }
 
     /** Whether nothing is kept under the identity, and there is room for it. If not, {@link KeptReports} tells why. */
     public boolean isFree(int row) {
-        return kept.isFree(rows.get(row).day, rows.get(row).key);
+        ReportLog log = kept.find(keys.logOf(row));
+        return log == null ? !kept.isTooOld(keys.logOf(row)) : !kept.isFull(log) && !keys.isIn(log.records, row);
     }
 
     /** Keeps a new trade, whose quantity is signed. Call {@link KeptReports#dropSurplusDate} once it is booked. */
     public void keep(int row, int book, int instrument, long quantityCode, long price, long timeNs) {
         codec.writeNewTrade(out.clear(), book, instrument, quantityCode, price, timeNs);
-        kept.put(rows.get(row).day, rows.get(row).key, out.toArray());
+        put(row);
+    }
+
+    /** Keeps another name for a trade of the same source, date, account and side. */
+    public void keepAlias(int row, byte[] tradeExecId, int offset, int length) {
+        KeptCodec.writeAlias(out.clear(), tradeExecId, offset, length);
+        put(row);
+    }
+
+    private void put(int row) {
+        ReportLog log = kept.open(keys.logOf(row));
+        keys.put(log.records, row, out.array(), out.size());
+        log.noteAccount(sourcesAndAccounts.getInt(2 * row), sourcesAndAccounts.getInt(2 * row + 1));
     }
 }

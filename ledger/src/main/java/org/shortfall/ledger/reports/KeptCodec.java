@@ -51,7 +51,7 @@ final class KeptCodec {
             case Kept.Link link -> {
                 out.u8(LINK).i32(link.content()).i32(link.result());
                 writeRootId(link.root());
-                write(link.rank());
+                write(out, link.rank());
             }
             case Kept.Orphan orphan -> out.u8(ORPHAN).i32(orphan.content());
             case Kept.Upgrade upgrade -> out.u8(UPGRADE).i64(upgrade.timeNs());
@@ -80,7 +80,7 @@ final class KeptCodec {
         write(root.original());
         if (booked != null && kind == CORRECTED) {
             write(booked);
-            write(root.rank());
+            write(out, root.rank());
         }
     }
 
@@ -100,6 +100,11 @@ final class KeptCodec {
     /** What {@link #encode} gives for an execution that nothing has amended. */
     void writeNewTrade(ByteWriter to, int book, int instrument, long quantityCode, long price, long timeNs) {
         writeFigures(to.u8(UNCHANGED), book, instrument, quantityCode, price, timeNs);
+    }
+
+    /** What {@link #encode} gives for a link that changed nothing. */
+    static void writeAlias(ByteWriter to, byte[] rootExecId, int offset, int length) {
+        write(to.u8(LINK).i32(0).i32(0).varint(length).raw(rootExecId, offset, length), Rank.ORIGINAL);
     }
 
     private void writeFigures(ByteWriter to, int book, int instrument, long quantityCode, long price, long timeNs) {
@@ -152,8 +157,8 @@ final class KeptCodec {
                 : new NumberedId(names.sources().name((int) in.varint()), in.varint());
     }
 
-    private void write(Rank rank) {
-        out.signed(rank.order()).varint(rank.depth()).string(rank.name());
+    private static void write(ByteWriter to, Rank rank) {
+        to.signed(rank.order()).varint(rank.depth()).string(rank.name());
     }
 
     private static Rank readRank(ByteReader in) {

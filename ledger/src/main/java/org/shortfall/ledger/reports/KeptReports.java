@@ -3,13 +3,11 @@ package org.shortfall.ledger.reports;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
@@ -22,33 +20,43 @@ import org.shortfall.model.ReportId;
 import org.shortfall.model.Side;
 import org.shortfall.model.Sighting;
 import org.shortfall.protocol.ByteReader;
+import org.shortfall.storage.identities.IdentityStore;
+import org.shortfall.storage.identities.KeyedLog;
 
 /**
  * Every report with a text identity, in a log for each trade date, and the numbered ones that an amendment has touched,
  * in a log for each source. A log is dropped whole.
  */
 public final class KeptReports implements Section {
+    /** Before version 4 a log was full at this size. */
+    private static final long FORMER_FULL_BYTES = 3L << 30;
+
     private final NameTables names;
-    private final Spill spill;
+    private final IdentityStore store;
+    private final BooleanSupplier holdsADay;
     private final KeptCodec codec;
 
     /** A trade date's key is its day since 1970, and a source's is the complement of its id. */
-    private final NavigableMap<Long, KeyedLog> logs = new TreeMap<>();
+    private final NavigableMap<Long, ReportLog> logs = new TreeMap<>();
 
-    private final NavigableMap<Long, KeyedLog> dates = logs.tailMap(0L, true);
+    private final NavigableMap<Long, ReportLog> dates = logs.tailMap(0L, true);
+    private int dateCount;
 
-    /** The accounts in each trade date's log, by source. They are no part of the state, and are rebuilt from the keys. */
-    private final Map<Long, Map<Integer, BitSet>> accounts = new HashMap<>();
+    /** Nearly every report is of the same date as the one before. */
+    private long lastKey;
 
-    public KeptReports(NameTables names, Spill spill) {
+    private @Nullable ReportLog last;
+
+    public KeptReports(NameTables names, IdentityStore store, BooleanSupplier holdsADay) {
         this.names = names;
-        this.spill = spill;
+        this.store = store;
+        this.holdsADay = holdsADay;
         codec = new KeptCodec(names);
     }
 
     public @Nullable Kept get(ReportId id) {
-        KeyedLog log = logs.get(logKey(id));
-        byte[] value = log == null ? null : log.get(codec.key(id));
+        ReportLog log = find(logKey(id));
+        byte[] value = log == null ? null : log.records.get(codec.key(id));
         return value == null ? null : codec.decode(id, value);
     }
 
@@ -93,36 +101,29 @@ public final class KeptReports implements Section {
     }
 
     private BitSet accountsOf(String source, long logKey) {
-        return accounts.getOrDefault(logKey, Map.of())
-                .getOrDefault(names.sources().id(source), new BitSet());
-    }
-
-    /** A text identity's key begins with its source and its account. */
-    private void noteAccount(long logKey, byte[] key) {
-        if (logKey >= 0) {
-            ByteReader in = new ByteReader(key);
-            accounts.computeIfAbsent(logKey, _ -> new HashMap<>())
-                    .computeIfAbsent((int) in.varint(), _ -> new BitSet())
-                    .set((int) in.varint());
-        }
+        ReportLog log = find(logKey);
+        return log == null ? new BitSet() : log.accountsOf(names.sources().id(source));
     }
 
     /** Refuses a new identity that can't be kept. A date that was dropped is older than all that remain. */
     public void requireRoom(ReportId id) {
-        KeyedLog log = logs.get(logKey(id));
-        if (log != null && log.isFull()) {
+        ReportLog log = find(logKey(id));
+        if (log != null && isFull(log)) {
             throw new InvalidInputException("the shard has no room for more identities beside " + id);
         }
-        if (id instanceof ExecutionId text
-                && dates.size() == ExecutionId.KEPT_TRADE_DATES
-                && logKey(id) < dates.firstKey()) {
+        if (id instanceof ExecutionId text && isTooOld(logKey(id))) {
             throw new InvalidInputException("trade date %s is too old: identities are kept for %d trade dates, from %s"
                     .formatted(text.tradeDate(), dates.size(), LocalDate.ofEpochDay(dates.firstKey())));
         }
     }
 
     public void put(ReportId id, Kept kept) {
-        put(logKey(id), codec.key(id), codec.encode(kept));
+        byte[] key = codec.key(id);
+        ReportLog log = open(logKey(id));
+        log.records.put(key, codec.encode(kept));
+        if (id instanceof ExecutionId) {
+            log.noteAccount(key);
+        }
     }
 
     /** A new, empty batch, which is meant to be used again and again. */
@@ -130,22 +131,19 @@ public final class KeptReports implements Section {
         return new ExecutionKeys(this, codec);
     }
 
-    boolean isFree(long day, byte[] key) {
-        KeyedLog log = logs.get(day);
-        return log == null
-                ? dates.size() < ExecutionId.KEPT_TRADE_DATES || day > dates.firstKey()
-                : !log.isFull() && log.get(key) == null;
+    boolean isFull(ReportLog log) {
+        long bytes = log.records.sizeBytes();
+        return bytes >= FORMER_FULL_BYTES && (bytes >= KeyedLog.FULL_BYTES || !holdsADay.getAsBoolean());
     }
 
-    void put(long logKey, byte[] key, byte[] value) {
-        open(logKey).put(key, value);
-        noteAccount(logKey, key);
+    boolean isTooOld(long day) {
+        return dateCount == ExecutionId.KEPT_TRADE_DATES && day < dates.firstKey();
     }
 
     /** Earlier versions kept a trade capture without its ExecID, so a gateway must know which trades may be among them. */
     public void markUpgrade(long timeNs) {
         for (long day : dates.keySet()) {
-            for (int source : new TreeSet<>(accounts.getOrDefault(day, Map.of()).keySet())) {
+            for (int source : open(day).sources()) {
                 String name = names.sources().name(source);
                 for (int account : accountsOf(name, day).stream().toArray()) {
                     put(
@@ -163,19 +161,24 @@ public final class KeptReports implements Section {
 
     /** Drops the oldest trade date if there is one too many, and returns it. */
     public @Nullable LocalDate dropSurplusDate() {
-        if (dates.size() <= ExecutionId.KEPT_TRADE_DATES) {
+        if (dateCount <= ExecutionId.KEPT_TRADE_DATES) {
             return null;
         }
-        var oldest = dates.pollFirstEntry();
-        oldest.getValue().release();
-        accounts.remove(oldest.getKey());
-        return LocalDate.ofEpochDay(oldest.getKey());
+        long oldest = dates.firstKey();
+        drop(oldest);
+        return LocalDate.ofEpochDay(oldest);
     }
 
     public void dropSource(int source) {
-        KeyedLog log = logs.remove((long) ~source);
+        drop(~source);
+    }
+
+    private void drop(long key) {
+        ReportLog log = logs.remove(key);
         if (log != null) {
-            log.release();
+            log.records.drop();
+            last = null;
+            dateCount = dates.size();
         }
     }
 
@@ -186,33 +189,62 @@ public final class KeptReports implements Section {
         };
     }
 
-    private KeyedLog open(long key) {
-        return logs.computeIfAbsent(key, _ -> new KeyedLog(spill));
+    @Nullable
+    ReportLog find(long key) {
+        if (last == null || lastKey != key) {
+            last = logs.get(key);
+            lastKey = key;
+        }
+        return last;
     }
 
+    ReportLog open(long key) {
+        ReportLog log = find(key);
+        return log != null ? log : add(key, new ReportLog(store.create(key)));
+    }
+
+    private ReportLog add(long key, ReportLog log) {
+        logs.put(key, log);
+        dateCount = dates.size();
+        return log;
+    }
+
+    /** Names each log's sealed segments, which are files. It comes before this section, which holds the rest. */
+    public Section segments() {
+        return new Section() {
+            @Override
+            public Items freeze() {
+                List<byte[]> named = new ArrayList<>();
+                logs.forEach((key, log) -> named.add(log.nameSegments(key)));
+                return Items.of(named, (item, out) -> out.raw(item, 0, item.length));
+            }
+
+            @Override
+            public void restore(ByteReader item) {
+                long key = item.signed();
+                add(key, ReportLog.ofSegments(key, item, store));
+            }
+        };
+    }
+
+    /** An item for each page that is not sealed. */
     @Override
     public Items freeze() {
-        record Frozen(long key, Items pages) {}
-        NavigableMap<Integer, Frozen> byFirstItem = new TreeMap<>();
-        int count = 0;
-        for (var log : logs.entrySet()) {
-            Items pages = log.getValue().freeze();
-            byFirstItem.put(count, new Frozen(log.getKey(), pages));
-            count += pages.count();
-        }
-        return new Items(
-                count,
-                (out, item) -> {
-                    var found = byFirstItem.floorEntry(item);
-                    Frozen log = found.getValue();
-                    log.pages.writer().accept(out.signed(log.key), item - found.getKey());
-                },
-                () -> byFirstItem.values().forEach(log -> log.pages.release().run()));
+        record OpenPage(long key, KeyedLog.Frozen log, int page) {}
+        List<OpenPage> pages = new ArrayList<>();
+        logs.forEach((key, log) -> {
+            KeyedLog.Frozen frozen = log.records.freeze();
+            for (int page = 0; page < frozen.openPages(); page++) {
+                pages.add(new OpenPage(key, frozen, page));
+            }
+        });
+        return Items.of(pages, (open, out) -> out.signed(open.key).bytes(open.log.openPage(open.page)));
     }
 
     @Override
     public void restore(ByteReader item) {
         long logKey = item.signed();
-        open(logKey).restore(item, key -> noteAccount(logKey, key));
+        ReportLog log = open(logKey);
+        log.records.restore(item.bytes(), logKey >= 0 ? log::noteAccount : _ -> {});
     }
 }

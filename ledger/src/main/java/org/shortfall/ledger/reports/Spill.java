@@ -1,19 +1,10 @@
 package org.shortfall.ledger.reports;
 
-import java.nio.ByteBuffer;
+import org.shortfall.storage.identities.IdentityStore;
 
-/** Gives memory for state that is too large for the heap. None of it need survive the process. */
+/** Gives a shard's state its store of identities. */
 public interface Spill {
-    Spill HEAP = () -> ByteBuffer::allocate;
+    Spill HEAP = IdentityStore::temporary;
 
-    Area open();
-
-    /** Blocks that are given back together. */
-    interface Area {
-        /** A block of zeros. */
-        ByteBuffer allocate(int sizeBytes);
-
-        /** No block may be touched after this. */
-        default void free() {}
-    }
+    IdentityStore open();
 }

@@ -37,6 +37,7 @@ public enum Part {
     SPLIT_AGREEMENT(62),
     SUSPENSE(12),
     FORGOTTEN(50),
+    REPORT_SEGMENTS(54),
     REPORTS(51),
     ORIGINALS(52),
     REACH(53),

@@ -70,7 +70,7 @@ public final class Sections {
         recentFills = new RecentFills(ownership::owns);
         identities = new Identities(() -> versions.has(RuleChange.KEPT_ORIGINALS));
         versions.onActivation(RuleChange.KEPT_ORIGINALS, identities::startKeepingOriginals);
-        reports = new KeptReports(names, spill);
+        reports = new KeptReports(names, spill.open(), () -> versions.has(RuleChange.A_DAY_OF_IDENTITIES));
         accounts = new Accounts(effects);
         instruments = new InstrumentTable(names.instruments(), feeds, versions, effects);
         doubts = new Doubts(this, effects);
@@ -124,6 +124,7 @@ public final class Sections {
         sections.put(Part.FORGOTTEN, identities.forgotten());
         sections.put(Part.ORIGINALS, identities.originals());
         sections.put(Part.REACH, identities.reach());
+        sections.put(Part.REPORT_SEGMENTS, reports.segments());
         sections.put(Part.REPORTS, reports);
         sections.put(Part.ACCOUNT_DOUBTS, doubts.onAccounts);
         sections.put(Part.INSTRUMENT_DOUBTS, doubts.onInstruments);

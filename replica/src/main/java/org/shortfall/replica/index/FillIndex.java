@@ -7,6 +7,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.identity.Lookup;
 import org.shortfall.ledger.identity.OriginalBlock;
@@ -15,29 +16,64 @@ import org.shortfall.ledger.identity.Span;
 import org.shortfall.protocol.Original;
 import org.shortfall.protocol.service.Reply;
 import org.shortfall.storage.Disk;
+import org.shortfall.storage.identities.IdentityStore;
 
-/** A replica's fill index. Any thread may call it. The work is done on one executor, in the order of the calls. */
+/** A replica's store of identities: the originals of numbered fills, and the segments of kept reports. Any thread may call it. The work is done on one executor, in the order of the calls. */
 public final class FillIndex implements OriginalSink {
     /** About 100 MB. A disk that falls further behind gets a gap, rather than hold up the ledger or fill the heap. */
     private static final int MOST_WAITING_BLOCKS = 1024;
 
-    private record Parts(LocalIndex local, Searches searches, Refill refill) {}
+    private record Parts(LocalIndex local, Searches searches, ReportFiles reports, Refill refill) {}
 
+    private final Disk disk;
     private final Executor executor;
     private final AtomicInteger waitingBlocks = new AtomicInteger();
     private final AtomicInteger unreviewedSkips = new AtomicInteger();
     private volatile long addedTo;
     private volatile List<Integer> possibleSources = List.of();
     private @Nullable Parts parts;
-    private volatile Map<String, Long> gauges = gauges(0, 0, 0);
+    private volatile Map<String, Long> gauges = gauges(0, 0, 0, 0);
+    private volatile long missingSegments;
 
     /** {@code boot} must differ at each start. */
     public FillIndex(Disk disk, Executor executor, IndexHost host, long boot) {
+        this.disk = disk;
         this.executor = executor;
         executor.execute(() -> {
             LocalIndex local = new LocalIndex(disk, host::log);
-            parts = new Parts(local, new Searches(local, host, boot), new Refill(local, host));
+            ReportFiles reports = new ReportFiles(disk, host);
+            parts = new Parts(
+                    local,
+                    new Searches(local, host, boot),
+                    reports,
+                    new Refill(disk, reports, new OriginalFiles(local), host));
         });
+    }
+
+    /** The store for a new ledger, which replaces the last. */
+    public IdentityStore newStore(int segmentPages, Executor ledgerThread) {
+        IdentityStore store = new IdentityStore(disk, segmentPages, ledgerThread, executor);
+        executor.execute(() -> Objects.requireNonNull(parts).reports.begin(store));
+        store.whenMissing(() -> runAndReview(_ -> {}));
+        return store;
+    }
+
+    /** Call once a ledger has had its snapshot. It may run when its thread is called back, which may be long after. */
+    public void whenWhole(IdentityStore store, Runnable done) {
+        store.whenWhole(() -> {
+            runAndReview(index -> index.reports.onRestored(store));
+            done.run();
+        });
+    }
+
+    /** Call on the ledger's thread as it begins a snapshot. */
+    public void sweep(long position, LongSupplier oldestSnapshotPosition) {
+        runAndReview(index -> index.reports.sweep(position, oldestSnapshotPosition));
+    }
+
+    /** How many segments of reports must yet come from a peer. A ledger does not start without them. */
+    public long missingSegments() {
+        return missingSegments;
     }
 
     @Override
@@ -86,7 +122,7 @@ public final class FillIndex implements OriginalSink {
                 case IndexMessage.Tell tell -> index.searches.onTell(peer, tell);
                 case IndexMessage.Fetch fetch -> index.refill.onFetch(peer, fetch);
                 case IndexMessage.Piece piece -> index.refill.onPiece(piece);
-                case IndexMessage.Lacks lacks -> index.refill.onLacks(peer, lacks.span());
+                case IndexMessage.Lacks lacks -> index.refill.onLacks(peer, lacks.want());
             }
         });
     }
@@ -104,6 +140,7 @@ public final class FillIndex implements OriginalSink {
     public void close() {
         if (parts != null) {
             parts.refill.dropIncoming();
+            parts.reports.close();
         }
     }
 
@@ -113,15 +150,28 @@ public final class FillIndex implements OriginalSink {
             Parts index = Objects.requireNonNull(parts);
             work.accept(index);
             long missing = index.local.gaps().stream().mapToLong(Span::size).sum();
-            if (missing > 0) {
+            missingSegments = index.reports.missingCount();
+            if (missing + missingSegments > 0) {
                 index.refill.start();
             }
             possibleSources = index.refill.possibleSources();
-            gauges = gauges(index.local.required().size() - missing, missing, index.local.sizeBytes());
+            gauges = gauges(
+                    index.local.required().size() - missing,
+                    missing,
+                    missingSegments,
+                    index.local.sizeBytes() + index.reports.sizeBytes());
         });
     }
 
-    private static Map<String, Long> gauges(long held, long missing, long bytes) {
-        return Map.of("indexed_fills", held, "unindexed_fills", missing, "fill_index_bytes", bytes);
+    private static Map<String, Long> gauges(long held, long missing, long missingSegments, long bytes) {
+        return Map.of(
+                "indexed_fills",
+                held,
+                "unindexed_fills",
+                missing,
+                "missing_report_segments",
+                missingSegments,
+                "fill_index_bytes",
+                bytes);
     }
 }

@@ -1,6 +1,5 @@
 package org.shortfall.replica.index;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -67,14 +66,6 @@ final class IndexFile {
                 format.read(file, sizeBytes, part);
             }
         }
-    }
-
-    byte[] bytes(long offset, int mostBytes) {
-        ByteBuffer bytes = ByteBuffer.allocate(Math.clamp(sizeBytes - offset, 0, mostBytes));
-        try (DiskFile file = disk.open(format.name())) {
-            file.read(offset, bytes);
-        }
-        return bytes.array();
     }
 
     private int nextCandidate(List<Lookup> lookups, @Nullable Original[] originals, int from) {

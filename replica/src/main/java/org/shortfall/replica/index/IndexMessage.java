@@ -16,14 +16,14 @@ sealed interface IndexMessage {
 
     record Tell(long id, List<Original> originals) implements IndexMessage {}
 
-    /** At offset 0, asks for any file that overlaps the span. Further on, the span is that file's. */
-    record Fetch(Span span, long offset) implements IndexMessage {}
+    /** At offset 0, asks for the file that meets a {@linkplain FileKind#wanted want}. Further on, the name is that file's. */
+    record Fetch(String name, long offset) implements IndexMessage {}
 
     @SuppressWarnings("ArrayRecordComponent")
-    record Piece(Span span, long fileBytes, long offset, byte[] bytes) implements IndexMessage {}
+    record Piece(String name, long fileBytes, long offset, byte[] bytes) implements IndexMessage {}
 
-    /** The answer to a {@link Fetch} at offset 0, if no file overlaps its span. */
-    record Lacks(Span span) implements IndexMessage {}
+    /** The answer to a {@link Fetch} at offset 0, if no file meets its want. */
+    record Lacks(String want) implements IndexMessage {}
 
     default byte[] encode() {
         ByteWriter out = new ByteWriter();
@@ -37,14 +37,14 @@ sealed interface IndexMessage {
                 out.u8(1).i64(tell.id).varint(tell.originals.size());
                 tell.originals.forEach(original -> original.writeTo(out));
             }
-            case Fetch fetch -> fetch.span.writeTo(out.u8(2)).varint(fetch.offset);
+            case Fetch fetch -> out.u8(2).string(fetch.name).varint(fetch.offset);
             case Piece piece ->
-                piece.span
-                        .writeTo(out.u8(3))
+                out.u8(3)
+                        .string(piece.name)
                         .varint(piece.fileBytes)
                         .varint(piece.offset)
                         .bytes(piece.bytes);
-            case Lacks lacks -> lacks.span.writeTo(out.u8(4));
+            case Lacks lacks -> out.u8(4).string(lacks.want);
         }
         return out.toArray();
     }
@@ -55,9 +55,9 @@ sealed interface IndexMessage {
         return switch (code) {
             case 0 -> new Ask(in.i64(), list(in, () -> new Lookup((int) in.varint(), in.varint(), Span.read(in))));
             case 1 -> new Tell(in.i64(), list(in, () -> Original.read(in)));
-            case 2 -> new Fetch(Span.read(in), in.varint());
-            case 3 -> new Piece(Span.read(in), in.varint(), in.varint(), in.bytes());
-            case 4 -> new Lacks(Span.read(in));
+            case 2 -> new Fetch(in.string(), in.varint());
+            case 3 -> new Piece(in.string(), in.varint(), in.varint(), in.bytes());
+            case 4 -> new Lacks(in.string());
             default -> throw new InvalidInputException("a message about the fill index has the unknown code " + code);
         };
     }

@@ -1,31 +1,50 @@
 package org.shortfall.replica.index;
 
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.shortfall.ledger.identity.Span;
+import org.shortfall.storage.Disk;
+import org.shortfall.storage.DiskFile;
 import org.shortfall.storage.PendingFile;
 
 /**
- * Closes the index's gaps with its peers' files, newest first, and serves theirs. One piece is under way at a time, so
- * the journal keeps its link. After a refusal or a silence, the next try goes to another peer or gap.
+ * Fetches the files that the index lacks from its peers, and serves theirs. After a refusal or a silence, the next try goes to
+ * another peer or file.
  */
 final class Refill {
     private static final int PIECE_BYTES = 256 << 10;
-
     private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(1);
 
-    private record Incoming(IndexFormat format, PendingFile file) {}
+    /** While the ledger waits for segments. A node that serves has one piece under way, so that the journal keeps its link. */
+    private static final int PIECES_IN_A_HURRY = 16;
 
-    private record Refusal(int peer, Span gap) {}
+    private record Refusal(int peer, String want) {}
 
-    private final Set<Refusal> refusals = new HashSet<>();
-    private final LocalIndex local;
+    private static final class Incoming {
+        final String name;
+        final PendingFile file;
+        final long pieces;
+        final BitSet arrived = new BitSet();
+        int asked = 1;
+
+        Incoming(String name, PendingFile file, long fileBytes) {
+            this.name = name;
+            this.file = file;
+            pieces = Math.ceilDiv(fileBytes, PIECE_BYTES);
+        }
+    }
+
+    private final Disk disk;
+    private final FileKind reports;
+    private final FileKind originals;
     private final IndexHost host;
+    private final Set<Refusal> refusals = new HashSet<>();
     private @Nullable Incoming incoming;
     private boolean running;
     private boolean awaitsPiece;
@@ -34,71 +53,71 @@ final class Refill {
     /** Counts the timers, of which only the latest is obeyed. */
     private long timers;
 
-    Refill(LocalIndex local, IndexHost host) {
-        this.local = local;
+    Refill(Disk disk, FileKind reports, FileKind originals, IndexHost host) {
+        this.disk = disk;
+        this.reports = reports;
+        this.originals = originals;
         this.host = host;
     }
 
-    /** Goes on until no gap is left. */
+    /** Goes on until nothing is wanted. */
     void start() {
         if (!running) {
             running = true;
-            host.log("fills a gap in its fill index from its peers, and asks them meanwhile");
+            host.log("fills a gap in its fill index from its peers");
+            fetch();
+        } else if (!awaitsPiece && !reports.wanted().isEmpty()) {
             fetch();
         }
     }
 
-    /** The peers that have yet to say that they lack some gap too. */
+    /** The peers that have yet to say that they lack some wanted file too. */
     List<Integer> possibleSources() {
-        List<Span> gaps = local.gaps();
+        List<String> wanted = allWanted();
         return host.peers().stream()
-                .filter(peer -> gaps.stream().anyMatch(gap -> !refusals.contains(new Refusal(peer, gap))))
+                .filter(peer -> wanted.stream().anyMatch(want -> !refusals.contains(new Refusal(peer, want))))
                 .toList();
     }
 
     void onFetch(int peer, IndexMessage.Fetch fetch) {
         boolean begins = fetch.offset() == 0;
-        if (begins && local.files.all().stream().noneMatch(file -> file.span().overlaps(fetch.span()))) {
-            saveIfItHelps(fetch.span());
-        }
-        local.files.newestFirst().stream()
-                .filter(file -> begins
-                        ? file.span().overlaps(fetch.span())
-                        : file.span().equals(fetch.span()))
-                .findFirst()
-                .map(file -> piece(file, fetch.offset()))
-                .orElse(begins ? Optional.of(new IndexMessage.Lacks(fetch.span())) : Optional.empty())
+        kindOf(fetch.name())
+                .flatMap(kind -> begins ? kind.offer(fetch.name()) : Optional.of(fetch.name()))
+                .flatMap(name -> piece(name, fetch.offset()))
+                .or(() -> begins ? Optional.of(new IndexMessage.Lacks(fetch.name())) : Optional.empty())
                 .ifPresent(answer -> host.send(peer, answer.encode()));
     }
 
     /** Only news hurries the next try, so that a gap which all three share is asked for just once a second. */
-    void onLacks(int peer, Span gap) {
-        if (awaitsPiece && incoming == null && refusals.add(new Refusal(peer, gap))) {
+    void onLacks(int peer, String want) {
+        if (awaitsPiece && incoming == null && refusals.add(new Refusal(peer, want))) {
             tryElsewhere();
         }
     }
 
     void onPiece(IndexMessage.Piece piece) {
-        if (awaitsPiece && incoming == null && piece.offset() == 0) {
-            IndexFormat format = new IndexFormat(piece.span());
-            incoming = new Incoming(format, local.files.create(format));
+        if (awaitsPiece
+                && incoming == null
+                && piece.offset() == 0
+                && kindOf(piece.name()).isPresent()) {
+            incoming = new Incoming(piece.name(), new PendingFile(disk, piece.name()), piece.fileBytes());
             // A peer has gained files since it refused, or had never refused.
             refusals.clear();
         }
         Incoming next = incoming;
-        if (!awaitsPiece
-                || next == null
-                || !next.format.span().equals(piece.span())
-                || next.file.size() != piece.offset()) {
+        if (next == null || !next.name.equals(piece.name())) {
             return;
         }
-        awaitsPiece = false;
-        next.file.append(ByteBuffer.wrap(piece.bytes()));
-        if (next.file.size() >= piece.fileBytes()) {
-            local.files.publish(next.file, next.format);
+        next.file.write(piece.offset(), ByteBuffer.wrap(piece.bytes()));
+        next.arrived.set((int) (piece.offset() / PIECE_BYTES));
+        if (next.arrived.cardinality() < next.pieces) {
+            askForPieces(next);
+        } else if (kindOf(next.name).orElseThrow().take(next.name, next.file)) {
             dropIncoming();
+            fetch();
+        } else {
+            tryElsewhere();
         }
-        fetch();
     }
 
     void dropIncoming() {
@@ -108,53 +127,65 @@ final class Refill {
         }
     }
 
-    private void saveIfItHelps(Span wanted) {
-        if (local.newestSpan().overlaps(wanted)) {
-            local.save();
+    private Optional<FileKind> kindOf(String name) {
+        return Stream.of(reports, originals).filter(kind -> kind.isKindOf(name)).findFirst();
+    }
+
+    private List<String> allWanted() {
+        return Stream.concat(reports.wanted().stream(), originals.wanted().stream())
+                .toList();
+    }
+
+    /** A file may have been replaced or dropped since its first piece. */
+    private Optional<IndexMessage> piece(String name, long offset) {
+        if (!disk.exists(name)) {
+            return Optional.empty();
+        }
+        try (DiskFile file = disk.open(name)) {
+            ByteBuffer bytes = ByteBuffer.allocate(Math.clamp(file.size() - offset, 0, PIECE_BYTES));
+            file.read(offset, bytes);
+            return Optional.of(new IndexMessage.Piece(name, file.size(), offset, bytes.array()));
         }
     }
 
-    /** A file is checked before it is sent, so that damage does not spread. */
-    private Optional<IndexMessage> piece(IndexFile wanted, long offset) {
-        return local.files.read(wanted, file -> {
-            if (offset == 0) {
-                file.verify();
-            }
-            return new IndexMessage.Piece(file.span(), file.sizeBytes(), offset, file.bytes(offset, PIECE_BYTES));
-        });
-    }
-
+    /** Originals can wait until the replica has caught up, as its peers answer for them meanwhile. */
     private void fetch() {
-        List<Span> gaps = local.gaps().reversed();
-        if (gaps.isEmpty()) {
-            dropIncoming();
+        List<String> wanted = host.isCaughtUp() ? allWanted() : reports.wanted();
+        awaitsPiece = !wanted.isEmpty();
+        if (awaitsPiece) {
+            ask(wanted.get(failures / host.peers().size() % wanted.size()), 0);
+            after(this::tryElsewhere);
+        } else if (allWanted().isEmpty()) {
             refusals.clear();
             timers++;
             running = false;
             host.log("has a whole fill index again");
-        } else if (host.isCaughtUp()) {
-            List<Integer> peers = host.peers();
-            IndexMessage.Fetch fetch = incoming == null
-                    ? new IndexMessage.Fetch(gaps.get(failures / peers.size() % gaps.size()), 0)
-                    : new IndexMessage.Fetch(incoming.format.span(), incoming.file.size());
-            awaitsPiece = true;
-            host.send(peers.get(failures % peers.size()), fetch.encode());
-            after(PATIENCE_NS, this::tryElsewhere);
         } else {
-            after(PATIENCE_NS, this::fetch);
+            after(this::fetch);
         }
+    }
+
+    private void askForPieces(Incoming next) {
+        int underWay = host.isCaughtUp() ? 1 : PIECES_IN_A_HURRY;
+        while (next.asked < Math.min(next.pieces, next.arrived.cardinality() + underWay)) {
+            ask(next.name, (long) next.asked++ * PIECE_BYTES);
+        }
+        after(this::tryElsewhere);
+    }
+
+    private void ask(String name, long offset) {
+        host.send(host.peers().get(failures % host.peers().size()), new IndexMessage.Fetch(name, offset).encode());
     }
 
     private void tryElsewhere() {
         failures++;
-        awaitsPiece = false;
         dropIncoming();
         fetch();
     }
 
-    private void after(long delayNs, Runnable task) {
+    private void after(Runnable task) {
         long timer = ++timers;
-        host.after(delayNs, () -> {
+        host.after(PATIENCE_NS, () -> {
             if (timer == timers) {
                 task.run();
             }

@@ -1,0 +1,28 @@
+package org.shortfall.audit;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.shortfall.ledger.reports.Spill;
+import org.shortfall.storage.History;
+import org.shortfall.storage.identities.IdentityStore;
+
+/** The stores of identities for one call's replays. They read the history's files, and their own go when the call ends. */
+final class ReplayStores implements Spill, AutoCloseable {
+    private final History history;
+    private final List<IdentityStore> opened = new ArrayList<>();
+
+    ReplayStores(History history) {
+        this.history = history;
+    }
+
+    @Override
+    public IdentityStore open() {
+        opened.add(IdentityStore.forReplay(history.fillIndexes()));
+        return opened.getLast();
+    }
+
+    @Override
+    public void close() {
+        opened.forEach(IdentityStore::close);
+    }
+}

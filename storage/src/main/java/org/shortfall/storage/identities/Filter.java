@@ -1,0 +1,103 @@
+package org.shortfall.storage.identities;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
+import java.util.function.Supplier;
+import org.shortfall.storage.StorageException;
+
+/**
+ * A run's Bloom filter, mapped from its file. A key sets one bit in each word of one cache line. A flipped bit would book a
+ * repeat twice, so each chunk is checked before its first use, by whichever thread comes first.
+ */
+final class Filter {
+    static final int LINE_WORDS = 8;
+    static final int LINE_BYTES = LINE_WORDS * Long.BYTES;
+    static final int CHUNK_LINES = 1024;
+    static final ValueLayout.OfLong WORD = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+
+    /** Large runs take the memory, and get 24 bits a key. The many small ones get 32, and err a fifth as often. */
+    private static final long LARGE_ENTRIES = 1 << 26;
+
+    private final MemorySegment words;
+    private final long lines;
+    private final int[] checksums;
+    private final boolean[] checked;
+    private final Supplier<StorageException> damaged;
+
+    Filter(MemorySegment words, int[] checksums, Supplier<StorageException> damaged) {
+        this.words = words;
+        this.checksums = checksums;
+        this.damaged = damaged;
+        lines = words.byteSize() / LINE_BYTES;
+        checked = new boolean[checksums.length];
+    }
+
+    static long linesFor(long entries) {
+        return Math.ceilDiv(entries * (entries > LARGE_ENTRIES ? 3 : 4), LINE_BYTES);
+    }
+
+    /** Each six bits of this, from the top, choose the key's bit in one word. */
+    static long patternOf(long hash) {
+        return (hash >>> Hashing.SPARE_BITS) * 0x9E3779B97F4A7C15L;
+    }
+
+    static int bitOf(long pattern, int word) {
+        return (int) (pattern >>> (Long.SIZE - 6 * (word + 1)));
+    }
+
+    boolean mayHave(long hash) {
+        long at = offsetOf(hash);
+        long pattern = patternOf(hash);
+        long all = 1;
+        for (int word = 0; word < LINE_WORDS; word++) {
+            all &= words.get(WORD, at + (long) word * Long.BYTES) >>> bitOf(pattern, word);
+        }
+        return all != 0;
+    }
+
+    /**
+     * Copies to {@code passed} the rows that the line's first two words do not rule out, and returns their count. The loop is
+     * short and has no branch on what it loads, so that many cache misses are under way at once.
+     */
+    int sift(long[] hashes, int[] rows, int count, int[] passed) {
+        int kept = 0;
+        for (int i = 0; i < count; i++) {
+            long hash = hashes[rows[i]];
+            long at = offsetOf(hash);
+            long pattern = patternOf(hash);
+            passed[kept] = rows[i];
+            kept += (int) (words.get(WORD, at) >>> bitOf(pattern, 0)
+                    & words.get(WORD, at + Long.BYTES) >>> bitOf(pattern, 1)
+                    & 1);
+        }
+        return kept;
+    }
+
+    /** Takes the page faults and the checks off the thread that probes. */
+    void load() {
+        for (int chunk = 0; chunk < checked.length; chunk++) {
+            if (!checked[chunk]) {
+                check(chunk);
+            }
+        }
+    }
+
+    private long offsetOf(long hash) {
+        long line = Hashing.scale(hash, lines);
+        int chunk = (int) line / CHUNK_LINES;
+        if (!checked[chunk]) {
+            check(chunk);
+        }
+        return line * LINE_BYTES;
+    }
+
+    private void check(int chunk) {
+        long from = (long) chunk * CHUNK_LINES * LINE_BYTES;
+        MemorySegment part = words.asSlice(from, Math.min(CHUNK_LINES * LINE_BYTES, words.byteSize() - from));
+        if (Hashing.checksum(part.asByteBuffer()) != checksums[chunk]) {
+            throw damaged.get();
+        }
+        checked[chunk] = true;
+    }
+}

@@ -1,0 +1,116 @@
+package org.shortfall.storage.identities;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A log's newest segments, which no run indexes yet. Rows with the same head are chained, newest first, and a chain simply
+ * ends where it leaves the segments that are still here. So nothing is ever removed, and a backlog needs no second table.
+ */
+final class HeapRecords {
+    private static final int MOST_HEADS = 1 << 20;
+    private static final int HEADS_PER_ROW = 4;
+    private static final int ROW_BITS = 20;
+    private static final int PLACE_BITS = 40;
+    private static final long PLACE_MASK = (1L << PLACE_BITS) - 1;
+
+    private final List<HeapSegment> segments = new ArrayList<>();
+    private HeapSegment open;
+
+    /** The lowest place that is still here. A place is a segment's number, counted from one, and a row. */
+    private long firstPlace;
+
+    /** A chain's first place, under a bit for each of its hashes, which spares most new keys the walk. */
+    private long[] heads = new long[HEADS_PER_ROW];
+
+    HeapRecords(int firstSegment, int pages) {
+        open = new HeapSegment(firstSegment, pages, 0, 0);
+        segments.add(open);
+        firstPlace = placeOf(firstSegment, 0);
+    }
+
+    HeapSegment open() {
+        return open;
+    }
+
+    /** Brings a key's head into the cache. The caller must keep the result, or the load is optimized away. */
+    long prefetch(long hash) {
+        return heads[slotOf(hash)];
+    }
+
+    byte @Nullable [] get(long hash, byte[] key, int from, int to) {
+        long head = heads[slotOf(hash)];
+        for (long place = (head & bitOf(hash)) == 0 ? 0 : head & PLACE_MASK; place >= firstPlace; ) {
+            HeapSegment segment = segments.get((int) ((place - firstPlace) >>> ROW_BITS));
+            int row = (int) place & ((1 << ROW_BITS) - 1);
+            byte[] value = segment.hashes[row] == hash
+                    ? Page.valueIfKey(segment.bytes, segment.offsets[row], key, from, to)
+                    : null;
+            if (value != null) {
+                return value;
+            }
+            place = segment.links[row];
+        }
+        return null;
+    }
+
+    /** Returns the segment that had no room for the record, and is sealed now. */
+    @Nullable
+    HeapSegment put(long hash, byte[] key, int from, int to, byte[] value, int valueLength) {
+        int length = Page.HEADER_BYTES + to - from + valueLength;
+        HeapSegment sealed = null;
+        int at = open.claim(length, hash);
+        if (at < 0) {
+            sealed = open;
+            open = sealed.next();
+            segments.add(open);
+            at = open.claim(length, hash);
+        }
+        Page.write(open.bytes, at, key, from, to, value, valueLength);
+        if (heads.length < MOST_HEADS && open.rows * HEADS_PER_ROW > heads.length) {
+            doubleHeads();
+        } else {
+            link(open, open.rows - 1);
+        }
+        return sealed;
+    }
+
+    /** Lets go of the segments before this one, and says how many there were. */
+    int dropBefore(int number) {
+        int count = Math.max(0, number - segments.getFirst().number);
+        segments.subList(0, count).clear();
+        firstPlace = placeOf(segments.getFirst().number, 0);
+        return count;
+    }
+
+    private void doubleHeads() {
+        heads = new long[2 * heads.length];
+        for (HeapSegment segment : segments) {
+            for (int row = 0; row < segment.rows; row++) {
+                link(segment, row);
+            }
+        }
+    }
+
+    private void link(HeapSegment segment, int row) {
+        long hash = segment.hashes[row];
+        long head = heads[slotOf(hash)];
+        long earlier = head & PLACE_MASK;
+        segment.links[row] = earlier;
+        long earlierBits = (head ^ earlier) & (firstPlace - 1 - earlier) >> (Long.SIZE - 1);
+        heads[slotOf(hash)] = earlierBits | bitOf(hash) | placeOf(segment.number, row);
+    }
+
+    private int slotOf(long hash) {
+        return (int) (hash >>> Hashing.SPARE_BITS) & (heads.length - 1);
+    }
+
+    private static long bitOf(long hash) {
+        return 1L << (PLACE_BITS + Hashing.scale(hash, Long.SIZE - PLACE_BITS));
+    }
+
+    private static long placeOf(int segment, int row) {
+        return (segment + 1L) << ROW_BITS | row;
+    }
+}

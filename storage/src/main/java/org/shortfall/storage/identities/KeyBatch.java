@@ -1,0 +1,108 @@
+package org.shortfall.storage.identities;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Keys that are probed together, so that their cache misses overlap. It allocates nothing once it has grown. */
+public final class KeyBatch {
+    private byte[] bytes = {};
+    private int[] ends = {0};
+    private long[] hashes = {};
+    private long[] logs = {};
+    private int size;
+
+    /** For each row, the index in {@link #probed} of runs that lack its key, or zero. */
+    private int[] ruledOutIn = {};
+
+    private final List<@Nullable Indexed> probed = new ArrayList<>();
+    private int[] candidates = {};
+    private int[] passed = {};
+
+    /** Keeps the compiler from dropping the prefetches. */
+    @SuppressWarnings("unused")
+    private long prefetched;
+
+    public KeyBatch() {
+        clear();
+    }
+
+    public void clear() {
+        size = 0;
+        probed.clear();
+        probed.add(null);
+    }
+
+    /** Returns the key's row. */
+    public int add(long log, byte[] key, int length) {
+        int from = ends[size];
+        if (size == hashes.length) {
+            grow();
+        }
+        if (from + length > bytes.length) {
+            bytes = Arrays.copyOf(bytes, 2 * (from + length));
+        }
+        System.arraycopy(key, 0, bytes, from, length);
+        hashes[size] = Hashing.ofKey(key, 0, length);
+        logs[size] = log;
+        ruledOutIn[size] = 0;
+        ends[size + 1] = from + length;
+        return size++;
+    }
+
+    public long logOf(int row) {
+        return logs[row];
+    }
+
+    /** Probes for the rows that are meant for this log. */
+    public void readAhead(KeyedLog log) {
+        Indexed runs = log.indexed();
+        int mark = probed.size();
+        probed.add(runs);
+        long sum = 0;
+        for (int row = 0; row < size; row++) {
+            sum += logs[row] == log.id ? log.prefetch(hashes[row]) : 0;
+        }
+        prefetched = sum;
+        if (runs == null) {
+            return;
+        }
+        int count = 0;
+        for (int row = 0; row < size; row++) {
+            if (logs[row] == log.id) {
+                ruledOutIn[row] = mark;
+                candidates[count] = row;
+                count += runs.ceilings.isAbove(bytes, ends[row], ends[row + 1]) ? 0 : 1;
+            }
+        }
+        for (int i = 0; i < runs.covers.size() && count > 0; i++) {
+            Filter filter = runs.covers.get(i).run().filter;
+            for (int left = filter.sift(hashes, candidates, count, passed); left > 0; left--) {
+                if (filter.mayHave(hashes[passed[left - 1]])) {
+                    ruledOutIn[passed[left - 1]] = 0;
+                }
+            }
+        }
+        log.countProbes(count);
+    }
+
+    /** Right whatever was put since {@link #readAhead}, and without it too. */
+    public boolean isIn(KeyedLog log, int row) {
+        return log.get(hashes[row], bytes, ends[row], ends[row + 1], probed.get(ruledOutIn[row])) != null;
+    }
+
+    public void put(KeyedLog log, int row, byte[] value, int length) {
+        log.put(hashes[row], bytes, ends[row], ends[row + 1], value, length);
+    }
+
+    private void grow() {
+        int room = 2 * size + 1;
+        ends = Arrays.copyOf(ends, room + 1);
+        hashes = Arrays.copyOf(hashes, room);
+        logs = Arrays.copyOf(logs, room);
+        ruledOutIn = Arrays.copyOf(ruledOutIn, room);
+        candidates = new int[room];
+        passed = new int[room];
+    }
+}

@@ -1,0 +1,141 @@
+package org.shortfall.storage.identities;
+
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A map from bytes to bytes that only appends. The latest record for a key counts. Its bytes follow from the calls alone, so
+ * every replica seals the same segments, and a snapshot need only name them and hold the open one. For the ledger's thread.
+ */
+public final class KeyedLog {
+    /** Addresses have 40 bits. The last GiB is left for inputs that are already in suspense when a log is full. */
+    public static final long FULL_BYTES = (1L << 40) - (1L << 30);
+
+    /** A few probes are repeats or stragglers. This many in one segment's time show that the ids do not rise. */
+    private static final int PROBES_THAT_LOAD_FILTERS = 4096;
+
+    /** A log at one moment: the digests of its sealed segments, and the pages of the open one. */
+    @SuppressWarnings("ArrayRecordComponent")
+    public record Frozen(int segmentPages, long[] digests, byte[] open, int openBytes) {
+        public int openPages() {
+            return Math.ceilDiv(openBytes, Page.BYTES);
+        }
+
+        public byte[] openPage(int page) {
+            return Arrays.copyOfRange(open, page * Page.BYTES, Math.min((page + 1) * Page.BYTES, openBytes));
+        }
+    }
+
+    final long id;
+    final long segmentBytes;
+
+    private final IdentityStore store;
+    private final HeapRecords recent;
+    private long[] digests;
+    private @Nullable Indexed indexed;
+    private long probes;
+
+    KeyedLog(IdentityStore store, long id, int segmentPages, long[] digests) {
+        this.store = store;
+        this.id = id;
+        this.digests = digests;
+        segmentBytes = (long) segmentPages * Page.BYTES;
+        recent = new HeapRecords(digests.length, segmentPages);
+    }
+
+    public long sizeBytes() {
+        return digests.length * segmentBytes + recent.open().size;
+    }
+
+    public byte @Nullable [] get(byte[] key) {
+        return get(Hashing.ofKey(key, 0, key.length), key, 0, key.length, null);
+    }
+
+    public void put(byte[] key, byte[] value) {
+        put(Hashing.ofKey(key, 0, key.length), key, 0, key.length, value, value.length);
+    }
+
+    /** Its files stay for as long as a snapshot may name them. */
+    public void drop() {
+        store.drop(this, recent.dropBefore(digests.length));
+    }
+
+    public Frozen freeze() {
+        HeapSegment open = recent.open();
+        return new Frozen(open.checksums.length, digests, open.bytes, open.size);
+    }
+
+    /** Adds a page's records. An earlier release's snapshot has all of a log's pages, which are sealed as they come. */
+    public void restore(byte[] page, Consumer<byte[]> onKey) {
+        Page.forEachRecord(page, 0, page.length, at -> {
+            byte[] key = Page.key(page, at);
+            put(key, Page.value(page, at));
+            onKey.accept(key);
+        });
+    }
+
+    /** @param ruledOut runs that are known not to have the key */
+    byte @Nullable [] get(long hash, byte[] key, int from, int to, @Nullable Indexed ruledOut) {
+        byte[] value = recent.get(hash, key, from, to);
+        Indexed runs = indexed;
+        return value != null || runs == null || runs.equals(ruledOut) ? value : search(runs, hash, key, from, to);
+    }
+
+    void put(long hash, byte[] key, int from, int to, byte[] value, int valueLength) {
+        HeapSegment sealed = recent.put(hash, key, from, to, value, valueLength);
+        if (sealed != null) {
+            digests = Arrays.copyOf(digests, digests.length + 1);
+            digests[sealed.number] = sealed.digest();
+            probes = 0;
+            store.seal(this, sealed);
+        }
+    }
+
+    long prefetch(long hash) {
+        return recent.prefetch(hash);
+    }
+
+    @Nullable
+    Indexed indexed() {
+        return indexed;
+    }
+
+    void countProbes(int count) {
+        probes += count;
+        if (probes >= PROBES_THAT_LOAD_FILTERS && probes - count < PROBES_THAT_LOAD_FILTERS) {
+            store.loadFilters(this);
+        }
+    }
+
+    /** Returns how many segments have left the heap. */
+    int adopt(Indexed runs) {
+        indexed = runs;
+        return recent.dropBefore(runs.segments());
+    }
+
+    private byte @Nullable [] search(Indexed runs, long hash, byte[] key, int from, int to) {
+        if (runs.ceilings.isAbove(key, from, to)) {
+            return null;
+        }
+        for (Cover cover : runs.covers) {
+            if (cover.run().filter.mayHave(hash)) {
+                for (long address : store.addressesOf(cover.run(), hash)) {
+                    byte[] value = cover.includes(address, segmentBytes)
+                            ? Page.valueIfKey(pageAt(address), (int) (address % Page.BYTES), key, from, to)
+                            : null;
+                    if (value != null) {
+                        return value;
+                    }
+                }
+            }
+        }
+        return null;
+    }
+
+    private byte[] pageAt(long address) {
+        int number = (int) (address / segmentBytes);
+        return store.pages.read(
+                new SegmentFile(id, number, digests[number]), (int) (address % segmentBytes / Page.BYTES));
+    }
+}
