@@ -61,7 +61,7 @@ class TextIdentitiesTest {
             played.restart(played.b, () -> played.b.disk.delete(lost));
             played.run(2500);
             assertThat(played.b.isServing()).isFalse();
-            assertThat(played.simulation.status(played.b).toString()).contains("fetching text identities");
+            assertThat(played.simulation.status(played.b).gauges()).containsEntry("missing_report_segments", 1L);
             played.c.start();
             played.simulation.awaitServing();
             played.simulation.await("a to fetch it too", () -> played.a.disk.exists(lost));

@@ -33,6 +33,7 @@ import org.shortfall.protocol.StampRequest;
 import org.shortfall.protocol.Timed;
 import org.shortfall.protocol.Translated;
 import org.shortfall.protocol.UnknownFormatException;
+import org.shortfall.storage.StorageException;
 
 /**
  * Gives the journal its meaning: turns bodies into {@link Effects}, on one thread and with no clock. A live ledger and
@@ -155,6 +156,9 @@ public final class ShardState {
                 apply(body, verdicts);
                 finish(body, verdicts);
             }
+        } catch (StorageException e) {
+            // Only this node's disk is at fault, so nobody must be led to skip the batch.
+            throw e;
         } catch (RuntimeException | StackOverflowError e) {
             throw skips.explain(body, bytes, before, e);
         }
