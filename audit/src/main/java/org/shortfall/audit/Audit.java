@@ -67,8 +67,8 @@ public final class Audit {
     }
 
     public Census recompute(LentThreads lentThreads) {
-        try (ReplayStores spill = new ReplayStores(history)) {
-            Reconstruction reconstruction = new Reconstruction(history, _ -> true, spill);
+        try (ReplayStores stores = new ReplayStores(history)) {
+            Reconstruction reconstruction = new Reconstruction(history, _ -> true, stores.open());
             play(reconstruction, Long.MAX_VALUE, Long.MAX_VALUE);
             return reconstruction.census(lentThreads);
         }
@@ -138,8 +138,8 @@ public final class Audit {
     }
 
     private <T> T withTimes(Function<JournalTimes, T> question) {
-        try (ReplayStores spill = new ReplayStores(history)) {
-            return question.apply(new JournalTimes(history, spill, recording));
+        try (ReplayStores stores = new ReplayStores(history)) {
+            return question.apply(new JournalTimes(history, stores, recording));
         }
     }
 
@@ -168,8 +168,8 @@ public final class Audit {
 
     /** Fills one of the empty gatherings with what was dated after its cut-off, as of a position between bodies. */
     public LaterPostings gather(Supplier<LaterPostings> empty, long position) {
-        try (ReplayStores spill = new ReplayStores(history)) {
-            return new Lookback(history, spill, recording).gather(empty, position);
+        try (ReplayStores stores = new ReplayStores(history)) {
+            return new Lookback(history, stores, recording).gather(empty, position);
         }
     }
 
@@ -185,8 +185,8 @@ public final class Audit {
     }
 
     private Pass visitInOnePass(Predicate<String> chosen, Stops stops) {
-        try (ReplayStores spill = new ReplayStores(history)) {
-            Reconstruction reconstruction = new Reconstruction(history, chosen, spill);
+        try (ReplayStores stores = new ReplayStores(history)) {
+            Reconstruction reconstruction = new Reconstruction(history, chosen, stores.open());
             reconstruction.observe(position -> stops.arrive(position, reconstruction));
             boolean endedAtGap = play(reconstruction, stops.nextPosition(), stops.lastPosition());
             long reached = reconstruction.state().tag().position();

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
-import org.shortfall.ledger.reports.Spill;
 import org.shortfall.ledger.state.ShardState;
 import org.shortfall.ledger.state.TagCounter;
 import org.shortfall.model.InvalidInputException;
@@ -25,7 +24,7 @@ import org.shortfall.storage.StorageException;
  * Finds positions by the times at which they were journaled, in replays that keep no accounts. A journal that a wrong
  * clock has dated jumps one way and later back, so it may pass one time more than once.
  */
-record JournalTimes(History history, Spill spill, Recording recording) {
+record JournalTimes(History history, ReplayStores stores, Recording recording) {
     /** Two neighbouring positions, of which the first is no later than the time that is sought, and the second is later. */
     private record Crossing(Tag last, Tag next) {
         /** The shard was idle, or its leader's clock was stepped. */
@@ -147,6 +146,6 @@ record JournalTimes(History history, Spill spill, Recording recording) {
     }
 
     private Reconstruction empty() {
-        return new Reconstruction(history, _ -> false, spill);
+        return new Reconstruction(history, _ -> false, stores.open());
     }
 }

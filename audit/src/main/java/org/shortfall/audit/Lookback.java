@@ -1,7 +1,6 @@
 package org.shortfall.audit;
 
 import java.util.function.Supplier;
-import org.shortfall.ledger.reports.Spill;
 import org.shortfall.ledger.state.LaterPostings;
 import org.shortfall.ledger.state.ShardState;
 import org.shortfall.model.Times;
@@ -11,12 +10,12 @@ import org.shortfall.storage.SnapshotId;
 import org.shortfall.storage.StorageException;
 
 /** Finds what was booked with a time after a cut-off, in a replay that keeps no accounts. */
-record Lookback(History history, Spill spill, Recording recording) {
+record Lookback(History history, ReplayStores stores, Recording recording) {
     /** Starts at the newest snapshot whose state still has all such postings so far. */
     LaterPostings gather(Supplier<LaterPostings> empty, long position) {
         LaterPostings later = empty.get();
         for (long start = position; start >= 0; ) {
-            ShardState state = new Reconstruction(history, _ -> false, spill).state();
+            ShardState state = new Reconstruction(history, _ -> false, stores.open()).state();
             try (Replay replay = open(start, later)) {
                 recording.restore(replay, state);
                 if (state.follow(later, position)) {

@@ -18,7 +18,6 @@ import org.shortfall.ledger.actions.Settlements;
 import org.shortfall.ledger.effects.AccountEffect;
 import org.shortfall.ledger.effects.BookEffect;
 import org.shortfall.ledger.effects.Judgement;
-import org.shortfall.ledger.reports.Spill;
 import org.shortfall.ledger.state.Effects;
 import org.shortfall.ledger.state.FrozenMarket;
 import org.shortfall.ledger.state.ListedInstrument;
@@ -35,6 +34,7 @@ import org.shortfall.model.Quantity;
 import org.shortfall.model.Tag;
 import org.shortfall.model.Version;
 import org.shortfall.storage.History;
+import org.shortfall.storage.identities.IdentityStore;
 
 /**
  * Chosen accounts, rebuilt from the journal. A {@link Book} only stores their cash and lots: it is never told a mark or
@@ -55,9 +55,9 @@ final class Reconstruction implements Effects {
     private @Nullable List<Payment> payments;
     private @Nullable BookingLog bookings;
 
-    Reconstruction(History history, Predicate<String> chosen, Spill spill) {
+    Reconstruction(History history, Predicate<String> chosen, IdentityStore store) {
         this.chosen = chosen;
-        state = new ShardState(history.identity().shard(), this, spill);
+        state = new ShardState(history.identity().shard(), this, store);
         state.setSkipMarkers(history.skipMarkers());
     }
 

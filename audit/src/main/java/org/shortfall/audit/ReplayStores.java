@@ -2,12 +2,11 @@ package org.shortfall.audit;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.shortfall.ledger.reports.Spill;
 import org.shortfall.storage.History;
 import org.shortfall.storage.identities.IdentityStore;
 
 /** The stores of identities for one call's replays. They read the history's files, and their own go when the call ends. */
-final class ReplayStores implements Spill, AutoCloseable {
+final class ReplayStores implements AutoCloseable {
     private final History history;
     private final List<IdentityStore> opened = new ArrayList<>();
 
@@ -15,8 +14,7 @@ final class ReplayStores implements Spill, AutoCloseable {
         this.history = history;
     }
 
-    @Override
-    public IdentityStore open() {
+    IdentityStore open() {
         opened.add(IdentityStore.forReplay(history.fillIndexes()));
         return opened.getLast();
     }

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.shortfall.ledger.Census;
 import org.shortfall.ledger.Inputs;
-import org.shortfall.ledger.reports.Spill;
 import org.shortfall.ledger.state.Effects;
 import org.shortfall.ledger.state.ShardState;
 import org.shortfall.model.Version;
@@ -26,6 +25,7 @@ import org.shortfall.protocol.Body;
 import org.shortfall.protocol.Records;
 import org.shortfall.storage.Backup;
 import org.shortfall.storage.StorageOptions;
+import org.shortfall.storage.identities.IdentityStore;
 
 /** A batch that throws names a marker, and a folder with that marker leaves out that batch alone. */
 class SkipTest {
@@ -60,7 +60,7 @@ class SkipTest {
                     }
                     return null;
                 });
-        ShardState state = new ShardState(1, buggy, Spill.HEAP);
+        ShardState state = new ShardState(1, buggy, IdentityStore.temporary());
         return catchThrowable(() -> List.of(new Activation(Version.CURRENT), OPENING, FILLS)
                 .forEach(body -> state.apply(ByteBuffer.wrap(body.encode()))));
     }

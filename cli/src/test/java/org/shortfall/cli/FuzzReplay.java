@@ -22,7 +22,6 @@ import org.shortfall.ledger.LedgerListener;
 import org.shortfall.ledger.SnapshotSink;
 import org.shortfall.ledger.StateDigest;
 import org.shortfall.ledger.TaggedValuation;
-import org.shortfall.ledger.reports.Spill;
 import org.shortfall.margin.rules.Reference;
 import org.shortfall.model.Tag;
 import org.shortfall.protocol.Body;
@@ -32,6 +31,7 @@ import org.shortfall.storage.FileDisk;
 import org.shortfall.storage.History;
 import org.shortfall.storage.JournalRecord;
 import org.shortfall.storage.Replay;
+import org.shortfall.storage.identities.IdentityStore;
 
 /**
  * Plays a node's journal into two ledgers, of which one restarts from its own snapshot again and again. Both must keep the
@@ -83,7 +83,12 @@ final class FuzzReplay {
 
     private Ledger ledger(int workers) {
         Executor executor = tasks::add;
-        return new Ledger(shard, executor, Collections.nCopies(workers, executor), new LedgerListener() {}, Spill.HEAP);
+        return new Ledger(
+                shard,
+                executor,
+                Collections.nCopies(workers, executor),
+                new LedgerListener() {},
+                IdentityStore.temporary());
     }
 
     private Ledger restore(List<byte[]> chunks) {

@@ -14,7 +14,6 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.identity.OriginalSink;
-import org.shortfall.ledger.reports.Spill;
 import org.shortfall.ledger.state.FrozenMarket;
 import org.shortfall.ledger.state.NameTables;
 import org.shortfall.ledger.state.Names;
@@ -45,6 +44,7 @@ import org.shortfall.protocol.service.AccountRefs;
 import org.shortfall.protocol.service.PropagationStatus;
 import org.shortfall.protocol.service.Query;
 import org.shortfall.protocol.service.TermsNews;
+import org.shortfall.storage.identities.IdentityStore;
 
 /**
  * A shard's deterministic state machine: an apply thread that runs {@link ShardState}, and workers that hold the
@@ -69,8 +69,9 @@ public final class Ledger {
     /** The receipt holds only if the batch {@linkplain RepeatedBatch#matches matches} its originals. */
     public record Repeated(RepeatedBatch batch, Applied receipt) {}
 
-    public Ledger(int shard, Executor applyThread, List<Executor> workers, LedgerListener listener, Spill spill) {
-        this(shard, applyThread, workers, listener, spill, Balancer.ROUND);
+    public Ledger(
+            int shard, Executor applyThread, List<Executor> workers, LedgerListener listener, IdentityStore store) {
+        this(shard, applyThread, workers, listener, store, Balancer.ROUND);
     }
 
     Ledger(
@@ -78,7 +79,7 @@ public final class Ledger {
             Executor applyThread,
             List<Executor> workers,
             LedgerListener listener,
-            Spill spill,
+            IdentityStore store,
             int balancingRound) {
         this.applyThread = applyThread;
         this.workers = new Workers(
@@ -89,7 +90,7 @@ public final class Ledger {
                 () -> applyThread.execute(this::uncountShortfall));
         balancer = new Balancer(applyThread, this.workers, balancingRound);
         dispatcher = new WorkerEffects(this.workers, balancer, listener);
-        state = new ShardState(shard, dispatcher, spill);
+        state = new ShardState(shard, dispatcher, store);
         stream = new Sweeps(applyThread, this.workers, state.names().accounts(), listener);
         localDoubts = new LocalDoubts(applyThread, this.workers);
         noAnswers = new Valuations(state.names().accounts(), new int[0], this.workers, _ -> {});

@@ -16,7 +16,6 @@ import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.shortfall.ledger.reports.Spill;
 import org.shortfall.model.Account;
 import org.shortfall.model.Expiry;
 import org.shortfall.model.Input;
@@ -33,6 +32,7 @@ import org.shortfall.protocol.Epoch;
 import org.shortfall.protocol.Marks;
 import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Records;
+import org.shortfall.storage.identities.IdentityStore;
 
 /**
  * Times a ledger alone, on 120,000 accounts with 9 million positions in 60,000 stocks. The argument is the number of
@@ -148,7 +148,11 @@ public final class LedgerBench {
                 .limit(workers)
                 .toList();
         return new Ledger(
-                1, applyThread, workers == 0 ? List.of(applyThread) : others, new LedgerListener() {}, Spill.HEAP);
+                1,
+                applyThread,
+                workers == 0 ? List.of(applyThread) : others,
+                new LedgerListener() {},
+                IdentityStore.temporary());
     }
 
     private List<ByteBuffer> book() {

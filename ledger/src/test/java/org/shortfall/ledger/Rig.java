@@ -9,7 +9,6 @@ import java.util.Random;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.shortfall.ledger.reports.Spill;
 import org.shortfall.ledger.state.ListedInstrument;
 import org.shortfall.ledger.state.Suspended;
 import org.shortfall.model.Input;
@@ -20,6 +19,7 @@ import org.shortfall.protocol.Activation;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.HeldDeliveries;
 import org.shortfall.protocol.Records;
+import org.shortfall.storage.identities.IdentityStore;
 
 /** A ledger whose executors take turns on the test's thread, in an order drawn from a seed. */
 public final class Rig implements LedgerListener {
@@ -87,7 +87,7 @@ public final class Rig implements LedgerListener {
                 executor(),
                 Stream.generate(this::executor).limit(workers).toList(),
                 this,
-                Spill.HEAP,
+                IdentityStore.temporary(),
                 BALANCING_ROUND);
         if (version != Version.V1) {
             ledger.apply(bytes(new Activation(version)));

@@ -61,7 +61,7 @@ final class Ledgers {
         stages.applyThread().execute(() -> stream.interrupt("this node is loading a snapshot"));
         IdentityStore newStore = index.newStore(segmentPages, stages.applyThread());
         store = newStore;
-        Ledger ledger = new Ledger(shard, stages.applyThread(), stages.workers(), connections, () -> newStore);
+        Ledger ledger = new Ledger(shard, stages.applyThread(), stages.workers(), connections, newStore);
         ledger.setSkipMarkers(folder.skipMarkers());
         Runnable announce = () -> index.whenWhole(newStore, () -> {
             ledger.passOriginalsTo(index);

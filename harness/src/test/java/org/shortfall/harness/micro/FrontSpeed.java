@@ -26,7 +26,6 @@ import org.shortfall.ledger.Ledger;
 import org.shortfall.ledger.LedgerListener;
 import org.shortfall.ledger.SnapshotSink;
 import org.shortfall.ledger.StateDigest;
-import org.shortfall.ledger.reports.Spill;
 import org.shortfall.model.Account;
 import org.shortfall.model.Fill;
 import org.shortfall.model.Input;
@@ -39,6 +38,7 @@ import org.shortfall.protocol.Marks;
 import org.shortfall.protocol.Mentions;
 import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Records;
+import org.shortfall.storage.identities.IdentityStore;
 
 /**
  * Prints what the benchmark's fills, epochs and snapshots cost the ledger's front, whose workers drop their work. The
@@ -74,7 +74,11 @@ public final class FrontSpeed {
         shards = (int) Math.max(1, shape.scale());
         Executor dropping = _ -> {};
         ledger = new Ledger(
-                1, frontQueue::add, Collections.nCopies(WORKERS, dropping), new LedgerListener() {}, Spill.HEAP);
+                1,
+                frontQueue::add,
+                Collections.nCopies(WORKERS, dropping),
+                new LedgerListener() {},
+                IdentityStore.temporary());
         ledger.apply(ByteBuffer.wrap(new Activation(Version.CURRENT).encode()));
         sources = Source.all().stream()
                 .map(source -> workload.fills(schedule, source))

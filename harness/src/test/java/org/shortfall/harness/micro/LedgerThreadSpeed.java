@@ -25,7 +25,6 @@ import org.shortfall.ledger.Ledger;
 import org.shortfall.ledger.LedgerListener;
 import org.shortfall.ledger.SnapshotSink;
 import org.shortfall.ledger.StateDigest;
-import org.shortfall.ledger.reports.Spill;
 import org.shortfall.model.Account;
 import org.shortfall.model.Fill;
 import org.shortfall.model.Input;
@@ -37,6 +36,7 @@ import org.shortfall.protocol.Marks;
 import org.shortfall.protocol.Mentions;
 import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Records;
+import org.shortfall.storage.identities.IdentityStore;
 
 /**
  * Prints what the benchmark's fills and marks cost the {@code ledger} thread in CPU time, with its sleeping and its waking of real
@@ -95,7 +95,7 @@ public final class LedgerThreadSpeed {
             ledgerThread,
             Stream.generate(() -> thread("book")).limit(WORKERS).toList(),
             new LedgerListener() {},
-            Spill.HEAP);
+            IdentityStore.temporary());
     private long requests;
     private long entriesMade;
 

@@ -19,7 +19,6 @@ import org.shortfall.ledger.actions.Settlement;
 import org.shortfall.ledger.effects.AccountEffect;
 import org.shortfall.ledger.effects.BookEffect;
 import org.shortfall.ledger.effects.Judgement;
-import org.shortfall.ledger.reports.Spill;
 import org.shortfall.ledger.state.Effects;
 import org.shortfall.ledger.state.ListedInstrument;
 import org.shortfall.ledger.state.ShardState;
@@ -34,6 +33,7 @@ import org.shortfall.protocol.Body;
 import org.shortfall.protocol.Epoch;
 import org.shortfall.protocol.Marks;
 import org.shortfall.protocol.Records;
+import org.shortfall.storage.identities.IdentityStore;
 
 /**
  * Prints, for each second of the benchmark's ticks, how many options are anchored anew, what the epochs cost the ledger's
@@ -45,7 +45,7 @@ public final class RepricingSpeed implements Effects {
     private static final int SECONDS = 8;
     private static final int EPOCH_MS = 10;
 
-    private final ShardState state = new ShardState(1, this, Spill.HEAP);
+    private final ShardState state = new ShardState(1, this, IdentityStore.temporary());
     private final List<RiskVector> refreshed = new ArrayList<>();
     private long requests;
 

@@ -9,10 +9,10 @@ import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.identity.Identities;
 import org.shortfall.ledger.identity.RecentRequests;
 import org.shortfall.ledger.reports.KeptReports;
-import org.shortfall.ledger.reports.Spill;
 import org.shortfall.ledger.snapshot.Part;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.model.RuleChange;
+import org.shortfall.storage.identities.IdentityStore;
 
 /** All of the replicated state but cash and positions. New state is a field here and a {@link Part}. */
 public final class Sections {
@@ -63,14 +63,14 @@ public final class Sections {
     /** What inputs in suspense may have been waiting for. It is empty between bodies. */
     final Queue<Need> met = new ArrayDeque<>();
 
-    Sections(int shard, Effects effects, Spill spill) {
+    Sections(int shard, Effects effects, IdentityStore store) {
         progress = new TagCounter(shard, effects);
         versions = new Versions(progress, effects);
         ownership = new Ownership(shard, this, effects);
         recentFills = new RecentFills(ownership::owns);
         identities = new Identities(() -> versions.has(RuleChange.KEPT_ORIGINALS));
         versions.onActivation(RuleChange.KEPT_ORIGINALS, identities::startKeepingOriginals);
-        reports = new KeptReports(names, spill.open(), () -> versions.has(RuleChange.A_DAY_OF_IDENTITIES));
+        reports = new KeptReports(names, store, () -> versions.has(RuleChange.A_DAY_OF_IDENTITIES));
         accounts = new Accounts(effects);
         instruments = new InstrumentTable(names.instruments(), feeds, versions, effects);
         doubts = new Doubts(this, effects);

@@ -7,7 +7,6 @@ import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Adjustment;
-import org.shortfall.ledger.reports.Spill;
 import org.shortfall.ledger.snapshot.Chunk;
 import org.shortfall.ledger.snapshot.FrozenSections;
 import org.shortfall.ledger.snapshot.SectionRestorer;
@@ -34,6 +33,7 @@ import org.shortfall.protocol.Timed;
 import org.shortfall.protocol.Translated;
 import org.shortfall.protocol.UnknownFormatException;
 import org.shortfall.storage.StorageException;
+import org.shortfall.storage.identities.IdentityStore;
 
 /**
  * Gives the journal its meaning: turns bodies into {@link Effects}, on one thread and with no clock. A live ledger and
@@ -52,9 +52,9 @@ public final class ShardState {
     private final HoldingChecks holdingChecks;
     private final SectionRestorer snapshotReader;
 
-    public ShardState(int shard, Effects effects, Spill spill) {
+    public ShardState(int shard, Effects effects, IdentityStore store) {
         this.effects = effects;
-        sections = new Sections(shard, effects, spill);
+        sections = new Sections(shard, effects, store);
         ticks = new Ticks(sections, effects);
         skips = new Skips(sections);
         actions = new Actions(sections, effects);

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.shortfall.ledger.Ledger;
 import org.shortfall.ledger.LedgerListener;
-import org.shortfall.ledger.reports.Spill;
 import org.shortfall.ledger.state.NameTables;
 import org.shortfall.model.Account;
 import org.shortfall.model.Alias;
@@ -39,6 +38,7 @@ import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Records;
 import org.shortfall.protocol.StampRequest;
 import org.shortfall.protocol.service.Failure;
+import org.shortfall.storage.identities.IdentityStore;
 
 class ShardRoomTest {
     private static final long MIB = 1 << 20;
@@ -47,7 +47,8 @@ class ShardRoomTest {
 
     private final List<Member> members = List.of(new Member(0), new Member(1), new Member(2));
     private final Queue<Runnable> tasks = new ArrayDeque<>();
-    private final Ledger ledger = new Ledger(1, tasks::add, List.of(tasks::add), new LedgerListener() {}, Spill.HEAP);
+    private final Ledger ledger =
+            new Ledger(1, tasks::add, List.of(tasks::add), new LedgerListener() {}, IdentityStore.temporary());
     private long nowNs;
 
     /** A node with a heap of 4 GiB, whose snapshots take 100 MiB. */
