@@ -57,21 +57,15 @@ final class Filter {
     }
 
     /**
-     * Copies to {@code passed} the rows that the line's first two words do not rule out, and returns their count. The loop is
-     * short and has no branch on what it loads, so that many cache misses are under way at once.
+     * Says for each hash, by a 0 or a 1, whether its line's first two words leave it possible. No branch and no address depends
+     * on what the loop loads, so that many cache misses are under way at once.
      */
-    int sift(long[] hashes, int[] rows, int count, int[] passed) {
-        int kept = 0;
+    void sift(long[] hashes, int count, byte[] passed) {
         for (int i = 0; i < count; i++) {
-            long hash = hashes[rows[i]];
-            long at = offsetOf(hash);
-            long pattern = patternOf(hash);
-            passed[kept] = rows[i];
-            kept += (int) (words.get(WORD, at) >>> bitOf(pattern, 0)
-                    & words.get(WORD, at + Long.BYTES) >>> bitOf(pattern, 1)
-                    & 1);
+            long at = offsetOf(hashes[i]);
+            long pattern = patternOf(hashes[i]);
+            passed[i] = (byte) (words.get(WORD, at) >>> bitOf(pattern, 0) & words.get(WORD, at + Long.BYTES) >>> bitOf(pattern, 1) & 1);
         }
-        return kept;
     }
 
     /** Takes the page faults and the checks off the thread that probes. */

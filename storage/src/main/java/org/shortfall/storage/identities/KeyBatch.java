@@ -18,7 +18,8 @@ public final class KeyBatch {
 
     private final List<@Nullable Indexed> probed = new ArrayList<>();
     private int[] candidates = {};
-    private int[] passed = {};
+    private long[] candidateHashes = {};
+    private byte[] passed = {};
 
     /** Keeps the compiler from dropping the prefetches. */
     @SuppressWarnings("unused")
@@ -72,15 +73,18 @@ public final class KeyBatch {
         for (int row = 0; row < size; row++) {
             if (logs[row] == log.id) {
                 ruledOutIn[row] = mark;
-                candidates[count] = row;
-                count += runs.ceilings.isAbove(bytes, ends[row], ends[row + 1]) ? 0 : 1;
+                if (!runs.ceilings.isAbove(bytes, ends[row], ends[row + 1])) {
+                    candidates[count] = row;
+                    candidateHashes[count++] = hashes[row];
+                }
             }
         }
-        for (int i = 0; i < runs.covers.size() && count > 0; i++) {
-            Filter filter = runs.covers.get(i).run().filter;
-            for (int left = filter.sift(hashes, candidates, count, passed); left > 0; left--) {
-                if (filter.mayHave(hashes[passed[left - 1]])) {
-                    ruledOutIn[passed[left - 1]] = 0;
+        for (int run = 0; run < runs.covers.size() && count > 0; run++) {
+            Filter filter = runs.covers.get(run).run().filter;
+            filter.sift(candidateHashes, count, passed);
+            for (int i = 0; i < count; i++) {
+                if (passed[i] != 0 && filter.mayHave(candidateHashes[i])) {
+                    ruledOutIn[candidates[i]] = 0;
                 }
             }
         }
@@ -103,6 +107,7 @@ public final class KeyBatch {
         logs = Arrays.copyOf(logs, room);
         ruledOutIn = Arrays.copyOf(ruledOutIn, room);
         candidates = new int[room];
-        passed = new int[room];
+        candidateHashes = new long[room];
+        passed = new byte[room];
     }
 }
