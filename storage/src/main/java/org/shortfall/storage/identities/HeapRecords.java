@@ -9,7 +9,12 @@ import org.jspecify.annotations.Nullable;
  * ends where it leaves the segments that are still here. So nothing is ever removed, and a backlog needs no second table.
  */
 final class HeapRecords {
-    private static final int MOST_HEADS = 1 << 20;
+    private static final int USUAL_HEADS = 1 << 20;
+
+    /** For a log whose disk has lagged. Chains that never end would set all of their heads' bits. */
+    private static final int HEADS_FOR_A_BACKLOG = 1 << 22;
+
+    private static final int BACKLOG_SEGMENTS = 4;
     private static final int HEADS_PER_ROW = 4;
     private static final int ROW_BITS = 20;
     private static final int PLACE_BITS = 40;
@@ -68,8 +73,10 @@ final class HeapRecords {
             at = open.claim(length, hash);
         }
         Page.write(open.bytes, at, key, from, to, value, valueLength);
-        if (heads.length < MOST_HEADS && open.rows * HEADS_PER_ROW > heads.length) {
-            doubleHeads();
+        if (heads.length < USUAL_HEADS && open.rows * HEADS_PER_ROW > heads.length) {
+            relink(2 * heads.length);
+        } else if (heads.length == USUAL_HEADS && segments.size() >= BACKLOG_SEGMENTS) {
+            relink(HEADS_FOR_A_BACKLOG);
         } else {
             link(open, open.rows - 1);
         }
@@ -84,8 +91,8 @@ final class HeapRecords {
         return count;
     }
 
-    private void doubleHeads() {
-        heads = new long[2 * heads.length];
+    private void relink(int count) {
+        heads = new long[count];
         for (HeapSegment segment : segments) {
             for (int row = 0; row < segment.rows; row++) {
                 link(segment, row);
