@@ -1,21 +1,23 @@
-# Alert rules for a cluster that is scraped as the job "shortfall". See docs/operations.md for the scrape configuration.
+# Alert rules for clusters that are each scraped as a job of their own, whose name starts with "shortfall". See docs/operations.md for the scrape configuration.
 groups:
   - name: shortfall
+    # Prometheus's own default is a minute, in which a shard can be down and back unseen.
+    interval: 5s
     rules:
       - alert: ShortfallNodeDown
-        expr: up{job="shortfall"} == 0
+        expr: up{job=~"shortfall.*"} == 0
         for: 30s
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is down or catching up. Its shard can't lose another site."
       - alert: ShortfallShardHasNoLeader
-        expr: max by (shard) (max_over_time(shortfall_leader[1d])) unless max by (shard) (shortfall_leader) == 1
+        expr: max by (job, shard) (max_over_time(shortfall_leader[1d])) unless max by (job, shard) (shortfall_leader) == 1
         for: 5s
         labels: {severity: critical}
         annotations:
           summary: "Shard {{ $labels.shard }} has no leader and saves no fills. `shortfall status` says why."
       - alert: ShortfallNoNodeAnswers
-        expr: max(up{job="shortfall"}) == 0
+        expr: max by (job) (up{job=~"shortfall.*"}) == 0
         for: 15s
         labels: {severity: critical}
         annotations:
@@ -32,7 +34,7 @@ groups:
         annotations:
           summary: "Shard {{ $labels.shard }} keeps changing leader. Look for a bad link, disk or host."
       - alert: ShortfallPeerSilent
-        expr: shortfall_peer_silent_seconds > 5 and on (instance) shortfall_leader == 1
+        expr: shortfall_peer_silent_seconds > 5 and on (job, instance) shortfall_leader == 1
         for: 30s
         labels: {severity: warning}
         annotations:
@@ -50,7 +52,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} can't keep up with its leader, and slows its shard's fills. Look at its processors and its link."
       - alert: ShortfallPricesStale
-        expr: shortfall_feed_age_seconds > 0.25 and on (instance) shortfall_instruments > 0
+        expr: shortfall_feed_age_seconds > 0.25 and on (job, instance) shortfall_instruments > 0
         for: 10s
         labels: {severity: critical}
         annotations:
@@ -67,7 +69,7 @@ groups:
         annotations:
           summary: "Feed {{ $labels.feed }} sends future times or negative prices, or the nodes' clocks are slow."
       - alert: ShortfallRefusingInputs
-        expr: max by (shard) (shortfall_refusing_inputs) == 1
+        expr: max by (job, shard) (shortfall_refusing_inputs) == 1
         labels: {severity: critical}
         annotations:
           summary: "Shard {{ $labels.shard }} saves no fills, as a heap or its disks are nearly full. `shortfall status` says which."
@@ -95,6 +97,16 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} lacks originals that no peer has supplied, so some repeats can't be compared."
+      - alert: ShortfallArchiveStuck
+        expr: shortfall_longest_archive_task_seconds > 60
+        labels: {severity: warning}
+        annotations:
+          summary: "The archive of {{ $labels.instance }} does not answer. History stays on the node's disk until that is full."
+      - alert: ShortfallCertificateExpiring
+        expr: shortfall_certificate_expiry_timestamp_seconds - time() < 90 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificates of {{ $labels.instance }} expire within 90 days. Run `shortfall renew-certificates`."
       - alert: ShortfallClockWrong
         expr: abs(shortfall_clock_error_seconds) > 0.01
         for: 1m
@@ -102,7 +114,7 @@ groups:
         annotations:
           summary: "The clock of {{ $labels.instance }} differs from its peers'."
       - alert: ShortfallDoubtsOpen
-        expr: max by (shard) (shortfall_open_doubts) > 0
+        expr: max by (job, shard) (shortfall_open_doubts) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -114,7 +126,7 @@ groups:
         annotations:
           summary: "At {{ $labels.instance }} a held instrument has never been priced by its feed. `shortfall doubts` names it."
       - alert: ShortfallInputsInSuspense
-        expr: max by (shard) (shortfall_suspended_inputs) > 0
+        expr: max by (job, shard) (shortfall_suspended_inputs) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -126,17 +138,18 @@ groups:
         annotations:
           summary: "Fills from {{ $labels.sender }} are not being booked. /readyz/fix at {{ $labels.instance }} says why."
       - alert: ShortfallFixSessionDropped
-        # A node that the session left for another stays "dropped", so only a recent drop counts.
+        # A node that the session left for another stays "dropped", so only a recent drop starts this alert. It then keeps itself going.
         expr: >
           shortfall_fix_state{state="dropped"} == 1
-          and on (instance, sender) max_over_time(shortfall_fix_logged_on[1h]) == 1
-          unless on (sender) shortfall_fix_logged_on == 1
+          and on (job, instance, sender)
+          (max_over_time(shortfall_fix_logged_on[1h]) == 1 or ALERTS{alertname="ShortfallFixSessionDropped"})
+          unless on (job, sender) shortfall_fix_logged_on == 1
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.sender }} went without a Logout, and is logged on at no node."
       - alert: ShortfallFixSessionLoggedOff
-        expr: max by (sender) (shortfall_fix_logged_on) == 0
+        expr: max by (job, sender) (shortfall_fix_logged_on) == 0
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -1,6 +1,7 @@
 package org.shortfall.cli;
 
 import java.io.IOException;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.commands.ClusterOption;
@@ -8,6 +9,7 @@ import org.shortfall.commands.Subcommand;
 import org.shortfall.fix.FixGateway;
 import org.shortfall.gateway.Gateway;
 import org.shortfall.node.Node;
+import org.shortfall.node.QueuedLog;
 import org.shortfall.provision.Provisioner;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -18,6 +20,8 @@ import picocli.CommandLine.Parameters;
         name = "node",
         description = "Run one node in the foreground. With a missing or empty data folder it rebuilds from its peers.")
 final class NodeCommand extends Subcommand {
+    private static final Duration LOG_PATIENCE = Duration.ofSeconds(1);
+
     @Parameters(paramLabel = "NAME", description = "The node, such as a1.")
     private String name;
 
@@ -40,12 +44,16 @@ final class NodeCommand extends Subcommand {
             Provisioner.writeJvmOptions(folder, folder.config().node(name));
             return;
         }
+        QueuedLog log = new QueuedLog(System.err);
+        System.setErr(log.asPrintStream());
         try (Node node = Node.start(cluster.open(), name)) {
-            stopWithOthers(node);
+            stopWithOthers(node, log);
             boolean runsOn;
             do {
                 runsOn = serve(node);
             } while (runsOn);
+        } finally {
+            log.drain(LOG_PATIENCE);
         }
     }
 
@@ -55,14 +63,19 @@ final class NodeCommand extends Subcommand {
         try (FixGateway fix = FixGateway.start(folder, folder.config().node(name), node.access());
                 Gateway http = Gateway.start(folder, folder.config().node(name), node.access(), node::agreedTimeNs)) {
             http.includeMetrics(fix.metrics());
+            http.includeCertificateExpiry(node.certificateExpiry());
             http.includeFixHealth(fix::health);
             http.refuseInputsBy(node::lackOfRoom);
             return node.awaitEndOrReshard();
         }
     }
 
-    private void stopWithOthers(Node node) {
-        Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop"));
+    private void stopWithOthers(Node node, QueuedLog log) {
+        Runnable stop = () -> {
+            node.close();
+            log.drain(LOG_PATIENCE);
+        };
+        Runtime.getRuntime().addShutdownHook(new Thread(stop, "stop"));
         if (ownerPid != null) {
             ProcessHandle.of(ownerPid)
                     .ifPresentOrElse(

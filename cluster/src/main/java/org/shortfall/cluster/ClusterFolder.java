@@ -1,15 +1,9 @@
 package org.shortfall.cluster;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Optional;
 import org.shortfall.model.IssueToken;
 
@@ -28,15 +22,11 @@ public record ClusterFolder(Path path, ClusterConfig config) {
 
     /** Replaces the configuration file durably, in one step. Running nodes take only a later slot table from it. */
     public static ClusterFolder save(Path path, ClusterConfig config) {
-        Path draft = path.resolve(CONFIG_FILE + ".new");
+        Path file = path.resolve(CONFIG_FILE);
         try {
-            Files.writeString(draft, TomlFiles.format(FORMAT_VERSION, config), CREATE, TRUNCATE_EXISTING, SYNC);
-            Files.move(draft, path.resolve(CONFIG_FILE), StandardCopyOption.ATOMIC_MOVE);
-            try (FileChannel folder = FileChannel.open(path)) {
-                folder.force(true);
-            }
+            DurableFiles.replace(file, TomlFiles.format(FORMAT_VERSION, config));
         } catch (IOException e) {
-            throw new UncheckedIOException("can't write " + draft, e);
+            throw new UncheckedIOException("can't write " + file, e);
         }
         return new ClusterFolder(path, config);
     }

@@ -6,10 +6,18 @@ import java.util.TreeMap;
 import org.shortfall.consensus.Message.Chunk;
 import org.shortfall.consensus.Message.ChunkRequest;
 
-/** Pulls one snapshot file from one peer, a window at a time, and gives its chunks to the host in order. */
+/**
+ * Pulls one snapshot file from one peer, and gives its chunks to the host in order. It goes at the link's pace: both the window and the wait
+ * before a chunk is asked for again follow the time between chunks. A chunk that is only queued would otherwise be sent twice.
+ */
 final class Download {
     private static final long RETRY_NS = 200 * MS;
     private static final long STUCK_AFTER_NS = 1000 * MS;
+    /** A silence of so many times the usual gap between chunks means that some are lost. */
+    private static final int GAPS_UNTIL_LOST = 4;
+
+    private static final long LONGEST_GAP_NS = 2000 * MS;
+    private static final int LEAST_CHUNKS_IN_WINDOW = 2;
 
     private final Voter voter;
     private final AwakeClock clock;
@@ -22,6 +30,9 @@ final class Download {
     private long writtenBytes;
     private long arrivedAt;
     private long askedAt;
+    private long retriedAt;
+    /** The usual time from one chunk to the next, while some are awaited. */
+    private long gapNs = RETRY_NS / GAPS_UNTIL_LOST;
 
     Download(Voter voter, Link source, Snapshot snapshot) {
         this.voter = voter;
@@ -50,7 +61,7 @@ final class Download {
 
     /** The source is gone, or no longer has the file. */
     boolean stuck() {
-        return receivedBytes < requestedBytes && clock.since(arrivedAt) >= STUCK_AFTER_NS;
+        return receivedBytes < requestedBytes && clock.since(arrivedAt) >= Math.max(STUCK_AFTER_NS, gapNs);
     }
 
     void onChunk(int from, Chunk chunk) {
@@ -59,6 +70,7 @@ final class Download {
         if (!wanted || offset % chunkBytes != 0 || chunk.bytes().length != lengthAt(offset)) {
             return;
         }
+        gapNs = Math.min(LONGEST_GAP_NS, (gapNs + clock.since(arrivedAt)) / 2);
         arrivedAt = clock.now();
         if (offset >= receivedBytes) {
             early.put(offset, chunk.bytes());
@@ -73,8 +85,7 @@ final class Download {
     }
 
     void advance() {
-        while (requestedBytes < snapshot.sizeBytes()
-                && requestedBytes - writtenBytes < voter.settings().windowBytes()) {
+        while (requestedBytes < snapshot.sizeBytes() && requestedBytes - writtenBytes < windowBytes()) {
             if (receivedBytes == requestedBytes) {
                 arrivedAt = clock.now();
             }
@@ -83,14 +94,27 @@ final class Download {
         }
         if (clock.since(askedAt) >= RETRY_NS) {
             request(0, 0);
-            if (clock.since(arrivedAt) >= RETRY_NS && source.audible()) {
-                requestMissing();
-            }
+        }
+        long silentNs = clock.since(Math.max(arrivedAt, retriedAt));
+        if (receivedBytes < requestedBytes
+                && silentNs >= Math.max(RETRY_NS, GAPS_UNTIL_LOST * gapNs)
+                && source.audible()) {
+            retriedAt = clock.now();
+            gapNs = Math.min(LONGEST_GAP_NS, silentNs / 2);
+            requestMissing();
         }
     }
 
+    /** As much as the link carries in the time of a retry. More would only queue, ahead of the entries that share the link. */
+    private long windowBytes() {
+        long chunks = Math.max(LEAST_CHUNKS_IN_WINDOW, RETRY_NS / Math.max(1, gapNs));
+        return Math.min(voter.settings().windowBytes(), chunks * chunkBytes);
+    }
+
     private void requestMissing() {
-        for (long offset = receivedBytes; offset < requestedBytes; offset += chunkBytes) {
+        for (long offset = receivedBytes;
+                offset < Math.min(requestedBytes, receivedBytes + windowBytes());
+                offset += chunkBytes) {
             if (!early.containsKey(offset)) {
                 request(offset, lengthAt(offset));
             }

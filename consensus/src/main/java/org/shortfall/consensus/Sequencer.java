@@ -51,6 +51,7 @@ public final class Sequencer {
         AwakeClock clock = voter.clock();
         clock.advanceTo(nowNs);
         voter.detector().shrinkIfDue();
+        watchLog();
         roles.checkTimers();
         voter.links().forEach(Link::greetIfDue);
         advance();
@@ -264,6 +265,17 @@ public final class Sequencer {
 
     public Status status() {
         return new VoterStatus(voter, roles, snapshots, fetch).build();
+    }
+
+    /** A leader that can't write a snapshot would otherwise keep its office, and save nothing. */
+    private void watchLog() {
+        EntryLog log = voter.log();
+        boolean isFull = log.bytesBetween(snapshots.latest().index(), log.commitIndex())
+                >= voter.settings().maxLogBytes();
+        if (isFull && !voter.standing().logIsFull()) {
+            voter.host().onEvent("the log is full, and takes no more entries until a snapshot has been written");
+        }
+        voter.standing().setLogFull(isFull);
     }
 
     private void onHello(int from, Hello hello) {

@@ -23,6 +23,7 @@ final class Standing {
     private boolean retiring;
     private boolean readyToLead = true;
     private boolean replaying;
+    private boolean logFull;
     private boolean detoured;
     private long detouredAt;
     private long diskSlowAt = AwakeClock.NEVER;
@@ -144,12 +145,21 @@ final class Standing {
         detoured = isDetoured;
     }
 
+    /** The log takes no more entries until the host has written a snapshot. */
+    void setLogFull(boolean isFull) {
+        logFull = isFull;
+    }
+
+    boolean logIsFull() {
+        return logFull;
+    }
+
     void noteSlowDisk() {
         diskSlowAt = clock.now();
     }
 
     boolean willingToLead() {
         boolean lastingDetour = detoured && clock.since(detouredAt) >= LASTING_DETOUR_NS;
-        return !retiring && !replaying && !lastingDetour && clock.since(diskSlowAt) >= SLOW_DISK_MEMORY_NS;
+        return !retiring && !replaying && !logFull && !lastingDetour && clock.since(diskSlowAt) >= SLOW_DISK_MEMORY_NS;
     }
 }

@@ -22,6 +22,7 @@ record VoterStatus(Voter voter, Roles roles, SnapshotServer snapshots, SnapshotF
                 voter.partnership().partner(),
                 standing.verified()
                         && standing.repairIsDurable()
+                        && !standing.logIsFull()
                         && !voter.disk().stalled(),
                 standing.trust() == Trust.DAMAGED,
                 voter.log().lastIndex(),
@@ -56,6 +57,9 @@ record VoterStatus(Voter voter, Roles roles, SnapshotServer snapshots, SnapshotF
         Download download = fetch.download();
         if (voter.disk().stalled()) {
             return "its disk, which has stopped completing writes";
+        }
+        if (voter.standing().logIsFull()) {
+            return "a snapshot of its own to be written: its log is full";
         }
         String missingPartner = whyThePairWaits();
         if (missingPartner != null) {

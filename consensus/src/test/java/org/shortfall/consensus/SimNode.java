@@ -27,6 +27,7 @@ final class SimNode implements Host {
     long appliedIndex;
     long confirmedReads;
     long installedSnapshots;
+    boolean snapshotsHang;
     long longestProgressGapNs;
     double badTransfers;
 
@@ -264,7 +265,7 @@ final class SimNode implements Host {
         cluster.checker.applied(entry, stateHash);
         longestProgressGapNs = Math.max(longestProgressGapNs, time.nowNs() - appliedAtNs);
         appliedAtNs = time.nowNs();
-        if (appliedIndex - snapshotStartedIndex >= cluster.entriesPerSnapshot) {
+        if (appliedIndex - snapshotStartedIndex >= cluster.entriesPerSnapshot && !snapshotsHang) {
             takeSnapshot(entry);
         }
     }

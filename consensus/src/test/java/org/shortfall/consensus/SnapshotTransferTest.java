@@ -6,7 +6,10 @@ import static org.shortfall.consensus.SimCluster.B;
 import static org.shortfall.consensus.SimCluster.C;
 import static org.shortfall.consensus.Timeline.MS;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SnapshotTransferTest {
     private final SimCluster cluster = new SimCluster(4).withSmallBounds().started();
@@ -18,6 +21,43 @@ class SnapshotTransferTest {
         cluster.awaitHealthy();
         assertThat(cluster.node(C).installedSnapshots).isEqualTo(1);
         assertThat(cluster.status(C).verified()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {60_000, 250_000, 500_000, 5_000_000, 50_000_000})
+    void aSnapshotCrossesANarrowLinkAboutOnceAndAtItsPace(long bytesPerSecond) {
+        SimCluster real = new SimCluster(4).withSmallBounds();
+        real.settings = id -> new Settings(id, List.of(1, 1, 0), 4 << 20, 16_000, 100_000, 2_000, 2_000, 500 * MS);
+        real.snapshotBytes = 5_600_000;
+        real.started().startLoad(2 * MS);
+        real.runMs(500);
+        real.stopLoad();
+        real.runMs(200);
+        real.network.bulkBytesPerSecond = bytesPerSecond;
+        long before = real.network.sentBytes[A][C] + real.network.sentBytes[B][C];
+
+        real.restartWith(C, SimDisk.empty());
+        real.runMs(800 + 1150L * real.snapshotBytes / bytesPerSecond);
+        assertThat(real.node(C).installedSnapshots).isEqualTo(1);
+        assertThat(real.network.sentBytes[A][C] + real.network.sentBytes[B][C] - before)
+                .isLessThan(real.snapshotBytes * 12L / 10);
+    }
+
+    @Test
+    void aLeaderWhoseSnapshotsHangHandsOverAndSaysWhy() {
+        cluster.node(A).snapshotsHang = true;
+        cluster.startLoad(MS);
+        for (int ms = 0; ms < 3000 && cluster.status(A).verified(); ms++) {
+            cluster.runMs(1);
+        }
+        assertThat(cluster.status(A).verified()).isFalse();
+        assertThat(cluster.status(A).waitingFor()).contains("its log is full");
+        assertThat(cluster.node(A).events).anyMatch(event -> event.startsWith("the log is full"));
+
+        long whenFull = cluster.status(A).commitIndex();
+        cluster.runMs(200);
+        assertThat(cluster.leader()).isEqualTo(B);
+        assertThat(cluster.status(B).commitIndex()).isGreaterThan(whenFull + 100);
     }
 
     @Test
@@ -105,12 +145,12 @@ class SnapshotTransferTest {
 
     @Test
     void theLogStopsGrowingWhileNoSnapshotIsTaken() {
-        cluster.node(A).applying = false;
+        List.of(A, B, C).forEach(id -> cluster.node(id).applying = false);
         cluster.startLoad(MS);
         cluster.runMs(3000);
         assertThat(cluster.sequencer(A).canPropose()).isFalse();
         assertThat(cluster.sequencer(A).lastIndex()).isLessThan(1000);
-        cluster.node(A).applying = true;
+        List.of(A, B, C).forEach(id -> cluster.node(id).applying = true);
         assertThat(cluster.acceptsWrites()).isTrue();
     }
 

@@ -7,12 +7,12 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import io.prometheus.metrics.model.registry.Collector;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -27,6 +27,7 @@ import org.shortfall.cluster.FixHealth;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.model.Input;
 import org.shortfall.model.Token;
+import org.shortfall.transport.ConnectionRoom;
 import org.shortfall.transport.NetworkLoop;
 import org.shortfall.transport.SendBudget;
 import org.shortfall.transport.Sockets;
@@ -37,8 +38,6 @@ public final class Gateway implements AutoCloseable {
     /** A connection has at most one call in progress, so the limit on connections bounds these threads too. */
     static final Executor WORKERS = Thread::startVirtualThread;
 
-    private static final int MAX_CONNECTIONS = 4_096;
-
     private static final int MAX_LINE_BYTES = 16_384;
     private static final int MOST_LOOPS = 4;
 
@@ -47,7 +46,7 @@ public final class Gateway implements AutoCloseable {
 
     private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(4);
 
-    private final Semaphore connectionRoom = new Semaphore(MAX_CONNECTIONS);
+    private final ConnectionRoom connectionRoom = new ConnectionRoom();
     private final BodyRoom bodyRoom = new BodyRoom(Runtime.getRuntime().maxMemory());
     private final SendBudget budget = SendBudget.ofHeap();
     private final Metrics metrics = new Metrics();
@@ -119,6 +118,10 @@ public final class Gateway implements AutoCloseable {
         loops.forEach(NetworkLoop::close);
     }
 
+    public void includeCertificateExpiry(Instant expiry) {
+        metrics.includeCertificateExpiry(expiry);
+    }
+
     /** Serves these too at {@code /metrics}. */
     public void includeMetrics(List<Collector> collectors) {
         metrics.include(collectors);
@@ -154,11 +157,9 @@ public final class Gateway implements AutoCloseable {
     }
 
     private void accept(Channel channel) {
-        if (!connectionRoom.tryAcquire()) {
-            Sockets.close(channel);
+        if (!connectionRoom.admit(channel)) {
             return;
         }
-        channel.closeFuture().addListener(_ -> connectionRoom.release());
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
         if (tls != null) {
             channel.pipeline().addLast(tls.newHandler(channel.alloc()));

@@ -4,6 +4,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Info;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.Collector;
@@ -11,6 +12,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -43,6 +45,14 @@ final class Metrics {
 
     void include(List<Collector> collectors) {
         others.addAll(collectors);
+    }
+
+    void includeCertificateExpiry(Instant expiry) {
+        others.add(GaugeWithCallback.builder()
+                .name(PREFIX + "certificate_expiry_timestamp_seconds")
+                .help("When this node's certificate or its authority's expires")
+                .callback(sample -> sample.call(expiry.getEpochSecond()))
+                .build());
     }
 
     void responded(HttpResponseStatus status) {

@@ -1,6 +1,7 @@
 package org.shortfall.node;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -15,6 +16,7 @@ import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.model.Build;
 import org.shortfall.model.Input;
+import org.shortfall.transport.Tls;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +28,7 @@ public final class Node implements AutoCloseable {
 
     private final SlotWatch slots = new SlotWatch();
     private final NodeConfig config;
+    private final CertificateWatch certificates;
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
     private final AtomicBoolean rebuilding = new AtomicBoolean();
     private volatile ClusterFolder cluster;
@@ -35,6 +38,7 @@ public final class Node implements AutoCloseable {
         this.cluster = cluster;
         this.config = config;
         this.running = startReplica();
+        certificates = new CertificateWatch(cluster.config().tls() ? Tls.expiry(cluster, config) : Instant.MAX);
         LOG.info("{} runs Shortfall {}", config.name(), Build.VERSION);
     }
 
@@ -68,6 +72,11 @@ public final class Node implements AutoCloseable {
         return running.agreedTimeNs();
     }
 
+    /** When the certificates that this node started with expire. Without TLS that is {@link Instant#MAX}. */
+    public Instant certificateExpiry() {
+        return certificates.expiry();
+    }
+
     /** Why this process has no room for these inputs, if it has none. */
     public Optional<String> lackOfRoom(List<Input> inputs) {
         return running.lackOfRoom(inputs);
@@ -84,6 +93,7 @@ public final class Node implements AutoCloseable {
                 ended.get(WATCH_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
                 return false;
             } catch (TimeoutException _) {
+                certificates.warningAt(Instant.now()).ifPresent(warning -> LOG.warn("{}: {}", config.name(), warning));
                 Optional<ClusterFolder> grown = slots.laterThan(cluster);
                 if (grown.isPresent()) {
                     return reshard(grown.get());

@@ -4,14 +4,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.stream.Stream;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.cluster.DurableFiles;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.IssueToken;
@@ -26,7 +24,7 @@ public final class Provisioner {
         try {
             requireEmpty(path);
             Files.createDirectories(path);
-            writeSecret(folder.adminTokenFile(), IssueToken.newSecret() + "\n");
+            DurableFiles.replaceSecret(folder.adminTokenFile(), IssueToken.newSecret() + "\n");
             writeJvmOptions(folder, config.nodes());
             if (config.tls()) {
                 writeCertificates(folder, new CertificateAuthority(config.id()));
@@ -61,7 +59,7 @@ public final class Provisioner {
     private static void writeJvmOptions(ClusterFolder folder, List<NodeConfig> nodes) throws IOException {
         for (NodeConfig node : nodes) {
             Files.createDirectories(folder.jvmOptions(node).getParent());
-            Files.writeString(folder.jvmOptions(node), JvmOptions.of(node, folder.config()));
+            DurableFiles.replace(folder.jvmOptions(node), JvmOptions.of(node, folder.config()));
         }
     }
 
@@ -109,18 +107,7 @@ public final class Provisioner {
     private static void write(CertificateAuthority.Credentials credentials, Path certificate, Path key)
             throws IOException {
         Files.createDirectories(certificate.getParent());
-        Files.writeString(certificate, credentials.certificatePem());
-        writeSecret(key, credentials.keyPem());
-    }
-
-    /** In one step, so that a failure never costs the key that was there. */
-    private static void writeSecret(Path file, String text) throws IOException {
-        Path draft = Files.createTempFile(
-                file.toAbsolutePath().getParent(),
-                "secret",
-                ".new",
-                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        Files.writeString(draft, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.replace(certificate, credentials.certificatePem());
+        DurableFiles.replaceSecret(key, credentials.keyPem());
     }
 }

@@ -17,12 +17,12 @@ import org.slf4j.LoggerFactory;
 /** A node's port for clients. It admits any client of this cluster; tokens are checked in the messages. */
 public final class ClientPort implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ClientPort.class);
-    private static final int MAX_CONNECTIONS = 4096;
 
     private final ClusterConfig config;
     private final NodeConfig node;
     private final Tls tls;
     private final Function<Connection, Connection.Listener> listeners;
+    private final ConnectionRoom room = new ConnectionRoom();
     private final ChannelGroup channels = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
 
     private ClientPort(ClusterFolder folder, NodeConfig node, Function<Connection, Connection.Listener> listeners) {
@@ -54,9 +54,7 @@ public final class ClientPort implements AutoCloseable {
     }
 
     private void accept(Channel channel, NetworkLoop loop) {
-        if (channels.size() > MAX_CONNECTIONS) {
-            LOG.warn("Turned away {}: there are already {} clients", channel.remoteAddress(), MAX_CONNECTIONS);
-            Sockets.close(channel);
+        if (!room.admit(channel)) {
             return;
         }
         channels.add(channel);

@@ -88,7 +88,20 @@ final class LaneDialer {
     private void dial(int lane) {
         dialing[lane] = true;
         dialedNs = SocketBundle.nowNs();
-        Sockets.connect(address, loop, CONNECT_TIMEOUT_MS, _ -> dialing[lane] = false, channel -> greet(lane, channel));
+        Sockets.connect(
+                address,
+                loop,
+                CONNECT_TIMEOUT_MS,
+                problem -> notConnected(lane, problem),
+                channel -> greet(lane, channel));
+    }
+
+    /** A peer that is down is reported by its link. A name that can't be looked up would seem to be the same. */
+    private void notConnected(int lane, String problem) {
+        dialing[lane] = false;
+        if (problem.startsWith(Sockets.UNKNOWN_HOST)) {
+            failed(lane, problem);
+        }
     }
 
     private void greet(int lane, Channel channel) {

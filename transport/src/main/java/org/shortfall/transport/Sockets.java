@@ -29,6 +29,9 @@ import org.shortfall.cluster.Address;
 
 /** TCP sockets: epoll on Linux, whose timers are finer than a millisecond, and NIO elsewhere. */
 public final class Sockets {
+    /** Starts the reason for a failed look-up. */
+    static final String UNKNOWN_HOST = "unknown host ";
+
     private static final boolean EPOLL = Epoll.isAvailable();
     private static final int ETHERNET_PACKET_BYTES = 1500;
 
@@ -78,7 +81,7 @@ public final class Sockets {
             Consumer<String> failed,
             Consumer<Channel> connected) {
         if (address.isUnresolved()) {
-            failed.accept("unknown host " + address.getHostString());
+            failed.accept(UNKNOWN_HOST + address.getHostString());
             return;
         }
         new Bootstrap()

@@ -19,7 +19,9 @@ import java.security.PrivateKey;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.time.Instant;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -84,6 +86,13 @@ public final class Tls {
     /** For the JDK's HTTP client, to call a cluster that uses TLS. */
     public static SSLContext forHttpClient(ClusterFolder folder) {
         return ofTheJdk(client(folder));
+    }
+
+    /** When the first of the node's certificate and its authority's expires, in a cluster that uses TLS. */
+    public static Instant expiry(ClusterFolder folder, NodeConfig node) {
+        return Collections.min(List.of(
+                certificate(folder.certificate(node)).getNotAfter().toInstant(),
+                certificate(folder.caCertificate()).getNotAfter().toInstant()));
     }
 
     private static SSLContext ofTheJdk(SslContextBuilder builder) {
@@ -166,11 +175,14 @@ public final class Tls {
     }
 
     private static List<X509Certificate> certificates(ClusterFolder folder, NodeConfig node) {
-        try (InputStream pem = new FileInputStream(file(folder.certificate(node)))) {
-            return List.of(
-                    (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem));
+        return List.of(certificate(folder.certificate(node)));
+    }
+
+    private static X509Certificate certificate(Path path) {
+        try (InputStream pem = new FileInputStream(file(path))) {
+            return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem);
         } catch (IOException | GeneralSecurityException e) {
-            throw new InvalidInputException(folder.certificate(node) + " holds no certificate: " + e);
+            throw new InvalidInputException(path + " holds no certificate: " + e);
         }
     }
 
