@@ -1,8 +1,11 @@
 package org.shortfall.margin.accounts;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -42,8 +45,13 @@ public final class AccountCodec {
     private static final int HOUSE = 32;
     private static final int ACCRUALS = 64;
     private static final int MAX_VARINT_BYTES = 10;
+    /** In each byte of a varint, the bit that says that another follows. */
+    private static final long MORE = 0x8080808080808080L;
+
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private byte[] bytes = new byte[1024];
+    private long[] order = {};
     private int length;
     private int lastInstrument;
 
@@ -69,7 +77,10 @@ public final class AccountCodec {
             putBig(account.cash(currency).amount(), cashPlaces(fractions));
         }
         put(account.lots.size());
-        account.lots.forEachInOrder((instrument, book, opened, quantity) -> {
+        if (order.length <= account.lots.size()) {
+            order = new long[2 * account.lots.size() + 1];
+        }
+        account.lots.forEachInOrder(order, (instrument, book, opened, quantity) -> {
             put(instrument - lastInstrument);
             lastInstrument = instrument;
             long bookAndOpened = 2L * book + (opened ? 1 : 0);
@@ -119,7 +130,9 @@ public final class AccountCodec {
 
     private static void read(ByteBuffer in, Provenance provenance) {
         long fingerprint = Integer.MIN_VALUE;
-        for (long left = get(in); left > 0; left--) {
+        int count = Math.toIntExact(get(in));
+        provenance.openings.makeRoomFor(Math.min(count, in.remaining()));
+        for (int left = count; left > 0; left--) {
             fingerprint += get(in);
             provenance.openings.add((int) fingerprint);
         }
@@ -234,6 +247,13 @@ public final class AccountCodec {
         reserve(MAX_VARINT_BYTES);
         byte[] out = bytes;
         int at = length;
+        if (value >>> 7 * Long.BYTES == 0) {
+            // Lengths come in no order, so this takes no branch on one.
+            int last = (Long.SIZE - 1 - Long.numberOfLeadingZeros(value | 1)) / 7;
+            LONGS.set(out, at, Long.expand(value, ~MORE) | (MORE & ((1L << Byte.SIZE * last) - 1)));
+            length = at + last + 1;
+            return;
+        }
         long rest = value;
         for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
             out[at++] = (byte) (rest | 0x80);

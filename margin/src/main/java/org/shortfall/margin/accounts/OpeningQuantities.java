@@ -34,9 +34,17 @@ public final class OpeningQuantities {
 
     void add(int fingerprint) {
         if (count == fingerprints.length) {
-            fingerprints = Arrays.copyOf(fingerprints, count + count / 2 + 4);
+            makeRoomFor(count + count / 2 + 4);
+        }
+        if (sorted == count && (count == 0 || fingerprints[count - 1] <= fingerprint)) {
+            sorted++;
         }
         fingerprints[count++] = fingerprint;
+    }
+
+    /** For no fewer than it has. */
+    void makeRoomFor(int most) {
+        fingerprints = Arrays.copyOf(fingerprints, most);
     }
 
     public boolean contains(int instrument, int book, long quantity) {
@@ -57,7 +65,11 @@ public final class OpeningQuantities {
         return count == 0;
     }
 
+    /** It must not be changed. */
     int[] inOrder() {
+        if (sorted == fingerprints.length) {
+            return fingerprints;
+        }
         int[] copy = Arrays.copyOf(fingerprints, count);
         Arrays.sort(copy);
         return copy;
@@ -67,5 +79,6 @@ public final class OpeningQuantities {
     void share(OpeningQuantities original) {
         fingerprints = original.fingerprints;
         count = original.count;
+        sorted = original.sorted;
     }
 }
