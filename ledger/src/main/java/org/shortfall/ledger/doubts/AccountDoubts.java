@@ -86,6 +86,7 @@ public final class AccountDoubts implements Section {
             .thenComparing(LARGEST_FIRST));
     private final Map<Long, Set<Key>> byPosition = new HashMap<>();
     private final Map<Awaited.Name, Set<Key>> byAwaited = new HashMap<>();
+    private final AwaitedExecIds awaitedExecIds = new AwaitedExecIds();
     private final NavigableSet<Key> closed = new TreeSet<>();
     private final Queue<Key> closedInOrder = new ArrayDeque<>();
     private final IntConsumer onRestored;
@@ -166,13 +167,17 @@ public final class AccountDoubts implements Section {
         return any;
     }
 
+    public AwaitedExecIds awaitedExecIds() {
+        return awaitedExecIds;
+    }
+
     /** The open doubts that this report's booking would end, in any account. */
     public List<Open> awaiting(ReportId id) {
         return byAwaited.isEmpty() ? List.of() : awaiting(Awaited.of(id));
     }
 
     public List<Open> awaiting(Awaited report) {
-        if (!byAwaited.containsKey(report.name())) {
+        if (byAwaited.isEmpty() || !byAwaited.containsKey(report.name())) {
             return List.of();
         }
         return byAwaited.get(report.name()).stream()
@@ -222,6 +227,7 @@ public final class AccountDoubts implements Section {
         asInAnswers.add(doubt);
         byPosition.computeIfAbsent(doubt.position, _ -> new TreeSet<>()).add(doubt.key());
         if (doubt.awaited != null) {
+            awaitedExecIds.count(doubt.awaited.name().execId(), 1);
             byAwaited
                     .computeIfAbsent(doubt.awaited.name(), _ -> new TreeSet<>())
                     .add(doubt.key());
@@ -236,6 +242,7 @@ public final class AccountDoubts implements Section {
             asInAnswers.remove(doubt);
             unfile(byPosition, doubt.position, key);
             if (doubt.awaited != null) {
+                awaitedExecIds.count(doubt.awaited.name().execId(), -1);
                 unfile(byAwaited, doubt.awaited.name(), key);
             }
         }

@@ -7,7 +7,6 @@ import org.shortfall.ledger.doubts.Awaited;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
-import org.shortfall.model.Execution;
 import org.shortfall.model.GapDismissal;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
@@ -55,16 +54,13 @@ record Gaps(Sections state) {
         return Verdict.SAVED;
     }
 
-    void afterSaved(Execution execution) {
-        if (!state.doubts.ofGaps.all().isEmpty()) {
-            int account = state.names.accounts().id(execution.account());
-            if (state.doubts.ofGaps.join(execution.id().source(), account)) {
-                state.doubts.ownDoubtsChanged(account);
-            }
+    /** Follows each execution that is saved. */
+    void afterSaved(String source, int account) {
+        if (state.doubts.ofGaps.join(source, account)) {
+            state.doubts.ownDoubtsChanged(account);
         }
-        for (AccountDoubts.Open gap :
-                state.doubts.onAccounts.awaiting(Awaited.gapsOf(execution.id().source()))) {
-            state.doubts.raise(state.names.accounts().id(execution.account()), gap.stored());
+        for (AccountDoubts.Open gap : state.doubts.onAccounts.awaiting(Awaited.gapsOf(source))) {
+            state.doubts.raise(account, gap.stored());
         }
     }
 

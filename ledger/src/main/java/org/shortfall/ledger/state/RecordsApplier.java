@@ -159,7 +159,7 @@ final class RecordsApplier {
             unbooked.judged(alias.id(), alias.account(), verdict.outcome());
         }
         if (input instanceof Execution execution && verdict.outcome() == Outcome.SAVED) {
-            gaps.afterSaved(execution);
+            gaps.afterSaved(execution.id().source(), accountOf(execution));
         }
         retryReleased();
     }

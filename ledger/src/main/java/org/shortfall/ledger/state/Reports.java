@@ -163,7 +163,7 @@ final class Reports {
         abandon(target -> target.source().equals(source));
     }
 
-    private void dropSurplusDate() {
+    void dropSurplusDate() {
         LocalDate dropped = kept.dropSurplusDate();
         if (dropped != null) {
             abandon(target ->

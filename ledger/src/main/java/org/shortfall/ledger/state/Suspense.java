@@ -13,10 +13,12 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.agrona.collections.Long2LongCounterMap;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.doubts.AwaitedExecIds;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.model.Amendment;
 import org.shortfall.model.Delivery;
+import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InstrumentChange;
@@ -54,6 +56,7 @@ public final class Suspense implements Section {
     private final Map<List<String>, Integer> tradesByHolding = new HashMap<>();
 
     private final Long2LongCounterMap awaitedSequences = new Long2LongCounterMap(0);
+    final AwaitedExecIds awaitedExecIds = new AwaitedExecIds();
     private final BitSet awaitingHoldings = new BitSet();
     private BitSet newlyAwaitingHoldings = new BitSet();
     private int waitingTerms;
@@ -99,6 +102,8 @@ public final class Suspense implements Section {
         }
         if (waiting.need.report() instanceof NumberedId number) {
             awaitedSequences.incrementAndGet(number.sequence());
+        } else if (waiting.need.report() instanceof ExecutionId text) {
+            awaitedExecIds.count(text.execId(), 1);
         }
     }
 
@@ -190,6 +195,8 @@ public final class Suspense implements Section {
         subjectOf(waiting.input).ifPresent(bySubject::remove);
         if (waiting.need.report() instanceof NumberedId number) {
             awaitedSequences.decrementAndGet(number.sequence());
+        } else if (waiting.need.report() instanceof ExecutionId text) {
+            awaitedExecIds.count(text.execId(), -1);
         }
         if (waiting.input instanceof Input.ForAccount posting) {
             unfile(byAccount, accountOf(posting), waiting);
