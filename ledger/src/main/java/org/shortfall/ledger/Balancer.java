@@ -50,7 +50,10 @@ final class Balancer {
 
     /** Between bodies. */
     void review() {
-        long trades = Arrays.stream(tradesInRound).asLongStream().sum();
+        long trades = 0;
+        for (int ofWorker : tradesInRound) {
+            trades += ofWorker;
+        }
         if (trades < round || isChoosing) {
             return;
         }

@@ -2,7 +2,6 @@ package org.shortfall.ledger;
 
 import java.util.BitSet;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.shortfall.ledger.state.Verdicts;
 import org.shortfall.protocol.InputBatch;
@@ -43,17 +42,7 @@ final class FirstCopies {
     }
 
     private static IntPredicate frozen(Verdicts verdicts) {
-        IntPredicate saved = verdicts.saved();
-        int count = verdicts.accounts().length;
-        int firstUnsaved = 0;
-        while (firstUnsaved < count && saved.test(firstUnsaved)) {
-            firstUnsaved++;
-        }
-        if (firstUnsaved == count) {
-            return _ -> true;
-        }
-        BitSet bits = new BitSet(count);
-        IntStream.range(0, count).filter(saved).forEach(bits::set);
-        return bits::get;
+        BitSet unsaved = verdicts.unsaved();
+        return unsaved.isEmpty() ? _ -> true : input -> !unsaved.get(input);
     }
 }

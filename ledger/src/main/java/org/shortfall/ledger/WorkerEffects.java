@@ -42,6 +42,9 @@ final class WorkerEffects implements Effects {
     private long positionBeforeInput;
     private boolean awaitsWorkers;
 
+    @SuppressWarnings("unused") // Written so that the compiler keeps the reads that fetch memory ahead.
+    private long prefetched;
+
     WorkerEffects(Workers workers, Balancer balancer, LedgerListener listener) {
         this.workers = workers;
         this.balancer = balancer;
@@ -105,6 +108,15 @@ final class WorkerEffects implements Effects {
     @Override
     public void cash(int account, int currency, BigDecimal amount) {
         toAccount(account, new AccountEffect.Cash(currency, amount));
+    }
+
+    @Override
+    public void expectTrades(int[] accounts, int from, int to) {
+        long sum = 0;
+        for (int row = from; row < to; row++) {
+            sum += workers.indexOf(Math.max(0, accounts[row]));
+        }
+        prefetched = sum;
     }
 
     @Override

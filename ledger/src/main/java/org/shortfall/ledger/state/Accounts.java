@@ -19,6 +19,8 @@ public final class Accounts implements Section {
     private static final int ON_PORTFOLIO = 1;
     private static final int HAS_MULTIPLIER = 2;
 
+    final ClearedIds cleared = new ClearedIds();
+
     private final Effects effects;
     private final BitSet defined = new BitSet();
     private final BitSet onPortfolio = new BitSet();
@@ -63,6 +65,7 @@ public final class Accounts implements Section {
     }
 
     void remove(int account) {
+        cleared.revoke(account);
         defined.clear(account);
         onPortfolio.clear(account);
         houseMultipliers.remove(account);

@@ -113,6 +113,7 @@ public final class Adjustments implements Section {
             instruments.changes.onOtherChange();
         }
         boolean isPlain = adjustment.equals(Adjustment.NONE);
+        instruments.cleared.revoke(id);
         adjusted.set(id, !isPlain);
         adjustment.conversions().forEach(each -> latestConversionNs = Math.max(latestConversionNs, each.effectiveNs()));
         byInstrument.compute(id, (_, _) -> isPlain ? null : adjustment);

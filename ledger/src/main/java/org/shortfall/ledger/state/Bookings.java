@@ -38,10 +38,7 @@ final class Bookings {
     private final Repeats repeats;
     private final OptionSymbols symbols;
     private final Dividends dividends;
-    private final Effects effects;
-
-    @SuppressWarnings("unused") // Written so that the compiler keeps the reads that fetch memory ahead.
-    private long touched;
+    final Effects effects;
 
     Bookings(Sections state, Effects effects) {
         names = state.names;
@@ -60,20 +57,6 @@ final class Bookings {
         symbols = new OptionSymbols(state, effects);
         dividends = state.dividends;
         this.effects = effects;
-    }
-
-    /** Reads what these rows of fills will need, in short loops whose waits for memory overlap. It changes nothing. */
-    void fetch(int[] accountIds, int[] spellings, int fromRow, int toRow) {
-        long sum = 0;
-        for (int row = fromRow; row < toRow; row++) {
-            int account = Math.max(0, accountIds[row]);
-            sum += (accounts.isDefined(account) ? 1 : 0) + (newAccounts.contains(account) ? 1 : 0);
-        }
-        for (int row = fromRow; row < toRow; row++) {
-            int instrument = Math.max(0, names.instruments().meaning(Math.max(0, spellings[row])));
-            sum += suspectFills.touch(instrument) + (instruments.isListed(instrument) ? 1 : 0);
-        }
-        touched = sum;
     }
 
     Verdict fill(

@@ -63,6 +63,11 @@ public final class CutOffs implements Section {
         latestNs = Math.max(latestNs, closed.tradesNs);
     }
 
+    /** The latest cut-off of any account. */
+    long latestNs() {
+        return latestNs;
+    }
+
     boolean coversAny(long timeNs) {
         return timeNs <= latestNs;
     }

@@ -100,7 +100,11 @@ public final class DatedPostings implements Section {
         return state.cutOffs.present(state.calendar.bodyNs());
     }
 
-    /** This is on the hot path. Only a replay has a follower. */
+    /** Only a replay has a follower. */
+    boolean isFollowed() {
+        return follower != null;
+    }
+
     void traded(int account, int book, int instrument, long millionths, long price, long timeNs) {
         if (follower != null) {
             follower.accept(new Traded(account, book, instrument, millionths, price, timeNs));

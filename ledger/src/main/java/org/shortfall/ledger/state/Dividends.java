@@ -158,6 +158,11 @@ public final class Dividends implements Section {
                 && state.versions.has(RuleChange.LATE_PRICES_GO_EX);
     }
 
+    /** The latest ex time of any that has been paid. */
+    long latestPaidNs() {
+        return latestPaidNs;
+    }
+
     /** The latest ex time of those that the instrument has paid, or zero. */
     long latestPaidNs(int instrument) {
         return totalsOf(instrument).latestNs();

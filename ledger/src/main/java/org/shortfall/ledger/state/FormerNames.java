@@ -48,6 +48,11 @@ final class FormerNames implements Section {
         return latestNs == Long.MIN_VALUE;
     }
 
+    /** When the latest span ended. */
+    long latestNs() {
+        return latestNs;
+    }
+
     void add(Former name) {
         all.add(name);
         bySpelling.merge(name.spelling, List.of(name), FormerNames::join);

@@ -40,6 +40,8 @@ public final class InstrumentTable implements Section {
 
     public final TermsChanges changes;
 
+    final ClearedIds cleared = new ClearedIds();
+
     private final Names names;
     private final Names feeds;
     private final Versions versions;
@@ -300,6 +302,7 @@ public final class InstrumentTable implements Section {
 
     private void put(int id, Definition definition) {
         Definition old = toChange(id)[id];
+        cleared.revoke(id);
         listed.set(id);
         forgotten.set(id, names.isForgotten(id));
         options.set(id, definition.terms().kind().isOption());

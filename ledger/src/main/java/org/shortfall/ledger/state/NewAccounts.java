@@ -54,6 +54,7 @@ public final class NewAccounts implements Section {
     }
 
     void defined(int account, BigDecimal cash) {
+        state.accounts.cleared.revoke(account);
         accounts.set(account);
         set(account, new Cash(cash, cash.signum() < 0));
     }

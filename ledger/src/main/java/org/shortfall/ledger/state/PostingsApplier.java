@@ -1,86 +1,63 @@
 package org.shortfall.ledger.state;
 
 import java.util.Arrays;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
-import org.shortfall.ledger.identity.Identities;
-import org.shortfall.ledger.identity.IdentityMatch;
-import org.shortfall.model.Outcome;
 import org.shortfall.protocol.NameSpace;
 import org.shortfall.protocol.Postings;
 
-/** Takes a batch of postings row by row. This is the hot path: a row makes no object and hashes no text. */
+/** Finds a batch's ids, and gives its fills to the {@link TradingCore}, or its opening positions to {@link Openings}. */
 final class PostingsApplier {
     private static final Verdict UNKNOWN_ID = Verdict.refused("it uses a name's id that the shard never gave out");
 
     private static final Verdict JUST_FORGOTTEN = Verdict.refused(
             "its instrument expired long ago, and was forgotten while this was on its way: send it again");
 
-    private static final int FETCHED_AT_ONCE = 256;
+    /** In place of a spelling's id. */
+    private static final int FORGOTTEN = -2;
 
     private final NameTables names;
     private final TagCounter progress;
     private final Ownership ownership;
-    private final Identities identities;
-    private final Suspense suspense;
-    private final Bookings bookings;
     private final Openings openings;
-    private final Reports reports;
+    private final TradingCore core;
+    private final NumberedRows numbered;
     private final ExecutionRows executions;
-
-    // The columns of the batch in hand.
-    private int[] accounts = {};
-    private int[] books = {};
-    private int[] instruments = {};
-    private int[] sources = {};
-    private int[] fingerprints = {};
+    private final FillRows rows = new FillRows();
+    private final IntFunction<@Nullable Verdict> refusals = this::refusal;
 
     PostingsApplier(Sections state, Bookings bookings, Reports reports, ExecutionRows executions) {
         this.executions = executions;
-        this.reports = reports;
         names = state.names;
         progress = state.progress;
         ownership = state.ownership;
-        identities = state.identities;
-        suspense = state.suspense;
-        this.bookings = bookings;
         openings = state.openings;
+        core = new TradingCore(
+                progress,
+                names.instruments(),
+                state.recentFills,
+                state.calendar::nowNs,
+                new BackOfficeClearance(state),
+                bookings.effects);
+        numbered = new NumberedRows(state, rows, bookings, reports);
     }
 
     /** The ids in the postings were looked up in this generation of the names. */
     void apply(Postings postings, int generation, Verdicts verdicts) {
-        boolean mayBeOutdated = generation < names.instruments().generation();
-        boolean fills = postings.type().isTrades();
-        readColumns(postings);
-        for (int row = 0; row < postings.size(); row++) {
-            if (fills && row % FETCHED_AT_ONCE == 0) {
-                bookings.fetch(accounts, instruments, row, Math.min(postings.size(), row + FETCHED_AT_ONCE));
+        read(postings);
+        if (generation < names.instruments().generation()) {
+            markForgottenSince(generation);
+        }
+        switch (postings.type()) {
+            case FILLS -> {
+                numbered.start();
+                core.take(rows, numbered, refusals, verdicts);
             }
-            progress.nextInput();
-            Verdict verdict;
-            if ((accounts[row] | books[row] | instruments[row] | (fills ? sources[row] : 0)) < 0) {
-                verdict = UNKNOWN_ID;
-            } else if (mayBeOutdated
-                    && postings.ref(NameSpace.INSTRUMENT, row) >= 0
-                    && names.instruments().generationOf(instruments[row]) > generation) {
-                verdict = JUST_FORGOTTEN;
-            } else if (!ownership.owns(accounts[row])) {
-                verdict = Ownership.MOVED;
-            } else if (postings.type() == Postings.Type.EXECUTIONS) {
-                verdict = executions.refer(postings, row, sources[row], accounts[row], books[row], instruments[row]);
-            } else if (fills) {
-                verdict = fill(postings, row);
-                if (verdict.outcome() == Outcome.SAVED) {
-                    reports.afterFill(sources[row], postings.sequence(row));
-                }
-            } else {
-                verdict = openings.take(
-                        accounts[row],
-                        books[row],
-                        instruments[row],
-                        postings.millionths(row),
-                        postings.openingPrice(row));
+            case EXECUTIONS -> {
+                executions.start(rows);
+                core.take(rows, executions, refusals, verdicts);
             }
-            verdicts.set(row, verdict, accounts[row]);
+            case OPENING_POSITIONS -> open(verdicts);
         }
     }
 
@@ -92,73 +69,62 @@ final class PostingsApplier {
                 || generation != names.instruments().generation()) {
             return null;
         }
-        readColumns(postings);
-        RepeatedBatch batch = new RepeatedBatch(postings.size());
-        for (int row = 0; row < postings.size(); row++) {
-            if ((accounts[row] | books[row] | instruments[row] | sources[row]) < 0 || !ownership.owns(accounts[row])) {
+        read(postings);
+        for (int row = 0; row < rows.size; row++) {
+            if (refusal(row) != null) {
                 return null;
             }
-            IdentityMatch seen = identities.judge(sources[row], postings.sequence(row), fingerprints[row]);
-            if (seen != IdentityMatch.SAME && seen != IdentityMatch.INDEXED) {
-                return null;
-            }
-            // The node that took the original may have died before it booked a delivery that was waiting for it.
-            if (suspense.awaitingHoldings().get(accounts[row])) {
-                return null;
-            }
-            if (seen == IdentityMatch.INDEXED) {
-                batch.lookUp(identities.lookup(sources[row], postings.sequence(row)), fingerprints[row]);
-            }
-            batch.verdicts().set(row, Verdict.DUPLICATE, accounts[row]);
         }
-        return batch;
+        numbered.start();
+        return numbered.judgeIfRepeats();
     }
 
-    private Verdict fill(Postings fills, int row) {
-        return bookings.fill(
-                sources[row],
-                fills.sequence(row),
-                fingerprints[row],
-                accounts[row],
-                books[row],
-                instruments[row],
-                fills.millionths(row),
-                fills.price(row),
-                fills.timeNs(row));
+    private void open(Verdicts verdicts) {
+        Postings postings = rows.postings;
+        for (int row = 0; row < rows.size; row++) {
+            progress.nextInput();
+            Verdict verdict = refusal(row);
+            if (verdict == null) {
+                verdict = openings.take(
+                        rows.accounts[row],
+                        rows.books[row],
+                        rows.spellings[row],
+                        postings.millionths(row),
+                        postings.openingPrice(row));
+            }
+            verdicts.set(row, verdict, rows.accounts[row]);
+        }
     }
 
-    private void readColumns(Postings postings) {
-        makeRoomFor(postings.size());
-        findIds(postings, NameSpace.ACCOUNT, accounts);
-        findIds(postings, NameSpace.BOOK, books);
-        findIds(postings, NameSpace.INSTRUMENT, instruments);
+    private @Nullable Verdict refusal(int row) {
+        if (!rows.hasEveryId(row)) {
+            return rows.spellings[row] == FORGOTTEN ? JUST_FORGOTTEN : UNKNOWN_ID;
+        }
+        return ownership.owns(rows.accounts[row]) ? null : Ownership.MOVED;
+    }
+
+    private void markForgottenSince(int generation) {
+        for (int row = 0; row < rows.size; row++) {
+            if (rows.hasEveryId(row)
+                    && rows.postings.ref(NameSpace.INSTRUMENT, row) >= 0
+                    && names.instruments().generationOf(rows.spellings[row]) > generation) {
+                rows.spellings[row] = FORGOTTEN;
+            }
+        }
+    }
+
+    private void read(Postings postings) {
+        rows.start(postings);
+        findIds(postings, NameSpace.ACCOUNT, rows.accounts);
+        findIds(postings, NameSpace.BOOK, rows.books);
+        findIds(postings, NameSpace.INSTRUMENT, rows.spellings);
         if (postings.type().isTrades()) {
-            findIds(postings, NameSpace.SOURCE, sources);
+            findIds(postings, NameSpace.SOURCE, rows.sources);
+        } else {
+            Arrays.fill(rows.sources, 0, rows.size, 0);
         }
-        if (postings.type() == Postings.Type.FILLS) {
-            takeFingerprints(postings);
-        }
-    }
-
-    private void makeRoomFor(int rows) {
-        if (rows > accounts.length) {
-            accounts = new int[2 * rows];
-            books = new int[accounts.length];
-            instruments = new int[accounts.length];
-            sources = new int[accounts.length];
-            fingerprints = new int[accounts.length];
-        }
-    }
-
-    /** Each is a long chain of multiplications. In a loop of their own, those of many rows overlap. */
-    private void takeFingerprints(Postings fills) {
-        for (int row = 0; row < fills.size(); row++) {
-            fingerprints[row] = Bookings.fingerprint(
-                    accounts[row],
-                    books[row],
-                    names.instruments().meaning(instruments[row]),
-                    fills.millionths(row),
-                    fills.price(row));
+        for (int row = 0; row < rows.size; row++) {
+            rows.instruments[row] = names.instruments().meaning(rows.spellings[row]);
         }
     }
 

@@ -73,9 +73,9 @@ final class SuspectFills {
 
     /** Reads what {@link #isSuspect} will need first. */
     long touch(int instrument) {
-        return instruments.latestPrice(instrument)
-                + state.prices.options.touch(instrument)
-                + (instruments.isOption(instrument) ? 1 : 0);
+        // Each kind reads only its own table. A branch could not be predicted, so the other is read at its start.
+        int ifOption = instruments.isOption(instrument) ? instrument : 0;
+        return instruments.latestPrice(instrument - ifOption) + state.prices.options.touch(ifOption);
     }
 
     void raise(int account, ReportId id, int instrument, long millionths, long price, long timeNs) {

@@ -162,6 +162,7 @@ final class UnadjustedOptions implements Section {
     }
 
     void add(Waiting waiting) {
+        state.instruments.cleared.revoke(waiting.option);
         indexes.forEach(index -> index.add(waiting));
         announceNext();
     }

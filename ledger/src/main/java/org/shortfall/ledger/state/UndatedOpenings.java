@@ -71,6 +71,11 @@ public final class UndatedOpenings {
         return of(account).loadedNs;
     }
 
+    /** The latest {@link #loadedNs} of any account. */
+    long latestLoadNs() {
+        return latestLoadNs;
+    }
+
     void openedWithCash(int account) {
         if (isInForce() && state.cutOffs.of(account).cashNs() == 0) {
             loaded(account);

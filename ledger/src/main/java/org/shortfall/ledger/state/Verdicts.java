@@ -2,6 +2,7 @@ package org.shortfall.ledger.state;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -12,8 +13,14 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Outcome;
 
 /** What each input of one body did, and which account it named. */
+@SuppressWarnings("EnumOrdinal") // They never leave this class.
 public final class Verdicts {
-    private final Outcome[] outcomes;
+    private static final List<Outcome> OUTCOMES = List.of(Outcome.values());
+    private static final byte SAVED = codeOf(Outcome.SAVED);
+
+    /** Ordinals plus one, as a reference would cost each fill a write barrier. */
+    private final byte[] outcomes;
+
     private final int[] accounts;
     private final Map<Integer, String> reasons = new ConcurrentSkipListMap<>();
     private final SortedMap<Integer, Question> questions = new TreeMap<>();
@@ -22,7 +29,7 @@ public final class Verdicts {
     private long number;
 
     public Verdicts(int inputs) {
-        outcomes = new Outcome[inputs];
+        outcomes = new byte[inputs];
         accounts = new int[inputs];
     }
 
@@ -33,8 +40,7 @@ public final class Verdicts {
     }
 
     void set(int input, Verdict verdict, int account) {
-        outcomes[input] = verdict.outcome();
-        accounts[input] = account;
+        setPlain(input, verdict.outcome(), account);
         if (!verdict.reason().isEmpty()) {
             reasons.put(input, verdict.reason());
             if (verdict.question() != null) {
@@ -43,14 +49,35 @@ public final class Verdicts {
         }
     }
 
+    /** For an outcome that needs no reason. */
+    void setPlain(int input, Outcome outcome, int account) {
+        outcomes[input] = codeOf(outcome);
+        accounts[input] = account;
+    }
+
+    private static byte codeOf(Outcome outcome) {
+        return (byte) (outcome.ordinal() + 1);
+    }
+
     void setNumber(long given) {
         number = given;
     }
 
     /** Which inputs were saved. It follows a worker's later word, and keeps nothing else alive. */
     public IntPredicate saved() {
-        Outcome[] each = outcomes;
-        return input -> input < each.length && each[input] == Outcome.SAVED;
+        byte[] each = outcomes;
+        return input -> input < each.length && each[input] == SAVED;
+    }
+
+    /** The inputs that were not saved, as things stand. */
+    public BitSet unsaved() {
+        BitSet found = new BitSet(0);
+        for (int input = outcomes.length - 1; input >= 0; input--) {
+            if (outcomes[input] != SAVED) {
+                found.set(input);
+            }
+        }
+        return found;
     }
 
     /** These were saved by an earlier copy of the same batch. */
@@ -74,7 +101,7 @@ public final class Verdicts {
     public void conclude() {
         for (int input = 0; savedBefore != null && input < outcomes.length; input++) {
             if (savedBefore.test(input)) {
-                outcomes[input] = Outcome.SAVED;
+                outcomes[input] = SAVED;
                 reasons.remove(input);
                 questions.remove(input);
             }
@@ -82,7 +109,9 @@ public final class Verdicts {
     }
 
     public List<Outcome> outcomes() {
-        return Arrays.asList(outcomes);
+        Outcome[] each = new Outcome[outcomes.length];
+        Arrays.setAll(each, input -> OUTCOMES.get(outcomes[input] - 1));
+        return Arrays.asList(each);
     }
 
     public Map<Integer, String> reasons() {

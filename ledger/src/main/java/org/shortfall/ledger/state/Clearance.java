@@ -1,0 +1,28 @@
+package org.shortfall.ledger.state;
+
+/**
+ * What the {@link TradingCore} asks the back office. A fill that passes all of this is only booked: it waits for nothing, raises no
+ * doubt, and no split, dividend or statement has a say in it. A new rule about fills must make one of these answers false.
+ */
+interface Clearance {
+    /** A yes stands until the account is revoked in {@link #accounts}. */
+    boolean clearsAccount(int account);
+
+    /** A yes stands until the instrument is revoked in {@link #instruments}. */
+    boolean clearsInstrument(int instrument);
+
+    ClearedIds accounts();
+
+    ClearedIds instruments();
+
+    /** The earliest time that a fill may have. This and the next stand until an input goes to the back office. */
+    long earliestNs();
+
+    long latestNs();
+
+    /** For an instrument and a time that are cleared. */
+    boolean clearsPrice(int instrument, long price, long timeNs);
+
+    /** Reads what {@link #clearsPrice} will need first. */
+    long prefetchPrice(int instrument);
+}

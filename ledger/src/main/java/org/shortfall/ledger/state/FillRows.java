@@ -1,0 +1,35 @@
+package org.shortfall.ledger.state;
+
+import org.shortfall.protocol.Postings;
+
+/** The batch in hand, with the shard's ids in columns that are used again for the next. A negative id is one that can't be used. */
+final class FillRows {
+    int size;
+    int[] sources = {};
+    int[] accounts = {};
+    int[] books = {};
+    int[] spellings = {};
+
+    /** What each spelling meant as the batch began. */
+    int[] instruments = {};
+
+    /** Has the quantities, prices and times. */
+    Postings postings = new Postings(Postings.Type.FILLS, 0);
+
+    /** Makes room for a batch, whose ids the caller then sets. */
+    void start(Postings batch) {
+        postings = batch;
+        size = batch.size();
+        if (size > accounts.length) {
+            sources = new int[2 * size];
+            accounts = new int[sources.length];
+            books = new int[sources.length];
+            spellings = new int[sources.length];
+            instruments = new int[sources.length];
+        }
+    }
+
+    boolean hasEveryId(int row) {
+        return (sources[row] | accounts[row] | books[row] | spellings[row]) >= 0;
+    }
+}

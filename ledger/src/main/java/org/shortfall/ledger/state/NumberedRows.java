@@ -1,0 +1,92 @@
+package org.shortfall.ledger.state;
+
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.identity.Identities;
+import org.shortfall.ledger.identity.IdentityMatch;
+import org.shortfall.model.Outcome;
+import org.shortfall.protocol.Postings;
+
+/** Judges the identities in a batch of numbered fills. */
+final class NumberedRows implements FillJudge {
+    private final FillRows rows;
+    private final Identities identities;
+    private final Suspense suspense;
+    private final Bookings bookings;
+    private final Reports reports;
+    private int[] fingerprints = {};
+
+    NumberedRows(Sections state, FillRows rows, Bookings bookings, Reports reports) {
+        this.rows = rows;
+        this.bookings = bookings;
+        this.reports = reports;
+        identities = state.identities;
+        suspense = state.suspense;
+    }
+
+    /** Each fingerprint is a long chain of multiplications. In a loop of their own, those of many rows overlap. */
+    void start() {
+        if (rows.size > fingerprints.length) {
+            fingerprints = new int[2 * rows.size];
+        }
+        for (int row = 0; row < rows.size; row++) {
+            fingerprints[row] = Bookings.fingerprint(
+                    rows.accounts[row],
+                    rows.books[row],
+                    rows.instruments[row],
+                    rows.postings.millionths(row),
+                    rows.postings.price(row));
+        }
+    }
+
+    @Override
+    public Sight identify(int row) {
+        int source = rows.sources[row];
+        long sequence = rows.postings.sequence(row);
+        IdentityMatch seen = identities.judge(source, sequence, fingerprints[row]);
+        if (seen == IdentityMatch.NEW && !suspense.awaitsNumber(sequence)) {
+            identities.save(source, sequence, fingerprints[row], rows.postings.timeNs(row));
+            return Sight.FIRST;
+        }
+        return seen == IdentityMatch.SAME ? Sight.REPEAT : Sight.UNSURE;
+    }
+
+    @Override
+    public Verdict refer(int row) {
+        Postings fills = rows.postings;
+        Verdict verdict = bookings.fill(
+                rows.sources[row],
+                fills.sequence(row),
+                fingerprints[row],
+                rows.accounts[row],
+                rows.books[row],
+                rows.spellings[row],
+                fills.millionths(row),
+                fills.price(row),
+                fills.timeNs(row));
+        if (verdict.outcome() == Outcome.SAVED) {
+            reports.afterFill(rows.sources[row], fills.sequence(row));
+        }
+        return verdict;
+    }
+
+    /** Changes nothing. Returns null unless every row is saved already, and not known to differ. */
+    @Nullable
+    RepeatedBatch judgeIfRepeats() {
+        RepeatedBatch batch = new RepeatedBatch(rows.size);
+        for (int row = 0; row < rows.size; row++) {
+            IdentityMatch seen = identities.judge(rows.sources[row], rows.postings.sequence(row), fingerprints[row]);
+            if (seen != IdentityMatch.SAME && seen != IdentityMatch.INDEXED) {
+                return null;
+            }
+            // The node that took the original may have died before it booked a delivery that was waiting for it.
+            if (suspense.awaitingHoldings().get(rows.accounts[row])) {
+                return null;
+            }
+            if (seen == IdentityMatch.INDEXED) {
+                batch.lookUp(identities.lookup(rows.sources[row], rows.postings.sequence(row)), fingerprints[row]);
+            }
+            batch.verdicts().set(row, Verdict.DUPLICATE, rows.accounts[row]);
+        }
+        return batch;
+    }
+}
