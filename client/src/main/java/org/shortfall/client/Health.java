@@ -35,8 +35,8 @@ final class Health {
         awaitingPong = true;
     }
 
-    /** Any frame shows that the node is there. */
-    void onFrame() {
+    /** Any byte shows that the node is there. On a slow link, a whole message may take longer than a silence. */
+    void onBytes() {
         awaitingPong = false;
         silentNs = 0;
     }

@@ -208,10 +208,15 @@ final class NodeLink {
         @Override
         public void onMessage(byte[] message) {
             if (attempt == this) {
-                if (health != null) {
-                    health.onFrame();
-                }
+                onBytes();
                 receive(new ByteReader(message));
+            }
+        }
+
+        @Override
+        public void onBytes() {
+            if (health != null) {
+                health.onBytes();
             }
         }
 

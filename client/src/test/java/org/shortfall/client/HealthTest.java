@@ -33,7 +33,7 @@ class HealthTest {
         assertThat(health.isSilent()).isTrue();
         assertThat(health.isDead()).isFalse();
 
-        health.onFrame();
+        health.onBytes();
         assertThat(health.isSilent()).isFalse();
     }
 

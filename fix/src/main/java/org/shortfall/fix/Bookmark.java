@@ -1,5 +1,8 @@
 package org.shortfall.fix;
 
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * How far a session has read the counterparty's numbering. One that lags only causes repeats.
  *
@@ -18,14 +21,44 @@ record Bookmark(int firstMissing, int next, Landmark landmark, boolean loggedOut
 
     /**
      * The last report received. While the counterparty still has it under that number, the numbering is the same.
-     *
-     * @param fingerprint 0 if no report is known, and then all from {@code number} on is to be read again
+     * Every report becomes the landmark and few are ever compared, so the fingerprint is worked out on demand.
      */
-    record Landmark(int number, long fingerprint) {
+    static final class Landmark {
         static final Landmark NONE = new Landmark(1, 0);
 
+        private final int number;
+        private final @Nullable LongSupplier fingerprint;
+
+        /** @param fingerprint 0 if no report is known, and then all from {@code number} on is to be read again */
+        Landmark(int number, long fingerprint) {
+            this(number, fingerprint == 0 ? null : () -> fingerprint);
+        }
+
+        Landmark(int number, @Nullable LongSupplier fingerprint) {
+            this.number = number;
+            this.fingerprint = fingerprint;
+        }
+
+        int number() {
+            return number;
+        }
+
+        long fingerprint() {
+            return fingerprint == null ? 0 : fingerprint.getAsLong();
+        }
+
         boolean isKnown() {
-            return fingerprint != 0;
+            return fingerprint != null;
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Landmark that && number == that.number && fingerprint() == that.fingerprint();
+        }
+
+        @Override
+        public int hashCode() {
+            return number;
         }
     }
 }

@@ -51,7 +51,7 @@ record FixEnvelope(String text, Tags tags, String type, int number) {
     /** The decoder has seen to it that the text ends in a CheckSum field. */
     boolean isGarbled() {
         int end = text.length() - 1;
-        return number == 0 || whole(text.substring(end - CHECKSUM_DIGITS, end), -1) != MessageUtils.checksum(text);
+        return number == 0 || whole(text.substring(end - CHECKSUM_DIGITS, end), -1) != tags.checksum();
     }
 
     /** {@code session} is named from the cluster's end. */

@@ -247,8 +247,8 @@ final class FixReceiver {
 
     private void takeNumbered(FixConnection from, FixEnvelope message, boolean repeated) {
         if (!message.isAdmin()) {
-            long fingerprint = message.isReport() ? message.fingerprint() : 0;
-            if (numbering.onApplication(message.number(), fingerprint)) {
+            if (numbering.onApplication(
+                    new Bookmark.Landmark(message.number(), message.isReport() ? message::fingerprint : null))) {
                 early.add(message);
             }
         } else if (message.type().equals(MsgType.SEQUENCE_RESET)) {

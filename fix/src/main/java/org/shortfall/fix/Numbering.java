@@ -104,22 +104,23 @@ final class Numbering {
     }
 
     void onAdmin(int number) {
-        arrive(number, 0);
+        arrive(new Landmark(number, 0));
         conclude();
     }
 
     /**
      * Returns false for the copy of the last report that was asked for only to check the numbering.
      *
-     * @param fingerprint 0 for an application message that is not a report
+     * @param message with no fingerprint if it is not a report
      */
-    boolean onApplication(int number, long fingerprint) {
-        boolean known = isChecking(number) && fingerprint == landmark.fingerprint() && !missing.contains(number);
-        recovery.reportResent |= fingerprint != 0 && number < next && !has(number);
-        arrive(number, fingerprint);
+    boolean onApplication(Landmark message) {
+        int number = message.number();
+        boolean known = isChecking(number) && message.equals(landmark) && !missing.contains(number);
+        recovery.reportResent |= message.isKnown() && number < next && !has(number);
+        arrive(message);
         boolean latestIsVoid = !latest.isKnown() || (recovery.landmarkGone && latest.equals(landmark));
-        if (fingerprint != 0 && (number >= latest.number() || latestIsVoid)) {
-            latest = new Landmark(number, fingerprint);
+        if (message.isKnown() && (number >= latest.number() || latestIsVoid)) {
+            latest = message;
         }
         conclude();
         return !known;
@@ -219,14 +220,15 @@ final class Numbering {
         next = Math.max(next, number);
     }
 
-    private void arrive(int number, long fingerprint) {
+    private void arrive(Landmark message) {
+        int number = message.number();
         advanceTo(number);
         if (number == next) {
             next++;
             return;
         }
         if (isChecking(number)) {
-            check(fingerprint);
+            check(message.fingerprint());
         }
         missing.remove(number, number + 1);
         dropped.remove(number, number + 1);

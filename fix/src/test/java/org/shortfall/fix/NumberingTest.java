@@ -53,7 +53,7 @@ class NumberingTest {
         long message = day.get(number - 1);
         if (message == ADMIN) {
             numbering.onAdmin(number);
-        } else if (numbering.onApplication(number, message)) {
+        } else if (numbering.onApplication(new Bookmark.Landmark(number, message))) {
             booked.add(message);
         }
     }
@@ -132,7 +132,7 @@ class NumberingTest {
         assertThat(numbering.wanted()).contains(new Request(4, 4));
         numbering.onGapFill(4, 5);
         assertThat(numbering.wanted()).contains(new Request(3, 3));
-        assertThat(numbering.onApplication(3, 2)).isFalse();
+        assertThat(numbering.onApplication(new Bookmark.Landmark(3, 2))).isFalse();
         assertThat(numbering.wanted()).isEmpty();
         assertThat(losses).isEmpty();
     }

@@ -28,6 +28,9 @@ public final class Connection {
         /** The listener may keep the array. If it throws, the connection closes with that reason. */
         void onMessage(byte[] message);
 
+        /** Bytes have come, which on a slow link may be only part of a message. */
+        default void onBytes() {}
+
         /** {@link #isWritable} has turned true again. */
         default void onWritable() {}
 
@@ -132,6 +135,13 @@ public final class Connection {
             } catch (RuntimeException e) {
                 LOG.warn("Closing the connection with {}, whose message could not be handled", remoteAddress(), e);
                 abort(Sockets.describe(e));
+            }
+        }
+
+        @Override
+        public void channelReadComplete(ChannelHandlerContext context) {
+            if (CLOSED_BY_OTHER_END.equals(closeReason.get())) {
+                listener.onBytes();
             }
         }
 

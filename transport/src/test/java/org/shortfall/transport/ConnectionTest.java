@@ -36,6 +36,7 @@ class ConnectionTest {
         final Inbox<Connection> opened = new Inbox<>();
         final Inbox<byte[]> messages = new Inbox<>();
         final Inbox<Boolean> writable = new Inbox<>();
+        final Inbox<Boolean> bytes = new Inbox<>();
         final Inbox<String> closed = new Inbox<>();
 
         Connection.Listener open(Connection connection) {
@@ -46,6 +47,11 @@ class ConnectionTest {
         @Override
         public void onMessage(byte[] message) {
             messages.add(message);
+        }
+
+        @Override
+        public void onBytes() {
+            bytes.add(messages.isEmpty());
         }
 
         @Override
@@ -104,6 +110,14 @@ class ConnectionTest {
             assertThat(server.messages.take()).hasSize(1 << 20);
         }
         assertThat(client.writable.take()).isTrue();
+    }
+
+    @Test
+    void partOfAMessageIsHeardOf() throws Exception {
+        dial(serve(false)).send(new byte[Connection.MAX_MESSAGE_BYTES]);
+        assertThat(List.of(server.bytes.take(), server.bytes.take()))
+                .as("heard before the message")
+                .containsOnly(true);
     }
 
     @Test

@@ -1,5 +1,10 @@
 package org.shortfall.fix.reports;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Set;
@@ -14,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class FieldTable {
     private static final char SOH = '\001';
     private static final int LONGEST_TAG = 9;
+    private static final int CHECKSUM_FIELD_LENGTH = "10=000\001".length();
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long EACH_BYTE = 0x0101010101010101L;
 
     /** Fields that may hold any byte. Each follows the field that gives its length. */
     private static final BitSet DATA = new BitSet();
@@ -31,10 +39,11 @@ final class FieldTable {
     private static final int INTS = 3;
 
     private static final int USUAL_FIELD_LENGTH = 8;
+    private static final int USUAL_KEPT_LENGTH = 64;
     private static final int SLOTS = 256;
     private static final byte SEVERAL = -1;
 
-    private final String text;
+    private final byte[] bytes;
 
     /** By the low bits of a tag: 0 if no such field has a value, or one more than the only one's place, or several. */
     private final byte[] slots = new byte[SLOTS];
@@ -43,14 +52,15 @@ final class FieldTable {
     private int count;
     private @Nullable String flaw;
 
-    private FieldTable(String text) {
-        this.text = text;
-        fields = new int[INTS * (1 + text.length() / USUAL_FIELD_LENGTH)];
+    private FieldTable(byte[] bytes) {
+        this.bytes = bytes;
+        fields = new int[INTS * (1 + bytes.length / USUAL_FIELD_LENGTH)];
     }
 
+    /** The engine gives each byte as one character. */
     static FieldTable parse(String text) {
-        FieldTable table = new FieldTable(text);
-        for (int at = 0; at < text.length(); ) {
+        FieldTable table = new FieldTable(text.getBytes(ISO_8859_1));
+        for (int at = 0; at < table.bytes.length; ) {
             at = table.readField(at) + 1;
         }
         return table;
@@ -58,13 +68,13 @@ final class FieldTable {
 
     /** Returns where it ends. */
     private int readField(int start) {
-        int equals = endOfDigits(text, start);
-        int tag = equals < text.length() && text.charAt(equals) == '=' ? count(text, start, equals) : 0;
-        int end = equals;
-        while (end < text.length() && text.charAt(end) != SOH) {
-            end++;
+        int tag = 0;
+        int equals = start;
+        while (equals < bytes.length && isDigit(bytes[equals])) {
+            tag = 10 * tag + bytes[equals++] - '0';
         }
-        if (tag <= 0) {
+        int end = endOfField(equals);
+        if (tag <= 0 || equals - start > LONGEST_TAG || equals == end || bytes[equals] != '=') {
             flaw = "what follows tag " + (count == 0 ? 0 : tag(count - 1)) + " is not a field";
         } else {
             end = count > 0 && DATA.get(tag) ? endOfData(tag, equals + 1, end) : end;
@@ -73,9 +83,25 @@ final class FieldTable {
         return end;
     }
 
+    /** It looks at eight bytes at a time, so that most values take one step. */
+    private int endOfField(int start) {
+        int at = start;
+        for (; at <= bytes.length - Long.BYTES; at += Long.BYTES) {
+            long zeroAtSeparator = (long) WORDS.get(bytes, at) ^ (SOH * EACH_BYTE);
+            long found = (zeroAtSeparator - EACH_BYTE) & ~zeroAtSeparator & (0x80 * EACH_BYTE);
+            if (found != 0) {
+                return at + Long.numberOfTrailingZeros(found) / Byte.SIZE;
+            }
+        }
+        while (at < bytes.length && bytes[at] != SOH) {
+            at++;
+        }
+        return at;
+    }
+
     private int endOfData(int tag, int start, int firstSeparator) {
         int length = count(value(count - 1));
-        if (length > 0 && start + length < text.length() && text.charAt(start + length) == SOH) {
+        if (length > 0 && start + length < bytes.length && bytes[start + length] == SOH) {
             return start + length;
         }
         if (tag == Field.XML_DATA.tag()) {
@@ -98,6 +124,14 @@ final class FieldTable {
         }
     }
 
+    int checksum() {
+        int sum = 0;
+        for (int at = 0; at < bytes.length - CHECKSUM_FIELD_LENGTH; at++) {
+            sum += bytes[at];
+        }
+        return sum & 0xFF;
+    }
+
     int count() {
         return count;
     }
@@ -115,9 +149,9 @@ final class FieldTable {
     String value(int place) {
         int start = fields[INTS * place + 1];
         int end = fields[INTS * place + 2];
-        return end == start + 1 && text.charAt(start) < CHARACTERS.length
-                ? CHARACTERS[text.charAt(start)]
-                : text.substring(start, end);
+        return end == start + 1 && bytes[start] >= 0
+                ? CHARACTERS[bytes[start]]
+                : new String(bytes, start, end - start, ISO_8859_1);
     }
 
     /** The first place in the range at which this tag has a value, or -1. */
@@ -144,36 +178,37 @@ final class FieldTable {
 
     /** The text of the fields in the range that have these tags. */
     String only(IntPredicate tags, int from, int to) {
-        StringBuilder kept = new StringBuilder(64);
+        byte[] kept = new byte[USUAL_KEPT_LENGTH];
+        int length = 0;
         for (int place = from; place < to; place++) {
             if (tags.test(tag(place))) {
-                kept.append(tag(place))
-                        .append('=')
-                        .append(text, fields[INTS * place + 1], fields[INTS * place + 2])
-                        .append(SOH);
+                int start = fields[INTS * place + 1] - 1;
+                while (start > 0 && bytes[start - 1] != SOH) {
+                    start--;
+                }
+                int size = fields[INTS * place + 2] - start;
+                kept = length + size < kept.length ? kept : Arrays.copyOf(kept, 2 * (length + size));
+                System.arraycopy(bytes, start, kept, length, size);
+                length += size;
+                kept[length++] = SOH;
             }
         }
-        return kept.toString();
+        return new String(kept, 0, length, ISO_8859_1);
     }
 
     /** Negative if it is not a count. */
     static int count(String digits) {
-        return endOfDigits(digits, 0) == digits.length() ? count(digits, 0, digits.length()) : -1;
-    }
-
-    private static int count(String text, int start, int end) {
         int value = 0;
-        for (int at = start; at < end; at++) {
-            value = 10 * value + text.charAt(at) - '0';
+        for (int at = 0; at < digits.length(); at++) {
+            if (!isDigit(digits.charAt(at))) {
+                return -1;
+            }
+            value = 10 * value + digits.charAt(at) - '0';
         }
-        return start == end || end - start > LONGEST_TAG ? -1 : value;
+        return digits.isEmpty() || digits.length() > LONGEST_TAG ? -1 : value;
     }
 
-    private static int endOfDigits(String text, int start) {
-        int at = start;
-        while (at < text.length() && text.charAt(at) >= '0' && text.charAt(at) <= '9') {
-            at++;
-        }
-        return at;
+    private static boolean isDigit(int character) {
+        return character >= '0' && character <= '9';
     }
 }

@@ -39,6 +39,11 @@ public final class Tags {
         return new Tags(fields, 0, fields.count());
     }
 
+    /** What the last field, which is the CheckSum, should hold. */
+    public int checksum() {
+        return fields.checksum();
+    }
+
     void requireWhole() {
         if (fields.flaw() != null) {
             throw new InvalidInputException("the message can't be read to its end: " + fields.flaw());

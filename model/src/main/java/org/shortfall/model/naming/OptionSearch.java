@@ -74,11 +74,10 @@ record OptionSearch(Description wanted, Directory directory) {
 
     /** A holiday may move a month's standard option to the Thursday, so that day serves if the Friday has none. */
     private @Nullable String match(Maturity maturity) {
+        String symbol = directory.symbolOf(wanted.name());
         List<Instrument> fitting = directory.contracts(wanted.strike()).stream()
-                .filter(it -> wanted.kinds().contains(it.kind())
-                        && mayMature(it, maturity)
-                        && hasRoot(it)
-                        && matures(it, maturity))
+                .filter(it -> mayMature(it, maturity) && mayHaveRoot(it, symbol))
+                .filter(it -> wanted.kinds().contains(it.kind()) && hasRoot(it) && matures(it, maturity))
                 .toList();
         boolean hasFriday =
                 fitting.stream().anyMatch(it -> maturity.optionExpiry().equals(it.expiry()));
@@ -96,6 +95,15 @@ record OptionSearch(Description wanted, Directory directory) {
     private boolean hasRoot(Instrument option) {
         boolean isPlain = !Character.isDigit(wanted.root().charAt(wanted.root().length() - 1));
         return !(isPlain && isAdjusted(option)) && hasOwnRoot(option);
+    }
+
+    /** What {@link #hasOwnRoot} needs at least. It spares the patterns for nearly all the other options of a strike. */
+    private boolean mayHaveRoot(Instrument option, String symbol) {
+        String underlying = Objects.requireNonNull(option.underlying());
+        return underlying.equals(symbol)
+                || underlying.startsWith(wanted.root())
+                || Symbols.withoutPunctuation(option.instrument())
+                        .startsWith(Symbols.withoutPunctuation(wanted.root()));
     }
 
     private boolean hasOwnRoot(Instrument option) {
