@@ -120,11 +120,12 @@ class DoubtsApiTest {
                 .valueStream()
                 .filter(doubt -> doubt.get("reason").asText().equals("suspect_mark"))
                 .toList();
+        // A rise of its stock explains none of the put's, so 100 x (200 - 2) is at stake.
         assertThat(doubts)
                 .map(doubt -> doubt.get("instrument").asText() + " "
                         + doubt.path("at_stake").asText())
                 .hasSize(14)
-                .startsWith("WHALE 630000.00", "PUT 15000.00", "CHF 180.00", "TINY0 5.00")
+                .startsWith("WHALE 630000.00", "PUT 19800.00", "CHF 180.00", "TINY0 5.00")
                 .endsWith("ALONE ");
         JsonNode whale = doubts.getFirst();
         assertThat(whale.get("trusted_price").asText()).isEqualTo("100");

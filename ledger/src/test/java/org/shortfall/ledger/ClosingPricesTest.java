@@ -10,6 +10,7 @@ import org.shortfall.model.Dividend;
 import org.shortfall.model.Expiry;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Reason;
+import org.shortfall.model.Split;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Version;
 
@@ -30,6 +31,20 @@ class ClosingPricesTest {
         assertThat(market.desk.tick("X", "98.5", closeS)).isEqualTo(Outcome.DUPLICATE);
         assertThat(market.desk.tick("X", corrected, closeS + 1)).isEqualTo(Outcome.SAVED);
         assertThat(market.desk.listing("X").mark()).isEqualTo(price(corrected) - price(isExDividend ? "1" : "0"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"89.5", "99.5"})
+    void anotherPriceForTheLastTimeBeforeASplitIsRefusedToo(String corrected) {
+        PortfolioDesk market = new PortfolioDesk("X kind=stock price=90");
+        market.tick("X=98.5");
+        long closeS = market.nowS;
+        market.save(Split.now("actions", 1, "X", 3, 2, ++market.nowS * SECOND));
+        market.desk.tick("X", "66", closeS + 2);
+
+        assertThat(market.desk.refusal(new Tick("X", price(corrected), closeS * SECOND)))
+                .contains("another price");
+        assertThat(market.desk.tick("X", "98.5", closeS)).isEqualTo(Outcome.DUPLICATE);
     }
 
     @ParameterizedTest

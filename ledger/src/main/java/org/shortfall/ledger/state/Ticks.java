@@ -103,12 +103,22 @@ public final class Ticks {
                 && !state.propagation.isTaking()
                 && instruments.isListed(id)
                 && !names.isOfBoughtStock(tick.instrument())
-                && contradictsLatest(id, tick)) {
+                && (contradictsLatest(id, tick) || contradictsLastOfItsEra(id, tick))) {
             return Verdict.refused(
                     "%s already has another price for %s. To correct it, send the right price with a later time, such as a second later"
                             .formatted(tick.instrument(), Times.toInstant(tick.timeNs())));
         }
         return takeAndLower(tick);
+    }
+
+    /** The last price before a split still counts once later ones have come, as fractions are paid at it. */
+    private boolean contradictsLastOfItsEra(int id, Tick tick) {
+        SplitHistory splits = adjustments.of(id).splits();
+        if (splits == null || splits.eraAt(tick.timeNs()) == splits.presentEra()) {
+            return false;
+        }
+        Quote last = splits.quotes().get(splits.eraAt(tick.timeNs()));
+        return last.timeNs() == tick.timeNs() && last.price() != tick.price();
     }
 
     /** Each dividend since the latest tick has lowered it, and has dated it a nanosecond later. */
