@@ -1,5 +1,14 @@
 package org.shortfall.node;
 
+import static java.nio.file.attribute.PosixFilePermission.OTHERS_EXECUTE;
+import static java.nio.file.attribute.PosixFilePermission.OTHERS_READ;
+import static java.nio.file.attribute.PosixFilePermission.OTHERS_WRITE;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.util.Set;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.storage.ChildFolder;
@@ -32,8 +41,10 @@ final class DataFolders {
                         ParentFetch.into(child, cluster, node);
                     }
                 });
-        StorageOptions options = StorageOptions.DEFAULTS.withArchive(
-                cluster.archiveFolder(node).map(FileDisk::open).orElse(null));
+        StorageOptions options = StorageOptions.DEFAULTS.withArchive(cluster.archiveFolder(node)
+                .map(archive -> openArchive(archive, node))
+                .orElse(null));
+        closeToOthers(cluster.dataFolder(node));
         Integer historyMib = cluster.config().historyMib();
         if (historyMib != null) {
             options = options.withHistoryBytes(historyMib * 1024L * 1024L);
@@ -43,6 +54,26 @@ final class DataFolders {
                 identity(cluster, node),
                 options,
                 event -> LOG.error("{} {}", node.name(), event));
+    }
+
+    private static FileDisk openArchive(Path archive, NodeConfig node) {
+        // A mount that is dead holds the start up here, so the log names it first.
+        LOG.info("{} opens its archive, {}", node.name(), archive);
+        FileDisk disk = FileDisk.open(archive);
+        closeToOthers(archive);
+        return disk;
+    }
+
+    /** For a folder that an operator or an earlier release made. What its group may do is the operator's choice. */
+    private static void closeToOthers(Path folder) {
+        try {
+            Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(folder);
+            if (permissions.removeAll(Set.of(OTHERS_READ, OTHERS_WRITE, OTHERS_EXECUTE))) {
+                Files.setPosixFilePermissions(folder, permissions);
+            }
+        } catch (IOException e) {
+            LOG.warn("Other users may be able to read {}: {}", folder, e.toString());
+        }
     }
 
     private static FolderIdentity identity(ClusterFolder cluster, NodeConfig node) {

@@ -1,6 +1,7 @@
 package org.shortfall.node;
 
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** How long one stage's longest task took, over the last 10 to 20 seconds. One thread notes, and any may read. */
 final class LongestTask {
@@ -13,13 +14,27 @@ final class LongestTask {
         }
     }
 
+    private static final long IDLE = Long.MIN_VALUE;
+
     private volatile Periods periods;
+    private final AtomicLong runningSinceNs = new AtomicLong(IDLE);
 
     LongestTask(long nowNs) {
         periods = new Periods(nowNs, 0, 0);
     }
 
+    void begin(long startedNs) {
+        runningSinceNs.setRelease(startedNs);
+    }
+
+    /** How long the present task has taken so far, or zero. */
+    long runningNs(long nowNs) {
+        long sinceNs = runningSinceNs.get();
+        return sinceNs == IDLE ? 0 : nowNs - sinceNs;
+    }
+
     void note(long startedNs, long endedNs) {
+        runningSinceNs.setRelease(IDLE);
         Periods now = periods.at(endedNs);
         if (endedNs - startedNs > now.longestNs) {
             periods = new Periods(now.startedNs, endedNs - startedNs, now.longestBeforeNs);
@@ -28,6 +43,6 @@ final class LongestTask {
 
     long longestNs(long nowNs) {
         Periods now = periods.at(nowNs);
-        return Math.max(now.longestNs, now.longestBeforeNs);
+        return Math.max(runningNs(nowNs), Math.max(now.longestNs, now.longestBeforeNs));
     }
 }

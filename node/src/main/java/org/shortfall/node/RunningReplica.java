@@ -65,6 +65,7 @@ final class RunningReplica implements AutoCloseable {
             opened.keep(new RoomWatch(node.name(), replica.room(), threads));
             PeerMesh mesh = opened.keep(PeerMesh.start(cluster, node, loop, links));
             stages.sequencer().execute(() -> links.connect(mesh, replica));
+            var _ = loop.every(StageThreads.STUCK_AFTER_NS, threads::logIfStuck);
             ClockWatch clock = new ClockWatch(node.name());
             var _ = loop.every(
                     ClockWatch.INTERVAL_NS, () -> replica.priceStatus(prices -> clock.note(prices.clockErrorMs())));

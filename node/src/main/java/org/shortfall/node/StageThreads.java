@@ -4,29 +4,40 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.shortfall.replica.CpuCounter;
 import org.shortfall.replica.Stages;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A thread for each of a replica's stages. After any task fails, no other runs, so a failed fsync is never retried. */
 final class StageThreads implements AutoCloseable {
+    static final long STUCK_AFTER_NS = TimeUnit.SECONDS.toNanos(15);
+
+    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+    private static final long ARCHIVE_PATIENCE_S = 2;
+
     private final String node;
     private final Consumer<Throwable> onFailure;
     private final List<StageThread> threads = new ArrayList<>();
     private final List<Timing> timings = new CopyOnWriteArrayList<>();
     private final List<StageThread> ledgerThreads = new CopyOnWriteArrayList<>();
     private final CpuCounter epochCpu = new CpuCounter(ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
+    private final StageThread archive;
     private volatile boolean stopped;
 
-    private record Timing(String gauge, LongestTask task) {}
+    private record Timing(String kind, LongestTask task) {}
 
     StageThreads(String node, Consumer<Throwable> onFailure) {
         this.node = node;
         this.onFailure = onFailure;
+        archive = new StageThread(node + "-archive", timedRunner("archive"));
     }
 
     Stages start(Executor sequencer, Sizing sizing) {
@@ -44,6 +55,7 @@ final class StageThreads implements AutoCloseable {
                 thread("breakdowns"),
                 thread("history"),
                 thread("index"),
+                archive,
                 // Half as many as there are workers, so that the workers still have cores to run on.
                 task -> IntStream.range(0, Math.ceilDiv(workers, 2)).parallel().forEach(_ -> task.run()),
                 epochCpu);
@@ -67,14 +79,32 @@ final class StageThreads implements AutoCloseable {
                 "ledger_cpu_ns",
                 ledgerThreads.stream().mapToLong(StageThread::cpuNs).sum());
         long nowNs = System.nanoTime();
-        timings.forEach(timing -> gauges.merge(timing.gauge, timing.task.longestNs(nowNs) / 1000, Math::max));
+        timings.forEach(timing ->
+                gauges.merge("longest_" + timing.kind + "_task_us", timing.task.longestNs(nowNs) / 1000, Math::max));
     }
 
-    /** Waits for the tasks that are running, and drops the rest. */
+    /** Call it once in each {@link #STUCK_AFTER_NS}. Replays of the past are left out, as they may rightly take that long. */
+    void logIfStuck() {
+        for (Timing timing : timings) {
+            long runningNs = timing.task.runningNs(System.nanoTime());
+            if (runningNs >= STUCK_AFTER_NS && !timing.kind.equals("history")) {
+                LOG.warn(
+                        "{}: its {} thread has been held up for {} s",
+                        node,
+                        timing.kind,
+                        TimeUnit.NANOSECONDS.toSeconds(runningNs));
+            }
+        }
+    }
+
+    /** Waits for the tasks that are running, and drops the rest. An archive that hangs is left behind. */
     @Override
     public void close() {
         stopped = true;
         threads.forEach(StageThread::close);
+        CompletableFuture.runAsync(archive::close, Thread::startVirtualThread)
+                .completeOnTimeout(null, ARCHIVE_PATIENCE_S, TimeUnit.SECONDS)
+                .join();
     }
 
     private Executor worker(int index, List<Integer> cores) {
@@ -99,9 +129,10 @@ final class StageThreads implements AutoCloseable {
 
     private Consumer<Runnable> timedRunner(String kind) {
         LongestTask longest = new LongestTask(System.nanoTime());
-        timings.add(new Timing("longest_" + kind + "_task_us", longest));
+        timings.add(new Timing(kind, longest));
         return task -> {
             long startedNs = System.nanoTime();
+            longest.begin(startedNs);
             run(task);
             longest.note(startedNs, System.nanoTime());
         };

@@ -112,6 +112,7 @@ public final class Replica {
         router = new PeerRouter(settings, direct, clock, random.nextLong(), new Arrivals());
         environment = router;
         this.folder = folder;
+        folder.archiveOn(stages.archive(), stages.snapshots());
         Recovered recovered = Recovered.from(folder, stages.snapshots(), environment::log);
         journal = recovered.journal();
         JournalWriter writer = new JournalWriter(journal, stages.journal(), this::onDurable);

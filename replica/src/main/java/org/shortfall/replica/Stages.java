@@ -12,6 +12,7 @@ import org.shortfall.audit.LentThreads;
  * @param breakdowns for details, what-ifs and exports, which can take a second
  * @param history for replaying the files, which takes seconds
  * @param index for the fill index's files
+ * @param archive for copying history to the archive, which may hang
  * @param lentThreads for valuing every account in a stress, or in an export of the past
  * @param epochCpu counts what the apply thread and the workers spend on epochs
  */
@@ -26,6 +27,7 @@ public record Stages(
         Executor breakdowns,
         Executor history,
         Executor index,
+        Executor archive,
         LentThreads lentThreads,
         CpuCounter epochCpu) {
     Stages withSequencer(Executor other) {
@@ -40,6 +42,7 @@ public record Stages(
                 breakdowns,
                 history,
                 index,
+                archive,
                 lentThreads,
                 epochCpu);
     }

@@ -50,6 +50,19 @@ final class Faults {
         }
     }
 
+    /** Gives each machine an archive, and adds hung archives and narrow links to the kinds. */
+    Faults withOutages() {
+        for (Machine machine : simulation.machines) {
+            machine.kill();
+            machine.archive = new SimulatedDisk(timeline.random.nextLong());
+            machine.start();
+        }
+        simulation.awaitServing();
+        kinds.add(machine -> machine.archiveHungUntilNs = timeline.nowNs() + timeline.between(MS, 60 * SECOND));
+        kinds.add(this::narrowLinks);
+        return this;
+    }
+
     void strikeFor(long durationNs) {
         long endNs = timeline.nowNs() + durationNs;
         while (timeline.nowNs() < endNs) {
@@ -111,6 +124,14 @@ final class Faults {
             default -> network.cutOneWay(other, machine.site);
         }
         timeline.after(aWhile(), () -> network.heal(machine.site, other));
+    }
+
+    private void narrowLinks(Machine machine) {
+        for (Machine from : simulation.machines) {
+            during(
+                    () -> network.setRate(from.site, machine.site, timeline.between(20, 500)),
+                    () -> network.setRate(from.site, machine.site, Network.USUAL_BYTES_PER_MS));
+        }
     }
 
     private void flap(Machine machine) {

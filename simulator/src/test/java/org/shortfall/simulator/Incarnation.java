@@ -56,6 +56,7 @@ final class Incarnation implements Clock {
                 computing(),
                 computing(),
                 onDisk(),
+                new Lane(() -> MS, () -> machine.archiveHungUntilNs),
                 LentThreads.NONE,
                 new CpuCounter(() -> 0));
     }

@@ -43,6 +43,10 @@ final class Machine implements Environment {
 
     long diskDelayNs;
     long diskStalledUntilNs;
+    long archiveHungUntilNs;
+    boolean keepsLeastHistory;
+    /** It is used from the next start. */
+    SimulatedDisk archive;
     /** A storage error is a bug unless the disk was told to fail. */
     boolean diskMayFail;
     /** A lost identity is a bug unless that file was damaged, here or in a backup. */
@@ -106,7 +110,8 @@ final class Machine implements Environment {
         process = new Incarnation(timeline, this);
         stages = process.stages();
         survive(() -> {
-            StorageOptions options = new StorageOptions(timeline.chance(0.5) ? 0 : 4096 * KIB, 128 << 10, null);
+            StorageOptions options =
+                    new StorageOptions(timeline.chance(0.5) || keepsLeastHistory ? 0 : 4096 * KIB, 128 << 10, archive);
             DataFolder folder = DataFolder.open(disk, identity, options, this::log);
             Judge.require(identityWasDamaged || !disk.exists("damaged"), "Saved", () -> "an identity file was lost");
             replica = new Replica(settings(), folder, this::audit, stages, process, timeline.random.split(), this);

@@ -9,13 +9,15 @@ import java.util.function.UnaryOperator;
 
 /** Three sites' links: 2 ms round trips between the first two, and 35 ms to the third. */
 final class Network {
+    static final long USUAL_BYTES_PER_MS = 100_000;
+
     private static final int FAR = 2;
 
     private static final class Link {
         boolean cut;
         int connection;
         long bulkFreeAtNs;
-        long bytesPerMs = 100_000;
+        long bytesPerMs = USUAL_BYTES_PER_MS;
         UnaryOperator<byte[]> corruption = UnaryOperator.identity();
     }
 
@@ -125,6 +127,12 @@ final class Network {
         }
         reportBreak(site, (site + 1) % 3);
         reportBreak(site, (site + 2) % 3);
+    }
+
+    /** The link slows or recovers, and keeps what is queued on it. */
+    void setRate(int from, int to, long bytesPerMs) {
+        timeline.trace(from + " -> " + to + " carries " + bytesPerMs + " bytes a ms");
+        links[from][to].bytesPerMs = bytesPerMs;
     }
 
     /** Stands for a fault that no checksum sees, such as bad memory. */

@@ -6,6 +6,8 @@ import static org.shortfall.simulator.Timeline.SECOND;
 import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.LongConsumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -17,13 +19,22 @@ class RandomFaultsTest {
 
     @Test
     void everyPromiseHoldsThroughRandomFaults() {
+        requireNoFailure(SEEDS, RandomFaultsTest::run);
+    }
+
+    @Test
+    void alsoWhileArchivesHangAndLinksAreNarrow() {
+        requireNoFailure(Math.ceilDiv(SEEDS, 8), seed -> run(seed, Faults::withOutages));
+    }
+
+    private static void requireNoFailure(long seeds, LongConsumer run) {
         Queue<String> failures = new ConcurrentLinkedQueue<>();
-        LongStream.range(FIRST, FIRST + SEEDS)
+        LongStream.range(FIRST, FIRST + seeds)
                 .parallel()
                 .filter(_ -> failures.size() < ENOUGH_FAILURES)
                 .forEach(seed -> {
                     try {
-                        run(seed);
+                        run.accept(seed);
                     } catch (RuntimeException | AssertionError e) {
                         failures.add("seed " + seed + ": " + e + " at "
                                 + Arrays.stream(e.getStackTrace()).limit(6).toList());
@@ -40,8 +51,12 @@ class RandomFaultsTest {
     }
 
     private static long run(long seed) {
+        return run(seed, UnaryOperator.identity());
+    }
+
+    private static long run(long seed, UnaryOperator<Faults> more) {
         Simulation simulation = new Simulation(seed);
-        new Faults(simulation).strikeFor(3 * SECOND);
+        more.apply(new Faults(simulation)).strikeFor(3 * SECOND);
         simulation.healAndCheck();
         assertThat(simulation.machines)
                 .as("no replica's state may ever differ")

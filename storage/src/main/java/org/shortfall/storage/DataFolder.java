@@ -18,7 +18,7 @@ public final class DataFolder implements AutoCloseable {
     private final Origin origin;
     private final StorageOptions options;
     private final SegmentSupply supply;
-    private final @Nullable ArchiveFolder archive;
+    private final @Nullable Archiver archive;
 
     private DataFolder(
             Disk disk, Disk.Lock lock, FolderIdentity identity, StorageOptions options, Consumer<String> events) {
@@ -45,7 +45,7 @@ public final class DataFolder implements AutoCloseable {
         // A killed process may have left names that can be seen but are not yet durable.
         disk.syncFolder();
         Disk archiveDisk = options.archive();
-        this.archive = archiveDisk == null ? null : ArchiveFolder.open(archiveDisk, identity);
+        this.archive = archiveDisk == null ? null : new Archiver(ArchiveFolder.open(archiveDisk, identity));
     }
 
     /** Makes a data folder for a node of a new cluster. */
@@ -115,6 +115,16 @@ public final class DataFolder implements AutoCloseable {
         boolean received = SnapshotFile.list(disk).stream()
                 .anyMatch(file -> file.received() && file.id().index() == snapshotIndex);
         return new JournalRecovery(disk, supply, background, consumer).recover(snapshotIndex, received);
+    }
+
+    /**
+     * From now on {@link #trim()} does not wait for the archive. Files are copied on {@code copying}, and the trimming then goes on, on {@code
+     * trimming}.
+     */
+    public void archiveOn(Executor copying, Executor trimming) {
+        if (archive != null) {
+            archive.copyOn(copying, () -> trimming.execute(this::trim));
+        }
     }
 
     /** Drops, after archiving it, the history that no longer fits. Call it after publishing a snapshot. */

@@ -15,6 +15,8 @@ import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,6 +25,9 @@ import java.util.stream.Stream;
 /** A folder of real files. */
 public final class FileDisk implements Disk {
     private static final String LOCK_FILE = "lock";
+    /** The files name clients and their positions. */
+    private static final FileAttribute<?> PRIVATE =
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
 
     /** Closing any channel to a file frees the process's lock on it, so a held lock file is never opened again. */
     private static final Set<Path> LOCKED_HERE = ConcurrentHashMap.newKeySet();
@@ -35,7 +40,7 @@ public final class FileDisk implements Disk {
         this.writable = writable;
     }
 
-    /** Opens a folder, creating it if it is missing. */
+    /** Opens a folder. One that is missing is created, for its owner alone. */
     public static FileDisk open(Path folder) {
         createDurably(folder.toAbsolutePath());
         return new FileDisk(folder, true);
@@ -152,7 +157,7 @@ public final class FileDisk implements Disk {
         Path parent = folder.getParent();
         if (parent != null && !Files.isDirectory(folder)) {
             createDurably(parent);
-            run("create", folder, () -> Files.createDirectories(folder));
+            run("create", folder, () -> Files.createDirectories(folder, PRIVATE));
             sync(parent);
         }
     }

@@ -6,7 +6,10 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** One pass that drops old history, in an order that leaves a usable folder after every step. */
+/**
+ * One pass that drops old history, in an order that leaves a usable folder after every step. It ends early at a file that the archive does not have
+ * yet.
+ */
 final class Retention {
     /** Old snapshots are thinned to about this many, evenly spaced over the retained journal. */
     static final int SNAPSHOTS_IN_HISTORY = 8;
@@ -20,14 +23,14 @@ final class Retention {
     private final Disk disk;
     private final long budgetBytes;
     private final SegmentSupply supply;
-    private final @Nullable ArchiveFolder archive;
+    private final @Nullable Archiver archive;
     private final List<SnapshotFile> snapshots;
     private final List<Segment> segments;
     // A day's history has thousands of segments and hundreds of snapshots, so a pass reads each file only once.
     private final Map<Segment, @Nullable SegmentHeader> headers = new HashMap<>();
     private final Map<Segment, Long> sizes = new HashMap<>();
 
-    Retention(Disk disk, long budgetBytes, SegmentSupply supply, @Nullable ArchiveFolder archive) {
+    Retention(Disk disk, long budgetBytes, SegmentSupply supply, @Nullable Archiver archive) {
         this.disk = disk;
         this.budgetBytes = budgetBytes;
         this.supply = supply;
@@ -41,16 +44,15 @@ final class Retention {
             return;
         }
         thinSnapshots();
-        if (usedBytes() > budgetBytes) {
-            dropSegmentsBefore(snapshots.getFirst());
-        }
-        while (usedBytes() > budgetBytes && snapshots.size() > ALWAYS_KEPT) {
-            SnapshotFile oldest = snapshots.getFirst();
-            if (archive != null) {
-                archive.keep(oldest, segments.getFirst());
+        while (usedBytes() > budgetBytes
+                && dropSegmentsBefore(snapshots.getFirst())
+                && usedBytes() > budgetBytes
+                && snapshots.size() > ALWAYS_KEPT
+                && (archive == null || archive.has(snapshots.getFirst(), segments.getFirst()))) {
+            delete(snapshots.getFirst());
+            if (!dropSegmentsBefore(snapshots.getFirst())) {
+                return;
             }
-            delete(oldest);
-            dropSegmentsBefore(snapshots.getFirst());
         }
     }
 
@@ -72,17 +74,18 @@ final class Retention {
         }
     }
 
-    private void dropSegmentsBefore(SnapshotFile oldest) {
+    /** Returns false if some must wait for the archive. */
+    private boolean dropSegmentsBefore(SnapshotFile oldest) {
         // The newest segment's header may not be durable yet, so the segment before it must be kept too.
         int begun = Segment.holdingAllAfter(Long.MAX_VALUE, segments).size();
         int needed = holdingAllAfter(oldest).size();
         while (needed > 0 && segments.size() > Math.max(needed, begun + 1)) {
-            Segment segment = segments.removeFirst();
-            if (archive != null) {
-                archive.keep(segment);
+            if (archive != null && !archive.has(segments.getFirst())) {
+                return false;
             }
-            supply.recycle(segment);
+            supply.recycle(segments.removeFirst());
         }
+        return true;
     }
 
     private void delete(SnapshotFile snapshot) {
