@@ -247,10 +247,10 @@ public final class AccountCodec {
         reserve(MAX_VARINT_BYTES);
         byte[] out = bytes;
         int at = length;
-        if (value >>> 7 * Long.BYTES == 0) {
+        if (value >>> (7 * Long.BYTES) == 0) {
             // Lengths come in no order, so this takes no branch on one.
             int last = (Long.SIZE - 1 - Long.numberOfLeadingZeros(value | 1)) / 7;
-            LONGS.set(out, at, Long.expand(value, ~MORE) | (MORE & ((1L << Byte.SIZE * last) - 1)));
+            LONGS.set(out, at, Long.expand(value, ~MORE) | (MORE & ((1L << (Byte.SIZE * last)) - 1)));
             length = at + last + 1;
             return;
         }
