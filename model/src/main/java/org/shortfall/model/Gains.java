@@ -9,9 +9,15 @@ public final class Gains extends AbstractList<Long> implements RandomAccess {
     public static final Gains NONE = new Gains(new long[0]);
 
     private final long[] values;
+    private final long largest;
 
     private Gains(long[] values) {
         this.values = values;
+        long most = 0;
+        for (long value : values) {
+            most = Math.max(most, Math.abs(value));
+        }
+        largest = most;
     }
 
     /** Returns the list itself if it is one of these. */
@@ -27,6 +33,11 @@ public final class Gains extends AbstractList<Long> implements RandomAccess {
     /** Takes over the array, which nobody may change afterwards. */
     public static Gains owning(long[] gains) {
         return new Gains(gains);
+    }
+
+    /** The greatest size of any gain. */
+    public long largest() {
+        return largest;
     }
 
     public long at(int point) {

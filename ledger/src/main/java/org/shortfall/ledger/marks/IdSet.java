@@ -4,39 +4,59 @@ import java.util.Arrays;
 import java.util.function.IntConsumer;
 import org.agrona.collections.IntArrayList;
 
-/** Ids in the order in which they were first added. Unlike a bit set's, its costs follow its size and not the highest id. */
+/**
+ * A set of ids that gives them in ascending order, so that whoever takes them goes forward through memory. Unlike a plain bit set's, its
+ * costs follow its size and not the highest id.
+ */
 public final class IdSet {
-    private final IntArrayList ids = new IntArrayList();
-    private boolean[] present = new boolean[0];
+    private long[] words = new long[0];
+    /** The indexes of the words that have a member, in no order. */
+    private final IntArrayList used = new IntArrayList();
+
+    private int size;
 
     public void add(int id) {
-        if (id >= present.length) {
-            present = Arrays.copyOf(present, id + id / 4 + 16);
+        int word = id / Long.SIZE;
+        if (word >= words.length) {
+            words = Arrays.copyOf(words, word + word / 4 + 1);
         }
-        if (!present[id]) {
-            present[id] = true;
-            ids.addInt(id);
+        if (words[word] == 0) {
+            used.addInt(word);
         }
+        size += (int) (~words[word] >>> id) & 1;
+        words[word] |= 1L << id;
     }
 
     public boolean isEmpty() {
-        return ids.isEmpty();
+        return size == 0;
     }
 
     /** Ids that the visitor adds are not visited. */
     public void forEach(IntConsumer visitor) {
-        for (int i = 0, size = ids.size(); i < size; i++) {
-            visitor.accept(ids.getInt(i));
+        for (int id : toArray()) {
+            visitor.accept(id);
         }
     }
 
     /** Empties the set, and returns what it held. */
     public int[] drain() {
-        int[] drained = ids.toIntArray();
-        for (int id : drained) {
-            present[id] = false;
-        }
-        ids.clear();
+        int[] drained = toArray();
+        used.forEachInt(word -> words[word] = 0);
+        used.clear();
+        size = 0;
         return drained;
+    }
+
+    private int[] toArray() {
+        int[] inOrder = used.toIntArray();
+        Arrays.sort(inOrder);
+        int[] ids = new int[size];
+        int count = 0;
+        for (int word : inOrder) {
+            for (long bits = words[word]; bits != 0; bits &= bits - 1) {
+                ids[count++] = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+            }
+        }
+        return ids;
     }
 }

@@ -6,6 +6,7 @@ import static org.shortfall.margin.rules.FuturesScan.SCENARIOS;
 import org.agrona.collections.IntArrayList;
 import org.shortfall.margin.rules.Mixed;
 import org.shortfall.margin.rules.Terms;
+import org.shortfall.model.Scenarios;
 
 /** The nets of a class of futures and the options on them, under either method. They add a charge for spreads to the worst loss. */
 final class ScannedNets extends StressedNets {
@@ -31,6 +32,19 @@ final class ScannedNets extends StressedNets {
             data[at + SPREAD_MARGIN] = greatestSpreadMargin(sleeveOf(net));
         }
         return super.setLeg(net, leg, instrument, millionths, isWide);
+    }
+
+    /** A scan has six more points than a class. */
+    @Override
+    void addOption(long[] legs, int from, int to, long[] amounts) {
+        super.addOption(legs, from, to, amounts);
+        for (int slot = from; slot < to; slot++) {
+            long times = Quantities.quantityIn(legs[slot]);
+            int sums = WIDTH * netOrFirst(legs[slot]) + SUMS;
+            for (int column = GAINS + Scenarios.POINTS; column < GAINS + SCENARIOS; column++) {
+                data[sums + column] += times * amounts[column];
+            }
+        }
     }
 
     private long spreadMarginOf(int instrument) {

@@ -107,9 +107,9 @@ final class TermChanges {
     }
 
     void setVectors(int[] options, RiskVector[] vectors) {
-        for (int i = 0; i < options.length; i++) {
-            instruments.setVector(options[i], vectors[i]);
-            index.families().vectorChanged(options[i]);
+        instruments.setVectors(options, vectors);
+        for (int option : options) {
+            index.families().vectorChanged(option);
         }
     }
 

@@ -15,8 +15,7 @@ enum Distribution {
         @Override
         double timeValue(double forward, double strike, double distance, double deviation) {
             double away = distance / deviation;
-            return Math.min(forward, strike) * Gaussian.above(away - deviation / 2)
-                    - Math.max(forward, strike) * Gaussian.above(away + deviation / 2);
+            return black(forward, strike, Gaussian.above(away - deviation / 2), Gaussian.above(away + deviation / 2));
         }
 
         @Override
@@ -58,6 +57,11 @@ enum Distribution {
     private static final double LAST_STEP = 1e-5;
 
     private static final int MOST_STEPS = 100;
+
+    /** The lognormal time value, from the shares of the distribution beyond half a deviation short of the strike, and beyond half past it. */
+    static double black(double forward, double strike, double nearShare, double farShare) {
+        return Math.min(forward, strike) * nearShare - Math.max(forward, strike) * farShare;
+    }
 
     /** How far the strike is from the forward price, in the deviation's units. */
     abstract double distance(double forward, double strike);

@@ -44,14 +44,19 @@ public final class OptionCurve {
         }
 
         double intrinsic(double price) {
-            return Math.max(0, isCall ? price - strike : strike - price);
+            return OptionCurve.intrinsic(sign(), strike, price);
+        }
+
+        /** One for a call, and minus one for a put. */
+        double sign() {
+            return isCall ? 1 : -1;
         }
     }
 
     /** The time value that a mark implies is at most this many times its premium over the intrinsic value. */
     private static final int MOST_PER_PREMIUM = 4;
 
-    private final Payoff payoff;
+    final Payoff payoff;
     private final Distribution distribution;
     private final double deviation;
 
@@ -109,6 +114,14 @@ public final class OptionCurve {
     public double valueAt(double price, double volatilityFactor) {
         double forward = price * payoff.growth;
         double timeValue = distribution.timeValue(forward, payoff.strike, deviation * volatilityFactor);
-        return Math.max(payoff.intrinsic(price), payoff.discount * (payoff.intrinsic(forward) + timeValue));
+        return value(payoff.sign(), payoff.strike, payoff.discount, price, forward, timeValue);
+    }
+
+    static double value(double sign, double strike, double discount, double price, double forward, double timeValue) {
+        return Math.max(intrinsic(sign, strike, price), discount * (intrinsic(sign, strike, forward) + timeValue));
+    }
+
+    private static double intrinsic(double sign, double strike, double price) {
+        return Math.max(0, sign * (price - strike));
     }
 }

@@ -113,7 +113,7 @@ public record Anchor(Terms option, Terms underlying, long underlyingMark, long m
         return !usesStatedVolatility() && (mark <= 0 || (underlyingMark <= 0 && timeValue() == 0));
     }
 
-    private OptionCurve curve() {
+    OptionCurve curve() {
         boolean reachesZero = isOnFuture() && price() <= FuturesScan.EXTREME_RANGES * stressMoveEach();
         return usesStatedVolatility()
                 ? OptionCurve.stated(payoff(), price(), statedDeviation(), reachesZero)
@@ -156,7 +156,11 @@ public record Anchor(Terms option, Terms underlying, long underlyingMark, long m
 
     /** What a unit gains in each scenario of a futures scan, weighted, or else at each of the ten points. */
     Gains gains() {
-        OptionCurve curve = curve();
+        return gains(curve());
+    }
+
+    /** The same from its own {@link #curve}. */
+    Gains gains(OptionCurve curve) {
         long price = Rules.delivered(option, underlyingMark);
         double value = curve.valueAt((double) price, 1);
         long[] gains = new long[isOnFuture() ? FuturesScan.SCENARIOS : Scenarios.POINTS];
@@ -173,11 +177,11 @@ public record Anchor(Terms option, Terms underlying, long underlyingMark, long m
         return Gains.owning(gains);
     }
 
-    private static long rounded(double gain) {
+    static long rounded(double gain) {
         return Math.clamp((long) Math.rint(gain), -Limits.MAX_PRICE, Limits.MAX_PRICE);
     }
 
-    private boolean isOnFuture() {
+    boolean isOnFuture() {
         return underlying.kind() == Kind.FUTURE;
     }
 
