@@ -53,7 +53,15 @@ public final class ExecutionKeys {
     /** Whether nothing is kept under the identity, and there is room for it. If not, {@link KeptReports} tells why. */
     public boolean isFree(int row) {
         ReportLog log = kept.find(keys.logOf(row));
-        return log == null ? !kept.isTooOld(keys.logOf(row)) : !kept.isFull(log) && !keys.isIn(log.records, row);
+        return log == null ? !kept.isTooOld(keys.logOf(row)) : !kept.isFull(log) && keys.get(log.records, row) == null;
+    }
+
+    /** Whether a trade is kept under the identity that first had these figures, whatever its time and its fate since. */
+    public boolean holdsTrade(int row, int book, int instrument, long quantityCode, long price) {
+        ReportLog log = kept.find(keys.logOf(row));
+        byte[] value = log == null ? null : keys.get(log.records, row);
+        codec.writeNewTrade(out.clear(), book, instrument, quantityCode, price, 0);
+        return value != null && KeptCodec.hasSameOriginal(value, out);
     }
 
     /** Keeps a new trade, whose quantity is signed. Call {@link KeptReports#dropSurplusDate} once it is booked. */

@@ -1,5 +1,6 @@
 package org.shortfall.ledger.reports;
 
+import java.util.Arrays;
 import org.shortfall.ledger.state.NameTables;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
@@ -100,6 +101,12 @@ final class KeptCodec {
     /** What {@link #encode} gives for an execution that nothing has amended. */
     void writeNewTrade(ByteWriter to, int book, int instrument, long quantityCode, long price, long timeNs) {
         writeFigures(to.u8(UNCHANGED), book, instrument, quantityCode, price, timeNs);
+    }
+
+    /** Whether a stored value is a trade whose original has a {@linkplain #writeNewTrade new trade}'s figures, times aside. */
+    static boolean hasSameOriginal(byte[] value, ByteWriter newTrade) {
+        int end = newTrade.size() - Long.BYTES;
+        return value[0] <= BUSTED && value.length > end && Arrays.equals(value, 1, end, newTrade.array(), 1, end);
     }
 
     /** What {@link #encode} gives for a link that changed nothing. */

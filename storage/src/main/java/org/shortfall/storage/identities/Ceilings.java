@@ -9,8 +9,8 @@ import java.util.Arrays;
  * beginning before their last sixteen. Families may share a slot, which only costs probes.
  */
 final class Ceilings {
-    private static final int SOURCES = 64;
-    private static final int FAMILIES = 16;
+    private static final int SOURCES = 32;
+    private static final int FAMILIES = 128;
     static final int BYTES = SOURCES * FAMILIES * 2 * Long.BYTES;
 
     /** An execution's key is the varints of its source, account, side and length, and then the ExecID. */
@@ -59,10 +59,8 @@ final class Ceilings {
     }
 
     private static int slotOf(byte[] key, int from, int id, int to) {
-        long family = id == to
-                ? 0
-                : Hashing.mix(
-                        Hashing.of(key, id, Math.max(id, to - 2 * Long.BYTES)), (long) key[id] << Short.SIZE | to - id);
+        long start = id == to ? 0 : Hashing.of(key, id, Math.max(id, to - 2 * Long.BYTES)) + key[id];
+        long family = Hashing.mix(start, ((long) key[from] << Short.SIZE | (to - id)) << Byte.SIZE);
         return 2 * ((key[from] & (SOURCES - 1)) * FAMILIES + (int) Hashing.scale(family, FAMILIES));
     }
 

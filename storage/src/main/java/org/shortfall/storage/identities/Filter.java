@@ -46,9 +46,20 @@ final class Filter {
         return (int) (pattern >>> (Long.SIZE - 6 * (word + 1)));
     }
 
+    /** A hash that the run has more than once sets this pattern too, in the same line. */
+    static long secondPatternOf(long hash) {
+        return Hashing.mix(hash, 0);
+    }
+
     boolean mayHave(long hash) {
-        long at = offsetOf(hash);
-        long pattern = patternOf(hash);
+        return has(offsetOf(hash), patternOf(hash));
+    }
+
+    boolean mayHaveTwice(long hash) {
+        return has(offsetOf(hash), secondPatternOf(hash));
+    }
+
+    private boolean has(long at, long pattern) {
         long all = 1;
         for (int word = 0; word < LINE_WORDS; word++) {
             all &= words.get(WORD, at + (long) word * Long.BYTES) >>> bitOf(pattern, word);
@@ -57,15 +68,25 @@ final class Filter {
     }
 
     /**
-     * Says for each hash, by a 0 or a 1, whether its line's first two words leave it possible. No branch and no address depends
-     * on what the loop loads, so that many cache misses are under way at once.
+     * Reads the first two words of each hash's line into {@code firstWords}. The loop that loads them does nothing else, so
+     * that dozens of cache misses are under way at once.
      */
-    void sift(long[] hashes, int count, byte[] passed) {
+    void fetch(long[] hashes, int count, long[] firstWords) {
         for (int i = 0; i < count; i++) {
-            long at = offsetOf(hashes[i]);
-            long pattern = patternOf(hashes[i]);
-            passed[i] = (byte) (words.get(WORD, at) >>> bitOf(pattern, 0) & words.get(WORD, at + Long.BYTES) >>> bitOf(pattern, 1) & 1);
+            firstWords[2 * i] = offsetOf(hashes[i]);
         }
+        MemorySegment mapped = words;
+        for (int i = 0; i < 2 * count; i += 2) {
+            long at = firstWords[i];
+            firstWords[i] = mapped.get(WORD, at);
+            firstWords[i + 1] = mapped.get(WORD, at + Long.BYTES);
+        }
+    }
+
+    /** The same as {@link #mayHave}, which the words that were {@linkplain #fetch fetched} spare for nine keys in ten. */
+    boolean mayHave(long hash, long first, long second) {
+        long pattern = patternOf(hash);
+        return (first >>> bitOf(pattern, 0) & second >>> bitOf(pattern, 1) & 1) != 0 && mayHave(hash);
     }
 
     /** Takes the page faults and the checks off the thread that probes. */

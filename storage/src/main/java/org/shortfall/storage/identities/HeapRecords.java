@@ -49,11 +49,8 @@ final class HeapRecords {
         for (long place = (head & bitOf(hash)) == 0 ? 0 : head & PLACE_MASK; place >= firstPlace; ) {
             HeapSegment segment = segments.get((int) ((place - firstPlace) >>> ROW_BITS));
             int row = (int) place & ((1 << ROW_BITS) - 1);
-            byte[] value = segment.hashes[row] == hash
-                    ? Page.valueIfKey(segment.bytes, segment.offsets[row], key, from, to)
-                    : null;
-            if (value != null) {
-                return value;
+            if (segment.hashes[row] == hash && Page.hasKey(segment.bytes, segment.offsets[row], key, from, to)) {
+                return Page.value(segment.bytes, segment.offsets[row]);
             }
             place = segment.links[row];
         }

@@ -19,7 +19,7 @@ public final class KeyBatch {
     private final List<@Nullable Indexed> probed = new ArrayList<>();
     private int[] candidates = {};
     private long[] candidateHashes = {};
-    private byte[] passed = {};
+    private long[] firstWords = {};
 
     /** Keeps the compiler from dropping the prefetches. */
     @SuppressWarnings("unused")
@@ -81,9 +81,9 @@ public final class KeyBatch {
         }
         for (int run = 0; run < runs.covers.size() && count > 0; run++) {
             Filter filter = runs.covers.get(run).run().filter;
-            filter.sift(candidateHashes, count, passed);
+            filter.fetch(candidateHashes, count, firstWords);
             for (int i = 0; i < count; i++) {
-                if (passed[i] != 0 && filter.mayHave(candidateHashes[i])) {
+                if (filter.mayHave(candidateHashes[i], firstWords[2 * i], firstWords[2 * i + 1])) {
                     ruledOutIn[candidates[i]] = 0;
                 }
             }
@@ -92,8 +92,8 @@ public final class KeyBatch {
     }
 
     /** Right whatever was put since {@link #readAhead}, and without it too. */
-    public boolean isIn(KeyedLog log, int row) {
-        return log.get(hashes[row], bytes, ends[row], ends[row + 1], probed.get(ruledOutIn[row])) != null;
+    public byte @Nullable [] get(KeyedLog log, int row) {
+        return log.get(hashes[row], bytes, ends[row], ends[row + 1], probed.get(ruledOutIn[row]));
     }
 
     public void put(KeyedLog log, int row, byte[] value, int length) {
@@ -108,6 +108,6 @@ public final class KeyBatch {
         ruledOutIn = Arrays.copyOf(ruledOutIn, room);
         candidates = new int[room];
         candidateHashes = new long[room];
-        passed = new byte[room];
+        firstWords = new long[2 * room];
     }
 }

@@ -15,6 +15,8 @@ public final class KeyedLog {
     /** A few probes are repeats or stragglers. This many in one segment's time show that the ids do not rise. */
     private static final int PROBES_THAT_LOAD_FILTERS = 4096;
 
+    private static final long NOWHERE = -1;
+
     /** A log at one moment: the digests of its sealed segments, and the pages of the open one. */
     @SuppressWarnings("ArrayRecordComponent")
     public record Frozen(int segmentPages, long[] digests, byte[] open, int openBytes) {
@@ -35,6 +37,7 @@ public final class KeyedLog {
     private long[] digests;
     private @Nullable Indexed indexed;
     private long probes;
+    private long lastFound = NOWHERE;
 
     KeyedLog(IdentityStore store, long id, int segmentPages, long[] digests) {
         this.store = store;
@@ -119,18 +122,36 @@ public final class KeyedLog {
             return null;
         }
         for (Cover cover : runs.covers) {
-            if (cover.run().filter.mayHave(hash)) {
-                for (long address : store.addressesOf(cover.run(), hash)) {
-                    byte[] value = cover.includes(address, segmentBytes)
-                            ? Page.valueIfKey(pageAt(address), (int) (address % Page.BYTES), key, from, to)
-                            : null;
-                    if (value != null) {
-                        return value;
-                    }
-                }
+            long address = cover.run().filter.mayHave(hash) ? find(cover, hash, key, from, to) : NOWHERE;
+            if (address != NOWHERE) {
+                lastFound = address;
+                return Page.value(pageAt(address), offsetOf(address));
             }
         }
         return null;
+    }
+
+    private long find(Cover cover, long hash, byte[] key, int from, int to) {
+        // History is resent in order, so the record is mostly just past the last. It is the latest if the run has no
+        // other.
+        if (cover.includes(lastFound, segmentBytes) && !cover.run().filter.mayHaveTwice(hash)) {
+            int offset = Page.find(pageAt(lastFound), offsetOf(lastFound), key, from, to);
+            if (offset >= 0) {
+                return lastFound - offsetOf(lastFound) + offset;
+            }
+            lastFound = NOWHERE;
+        }
+        for (long address : store.addressesOf(cover.run(), hash)) {
+            if (cover.includes(address, segmentBytes)
+                    && Page.hasKey(pageAt(address), offsetOf(address), key, from, to)) {
+                return address;
+            }
+        }
+        return NOWHERE;
+    }
+
+    private static int offsetOf(long address) {
+        return (int) (address % Page.BYTES);
     }
 
     private byte[] pageAt(long address) {

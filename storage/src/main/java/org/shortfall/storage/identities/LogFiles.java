@@ -24,7 +24,7 @@ final class LogFiles {
     /** A merge makes a run at least so many times as large as its largest input. */
     private static final int FAN_IN = 4;
 
-    private static final int MOST_SEGMENTS_INDEXED_AT_ONCE = 8;
+    private static final int MOST_SEGMENTS_INDEXED_AT_ONCE = 4;
     private static final int SLICE_ENTRIES = 1 << 18;
 
     /** More than the number of times that an entry is merged, so that merging keeps up with any inflow. */

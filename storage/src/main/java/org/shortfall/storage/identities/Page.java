@@ -5,7 +5,6 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The layout of a log's pages, in snapshots and in segments. A record is the key's length and the value's, two bytes each,
@@ -28,7 +27,7 @@ final class Page {
 
     /** Gives the offset of each record of the page that lies in this range. */
     static void forEachRecord(byte[] page, int from, int to, IntConsumer action) {
-        for (int at = from; at + HEADER_BYTES <= to && keyEnd(page, at) > at + HEADER_BYTES; at = end(page, at)) {
+        for (int at = from; isRecord(page, at, to); at = end(page, at)) {
             action.accept(at);
         }
     }
@@ -45,9 +44,22 @@ final class Page {
         return Arrays.copyOfRange(page, keyEnd(page, at), end(page, at));
     }
 
-    /** Null if the record has another key. */
-    static byte @Nullable [] valueIfKey(byte[] page, int at, byte[] key, int from, int to) {
-        return Arrays.equals(page, at + HEADER_BYTES, keyEnd(page, at), key, from, to) ? value(page, at) : null;
+    static boolean hasKey(byte[] page, int at, byte[] key, int from, int to) {
+        return Arrays.equals(page, at + HEADER_BYTES, keyEnd(page, at), key, from, to);
+    }
+
+    /** The offset of the first record with this key, from the given one on in a single page, or -1. */
+    static int find(byte[] page, int first, byte[] key, int from, int to) {
+        for (int at = first; isRecord(page, at, BYTES); at = end(page, at)) {
+            if (hasKey(page, at, key, from, to)) {
+                return at;
+            }
+        }
+        return -1;
+    }
+
+    private static boolean isRecord(byte[] page, int at, int pageEnd) {
+        return at + HEADER_BYTES <= pageEnd && keyEnd(page, at) > at + HEADER_BYTES;
     }
 
     private static int end(byte[] page, int at) {

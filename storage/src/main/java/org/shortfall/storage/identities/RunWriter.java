@@ -29,6 +29,9 @@ final class RunWriter implements AutoCloseable {
     private final int[] checksums;
     private int chunk;
 
+    /** No key has this hash, as its spare bits are set. */
+    private long lastHash = -1;
+
     RunWriter(Disk disk, long log, int from, long[] digests, long mostEntries) {
         this.digests = digests;
         name = RunName.of(log, from, digests);
@@ -50,6 +53,8 @@ final class RunWriter implements AutoCloseable {
             for (HeapSegment segment : segments) {
                 for (int row = 0; row < segment.rows; row++) {
                     ends[(int) Hashing.scale(segment.hashes[row], count) + 1]++;
+                }
+                for (int row = 0; row < segment.rows; row++) {
                     int at = segment.offsets[row];
                     run.ceilings.add(segment.bytes, at + Page.HEADER_BYTES, Page.keyEnd(segment.bytes, at));
                 }
@@ -100,7 +105,8 @@ final class RunWriter implements AutoCloseable {
         while (chunk < line / Filter.CHUNK_LINES) {
             endChunk();
         }
-        long pattern = Filter.patternOf(hash);
+        long pattern = hash == lastHash ? Filter.secondPatternOf(hash) : Filter.patternOf(hash);
+        lastHash = hash;
         int first = line % Filter.CHUNK_LINES * Filter.LINE_WORDS;
         for (int word = 0; word < Filter.LINE_WORDS; word++) {
             words[first + word] |= 1L << Filter.bitOf(pattern, word);

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -84,7 +85,10 @@ class IdentityStoreTest {
                     disk.list().stream().filter(name -> name.startsWith(kind)).toList();
             String name = names.get(random.nextInt(names.size()));
             disk.flipBit(name, random.nextLong(Byte.SIZE * disk.sizeOf(name)));
+            long operations = disk.operations();
             restart();
+            // A run with a damaged header is made again at once.
+            noticed += disk.operations() > operations ? 1 : 0;
             try {
                 requireAll();
             } catch (DamagedFileException _) {
@@ -153,6 +157,15 @@ class IdentityStoreTest {
     }
 
     @Test
+    void resentHistoryReadsTheIndexAboutOnceAPage() {
+        List<byte[]> keys = Stream.generate(() -> newKey(false)).limit(20_000).toList();
+        keys.forEach(key -> log.put(key, new byte[20]));
+        settle();
+        assertThat(keys).allMatch(key -> log.get(key) != null);
+        assertThat(store.blocksRead()).isLessThan(50);
+    }
+
+    @Test
     void aReplayBorrowsFilesOrSaysWhichItLacks() {
         fill(30, false);
         disk.list().stream().filter(name -> name.startsWith("lookup")).limit(1).forEach(disk::delete);
@@ -195,7 +208,7 @@ class IdentityStoreTest {
         batch.readAhead(log);
         for (int row = 0; row < keys.size(); row++) {
             byte[] expected = model.get(ByteBuffer.wrap(keys.get(row)));
-            assertThat(batch.isIn(log, row)).isEqualTo(expected != null);
+            assertThat(batch.get(log, row)).isEqualTo(expected);
             assertThat(log.get(keys.get(row))).isEqualTo(expected);
             byte[] value = new byte[1 + random.nextInt(100)];
             random.nextBytes(value);
@@ -262,6 +275,9 @@ class IdentityStoreTest {
 
     private void requireAll() {
         settle();
+        // In their order too, so that each is first sought just past the last, where an outdated record may lie.
+        journal.forEach(put -> assertThat(Arrays.equals(log.get(put.key), model.get(ByteBuffer.wrap(put.key))))
+                .isTrue());
         model.forEach((key, value) ->
                 assertThat(Arrays.equals(log.get(key.array()), value)).isTrue());
     }

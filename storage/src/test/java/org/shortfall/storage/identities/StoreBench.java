@@ -80,6 +80,7 @@ public final class StoreBench {
     private void fill(long from, long to, long perSecond) throws IOException {
         long[] batchNs = new long[(int) ((to - from) / BATCH)];
         long backgroundNs = backgroundCpuNs();
+        long blocksRead = store.blocksRead();
         long startNs = System.nanoTime();
         for (int done = 0; done < batchNs.length; done++) {
             while (store.isBehind()
@@ -108,7 +109,7 @@ public final class StoreBench {
                 batchNs[batchNs.length * 99 / 100] / 1000,
                 batchNs[batchNs.length - 1] / 1000,
                 log.indexed().covers.size(),
-                ids / store.blocksRead(),
+                ids / (store.blocksRead() - blocksRead),
                 memory());
     }
 
@@ -119,7 +120,7 @@ public final class StoreBench {
         }
         batch.readAhead(log);
         for (int row = 0; row < BATCH; row++) {
-            if (batch.isIn(log, row)) {
+            if (batch.get(log, row) != null) {
                 throw new IllegalStateException("a new id was taken for a repeat");
             }
             batch.put(log, row, value, value.length);
@@ -153,13 +154,33 @@ public final class StoreBench {
             makeKey(Hashing.scale(Hashing.mix(count, i), count), rising, keys[0]);
             Objects.requireNonNull(log.get(keys[0]), "an old id was lost");
         }
+        long scatteredNs = System.nanoTime() - startedNs;
         System.out.printf(
-                "    disk %.1f GB; snapshot %d KB of names and %d KB of pages; start %d ms; a scattered repeat %d us%n",
+                "    disk %.1f GB; snapshot %d KB of names and %d KB of pages; start %d ms; a scattered repeat %d us, one in order %d ns%n",
                 bytes / 1e9,
                 frozen.digests().length * Long.BYTES / 1000,
                 frozen.openBytes() / 1000,
                 (startedNs - startNs) / 1_000_000,
-                (System.nanoTime() - startedNs) / repeats / 1000);
+                scatteredNs / repeats / 1000,
+                resend(count / 3));
+    }
+
+    /** One source's ids, among those of the other five. Returns the time for each. */
+    private long resend(long from) {
+        int batches = 400;
+        long startNs = System.nanoTime();
+        for (long done = 0; done < batches; done++) {
+            batch.clear();
+            for (int row = 0; row < BATCH; row++) {
+                makeKey(from + 6 * (done * BATCH + row), rising, keys[0]);
+                batch.add(LOG, keys[0], keys[0].length);
+            }
+            batch.readAhead(log);
+            for (int row = 0; row < BATCH; row++) {
+                Objects.requireNonNull(batch.get(log, row), "an old id was lost");
+            }
+        }
+        return (System.nanoTime() - startNs) / batches / BATCH;
     }
 
     private void runTasks() {
