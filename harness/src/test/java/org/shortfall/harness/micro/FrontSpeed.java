@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.ToIntFunction;
@@ -29,7 +30,10 @@ import org.shortfall.ledger.StateDigest;
 import org.shortfall.model.Account;
 import org.shortfall.model.Fill;
 import org.shortfall.model.Input;
+import org.shortfall.model.Quantity;
+import org.shortfall.model.Side;
 import org.shortfall.model.Tag;
+import org.shortfall.model.Times;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.Activation;
 import org.shortfall.protocol.Body;
@@ -42,7 +46,8 @@ import org.shortfall.storage.identities.IdentityStore;
 
 /**
  * Prints what the benchmark's fills, epochs and snapshots cost the ledger's front, whose workers drop their work. The
- * arguments are the book's scale and the fills a second. There is a shard for each unit of scale, and this is one.
+ * arguments are the book's scale, the fills a second and, if they are not numbered, their {@link Ids}.
+ * There is a shard for each unit of scale, and this is one.
  */
 public final class FrontSpeed {
     private static final long MS = 1_000_000;
@@ -50,9 +55,17 @@ public final class FrontSpeed {
     private static final int ROUND_MS = 48;
     private static final int WORKERS = 5;
 
+    private enum Ids {
+        NUMBERED,
+        TEXT,
+        /** Text, and each fill is an order of its own. */
+        ORDERS
+    }
+
     /** Walking this between bodies empties every cache. */
     private final long[] ballast = new long[8 << 20];
 
+    private final Ids ids;
     private final Workload workload;
     private final Schedule schedule;
     private final int shards;
@@ -62,7 +75,8 @@ public final class FrontSpeed {
     private final List<ConflatedTicks> feeds;
     private long requests;
 
-    private FrontSpeed(BookShape shape, long fillsPerS) {
+    private FrontSpeed(BookShape shape, long fillsPerS, Ids ids) {
+        this.ids = ids;
         workload = new Workload(shape);
         schedule = new Schedule(
                 1,
@@ -88,7 +102,8 @@ public final class FrontSpeed {
     }
 
     public static void main(String[] args) {
-        new FrontSpeed(new BookShape(Double.parseDouble(args[0]), 1, false), Long.parseLong(args[1])).run();
+        Ids ids = args.length > 2 ? Ids.valueOf(args[2].toUpperCase(Locale.ROOT)) : Ids.NUMBERED;
+        new FrontSpeed(new BookShape(Double.parseDouble(args[0]), 1, false), Long.parseLong(args[1]), ids).run();
     }
 
     private void run() {
@@ -135,7 +150,8 @@ public final class FrontSpeed {
     private List<Body> fillsIn(int second) {
         List<Body> batches = new ArrayList<>();
         for (long ms = 1_000L * second + 1; ms <= 1_000L * (second + 1); ms++) {
-            List<Postings> bySite = Stream.generate(() -> new Postings(Postings.Type.FILLS, 0))
+            List<Postings> bySite = Stream.generate(
+                            () -> new Postings(ids == Ids.NUMBERED ? Postings.Type.FILLS : Postings.Type.EXECUTIONS, 0))
                     .limit(Source.SITES)
                     .toList();
             for (Source source : Source.all()) {
@@ -154,7 +170,10 @@ public final class FrontSpeed {
     }
 
     private void add(Source source, FillStream fill, Postings batch) {
-        if (fill.account() % shards == 0) {
+        if (fill.account() % shards != 0) {
+            return;
+        }
+        if (ids == Ids.NUMBERED) {
             batch.addFill(
                     source.index(),
                     fill.sequence(),
@@ -164,7 +183,21 @@ public final class FrontSpeed {
                     fill.quantity(),
                     fill.priceCents() * WorkloadInstruments.CENT,
                     ConflatedTicks.NOON_NS + fill.timeNs());
+            return;
         }
+        batch.addExecution(
+                source.index(),
+                ConflatedTicks.NOON_NS / Times.NS_PER_DAY,
+                fill.account() / shards,
+                fill.quantity() < 0 ? Side.SELL : Side.BUY,
+                fill.book(),
+                fill.instrument(),
+                fill.quantity() * Quantity.ONE,
+                fill.priceCents() * WorkloadInstruments.CENT,
+                ConflatedTicks.NOON_NS + fill.timeNs());
+        String execId = "X" + (1_000_000_000_000_000_000L + fill.sequence());
+        batch.executions().execIds().add(execId);
+        batch.executions().orders().add(ids == Ids.ORDERS ? "O" + execId : "");
     }
 
     private List<Body> epochsIn(int second) {

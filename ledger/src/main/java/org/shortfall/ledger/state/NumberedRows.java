@@ -78,10 +78,6 @@ final class NumberedRows implements FillJudge {
             if (seen != IdentityMatch.SAME && seen != IdentityMatch.INDEXED) {
                 return null;
             }
-            // The node that took the original may have died before it booked a delivery that was waiting for it.
-            if (suspense.awaitingHoldings().get(rows.accounts[row])) {
-                return null;
-            }
             if (seen == IdentityMatch.INDEXED) {
                 batch.lookUp(identities.lookup(rows.sources[row], rows.postings.sequence(row)), fingerprints[row]);
             }

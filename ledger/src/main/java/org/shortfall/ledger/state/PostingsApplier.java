@@ -20,6 +20,7 @@ final class PostingsApplier {
     private final TagCounter progress;
     private final Ownership ownership;
     private final Openings openings;
+    private final Suspense suspense;
     private final TradingCore core;
     private final NumberedRows numbered;
     private final ExecutionRows executions;
@@ -32,6 +33,7 @@ final class PostingsApplier {
         progress = state.progress;
         ownership = state.ownership;
         openings = state.openings;
+        suspense = state.suspense;
         core = new TradingCore(
                 progress,
                 names.instruments(),
@@ -64,16 +66,21 @@ final class PostingsApplier {
     /** Changes nothing. Returns null unless every row is a fill that is saved already, and not known to differ. */
     @Nullable
     RepeatedBatch judgeIfRepeats(Postings postings, int generation) {
-        if (postings.type() != Postings.Type.FILLS
+        if (!postings.type().isTrades()
                 || postings.literalCount() > 0
                 || generation != names.instruments().generation()) {
             return null;
         }
         read(postings);
         for (int row = 0; row < rows.size; row++) {
-            if (refusal(row) != null) {
+            // The node that took the original may have died before it booked a delivery that was waiting for it.
+            if (refusal(row) != null || suspense.awaitingHoldings().get(rows.accounts[row])) {
                 return null;
             }
+        }
+        if (postings.type() == Postings.Type.EXECUTIONS) {
+            executions.start(rows);
+            return executions.judgeIfRepeats();
         }
         numbered.start();
         return numbered.judgeIfRepeats();

@@ -61,7 +61,8 @@ public final class ShardState {
         Bookings bookings = new Bookings(sections, effects);
         Reports reports = new Reports(sections, bookings);
         recordsApplier = new RecordsApplier(sections, ticks, actions, bookings, reports, effects);
-        postingsApplier = new PostingsApplier(sections, bookings, reports, new ExecutionRows(sections, recordsApplier));
+        postingsApplier =
+                new PostingsApplier(sections, bookings, reports, new ExecutionRows(sections, reports, recordsApplier));
         deliveries = new Deliveries(sections, effects);
         holdingChecks = new HoldingChecks(sections, effects);
         snapshotReader = new SectionRestorer(sections.byPart(), (bytes, account) -> effects.restored(account, bytes));
@@ -179,7 +180,7 @@ public final class ShardState {
         sections.doubts.tellBooks();
     }
 
-    /** Changes nothing. Returns null unless the body is fills that are saved already. */
+    /** Changes nothing. Returns null unless the body is fills or executions that are saved already. */
     public @Nullable RepeatedBatch judgeIfRepeats(ByteBuffer bytes) {
         Body body;
         try {
@@ -187,7 +188,7 @@ public final class ShardState {
         } catch (InvalidInputException e) {
             return null;
         }
-        return switch (body) {
+        return switch (body instanceof Timed timed ? timed.body() : body) {
             case Postings postings -> postingsApplier.judgeIfRepeats(postings, 0);
             case Translated(int generation, Postings postings) -> postingsApplier.judgeIfRepeats(postings, generation);
             default -> null;
