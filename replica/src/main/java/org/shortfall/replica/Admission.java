@@ -26,7 +26,7 @@ final class Admission {
 
     private record Proposal(long bytesBefore, long atNs) {}
 
-    private record Follower(Pace pace, long heardAtNs) {}
+    private record Follower(Pace pace, long heardAtNs, long laggedAtNs) {}
 
     /** The entries with inputs that some member may not have applied, by index. */
     private final NavigableMap<Long, Proposal> proposals = new TreeMap<>();
@@ -85,7 +85,8 @@ final class Admission {
         Follower known = followers.get(member);
         // Reports can overtake each other.
         if (known == null || pace.appliedIndex() >= known.pace.appliedIndex()) {
-            followers.put(member, new Follower(pace, heardAtNs));
+            long laggedAtNs = known == null ? heardAtNs - WINDOWS_ON_THE_WAY * Timing.PATIENCE_NS : known.laggedAtNs;
+            followers.put(member, new Follower(pace, heardAtNs, pace.isLagging() ? heardAtNs : laggedAtNs));
         }
     }
 
@@ -114,12 +115,17 @@ final class Admission {
             for (Follower follower : followers.values()) {
                 Pace pace = follower.pace;
                 if (priority.waitsFor(pace.lagNs())) {
-                    long itsBytes = pace.isLagging() ? windowBytes : WINDOWS_ON_THE_WAY * windowBytes;
-                    roomBytes = Math.min(roomBytes, itsBytes - bytesAfter(pace.appliedIndex()));
+                    roomBytes = Math.min(roomBytes, windowOf(follower) - bytesAfter(pace.appliedIndex()));
                 }
             }
         }
         return roomBytes;
+    }
+
+    /** It widens slowly after a lag, or a narrow link would be filled again before its follower could say so. */
+    private long windowOf(Follower follower) {
+        double windows = 1 + (double) (follower.heardAtNs - follower.laggedAtNs) / Timing.PATIENCE_NS;
+        return (long) (Math.min(windows, WINDOWS_ON_THE_WAY) * windowBytes);
     }
 
     private boolean isOverloaded() {

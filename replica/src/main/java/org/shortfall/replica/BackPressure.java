@@ -20,7 +20,7 @@ final class BackPressure {
     private final Deque<Commit> unapplied = new ArrayDeque<>();
 
     private long beatAtNs;
-    private Pace last = new Pace(0, 0, false, 0);
+    private long toldIndex;
 
     BackPressure(Sequencer sequencer, ReplicaState progress, Environment environment, StatusReport report, long nowNs) {
         this.sequencer = sequencer;
@@ -38,16 +38,14 @@ final class BackPressure {
         if (appliedIndex < 0 || sequencer.isLeader()) {
             unapplied.clear();
         } else {
-            long lagNs = lagNs(appliedIndex, nowNs);
-            boolean isLagging = lagNs > (last.isLagging() ? Timing.QUEUE_NS : Timing.LAG_NS);
-            tellLeader(new Pace(appliedIndex, lagNs, isLagging, epochNs), nowNs - beatAtNs);
+            tellLeader(new Pace(appliedIndex, lagNs(appliedIndex, nowNs), epochNs), nowNs - beatAtNs);
         }
         beatAtNs = nowNs;
     }
 
     private void tellLeader(Pace pace, long elapsedNs) {
-        boolean isNews = pace.lagNs() > 0 || pace.appliedIndex() != last.appliedIndex();
-        last = pace;
+        boolean isNews = pace.lagNs() > 0 || pace.appliedIndex() != toldIndex;
+        toldIndex = pace.appliedIndex();
         if (isNews && sequencer.leader() != Sequencer.NOBODY && Priority.BACKLOG.waitsFor(pace.lagNs())) {
             environment.send(sequencer.leader(), Topic.BACK_PRESSURE.wrap(pace.encode()), true);
         }

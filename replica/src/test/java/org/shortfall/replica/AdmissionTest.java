@@ -48,8 +48,15 @@ class AdmissionTest {
     void oneThatKeepsUpMayHaveFourWindowsOnTheWay() {
         admission.onProposed(1, 4 * WINDOW - 1, 0);
         admission.onProgress(1, BURST_NS);
-        admission.onPace(2, new Pace(0, 0, false, 0), BURST_NS);
+        admission.onPace(2, new Pace(0, 0, 0), BURST_NS);
         assertThat(admission.roomBytes(LIVE)).isEqualTo(1);
+    }
+
+    @Test
+    void afterALagItGainsThemOneAtATime() {
+        leaveAWindowToAFollower(100 * MS, BURST_NS);
+        admission.onPace(1, new Pace(0, 0, 0), BURST_NS + PATIENCE_NS / 2);
+        assertThat(admission.roomBytes(LIVE)).isEqualTo(WINDOW / 2);
     }
 
     @Test
@@ -80,13 +87,13 @@ class AdmissionTest {
         assertThat(admission.leastRoundNs(0, 40 * MS)).isZero();
         assertThat(admission.leastRoundNs(WINDOW, 40 * MS)).isEqualTo(60 * MS);
 
-        admission.onPace(1, new Pace(0, 45 * MS, true, 50 * MS), 0);
+        admission.onPace(1, new Pace(0, 45 * MS, 50 * MS), 0);
         assertThat(admission.leastRoundNs(WINDOW, 40 * MS)).isEqualTo(75 * MS);
     }
 
     private void leaveAWindowToAFollower(long lagNs, long nowNs) {
         admission.onProposed(1, WINDOW, 0);
         admission.onProgress(1, nowNs);
-        admission.onPace(1, new Pace(0, lagNs, true, 0), nowNs);
+        admission.onPace(1, new Pace(0, lagNs, 0), nowNs);
     }
 }
