@@ -41,8 +41,9 @@ final class Spreads {
 
     private final Sightings sightings;
     private final SequencedMap<Key, SpreadOrder> recent = new LinkedHashMap<>();
+    private final PlainFills plain = new PlainFills();
     private int recentFills;
-    private boolean hasSeenSpread;
+    private long turns;
 
     Spreads(Sightings sightings) {
         this.sightings = sightings;
@@ -50,10 +51,12 @@ final class Spreads {
 
     /** Whether {@link #fill} will ask the cluster about it, as far as earlier batches show. */
     boolean asksAbout(Notice.Traded traded) {
-        SpreadOrder order = hasSeenSpread && !traded.order().isEmpty()
-                ? recent.get(new Key(traded.execution().id(), traded.order()))
-                : null;
-        return traded.isLeg() || (order != null && order.isSpreadWith(traded.execution()));
+        return traded.isLeg() || (!traded.order().isEmpty() && isTracked(traded));
+    }
+
+    private boolean isTracked(Notice.Traded traded) {
+        return !recent.isEmpty()
+                && recent.containsKey(new Key(traded.execution().id(), traded.order()));
     }
 
     /**
@@ -66,18 +69,18 @@ final class Spreads {
         if (traded.order().isEmpty() && !traded.isLeg()) {
             return Step.of(List.of(fill));
         }
-        return withOrder(new Key(fill.id(), traded.order()), order -> {
-            boolean isSpread = traded.isLeg() || order.isSpreadWith(fill);
-            hasSeenSpread |= isSpread;
-            if (isSpread || wasRefused) {
-                return possibleLeg(traded, order, isSpread);
+        if (!traded.isLeg() && !wasRefused && !isTracked(traded)) {
+            List<Execution> last = plain.of(fill.id(), traded.order(), 1);
+            if (last.isEmpty() || last.getFirst().instrument().equals(fill.instrument())) {
+                turns += last.isEmpty() ? 1 : 0;
+                plain.add(fill, traded.order());
+                return Step.of(List.of(new OrderFill(fill, traded.order())));
             }
-            order.add(fill);
-            return Step.of(List.of(new OrderFill(fill, traded.order())));
-        });
+        }
+        return withOrder(fill.id(), traded.order(), order -> possibleLeg(traded, order));
     }
 
-    private Step possibleLeg(Notice.Traded traded, SpreadOrder order, boolean isSpread) {
+    private Step possibleLeg(Notice.Traded traded, SpreadOrder order) {
         Execution fill = traded.execution();
         sightings.fetch(signs(fill.id(), traded.order()));
         boolean books = !sightings.has(fromSummaries(fill.id(), traded.order()));
@@ -85,6 +88,11 @@ final class Spreads {
             return leftInDoubt(List.of(fill));
         }
         order.hasMarkedLeg |= traded.isLeg();
+        boolean isSpread = traded.isLeg()
+                || order.hasSummary
+                || order.anyReported()
+                        .filter(first -> !first.instrument().equals(fill.instrument()))
+                        .isPresent();
         Step step = take(order, List.of(fill), false, books);
         if (!books) {
             return step;
@@ -116,8 +124,7 @@ final class Spreads {
         ExecutionId fromReports = fromReports(spread.id(), spread.order());
         ExecutionId fromSummaries = fromSummaries(spread.id(), spread.order());
         List<Execution> legs = spread.legs();
-        hasSeenSpread = true;
-        return withOrder(new Key(spread.id(), spread.order()), order -> {
+        return withOrder(spread.id(), spread.order(), order -> {
                     order.hasSummary = true;
                     Optional<Execution> reported = order.anyReported();
                     boolean isChosen = sightings.has(fromSummaries);
@@ -165,7 +172,7 @@ final class Spreads {
     /** Some venues give the legs other OrderIDs than their summary, and then nothing certain ties the two. */
     private boolean mayBeAnotherOrders(List<Execution> legs, boolean isSummary) {
         return recent.reversed().values().stream()
-                .limit(NEARBY_ORDERS)
+                .takeWhile(order -> turns - order.turn < NEARBY_ORDERS)
                 .anyMatch(order -> legs.stream().anyMatch(leg -> order.lacks(leg, isSummary)));
     }
 
@@ -209,10 +216,16 @@ final class Spreads {
         return new UnbookedReport(id.source(), id.tradeDate(), awaited, account, side, "", cause);
     }
 
-    private Step withOrder(Key key, Function<SpreadOrder, Step> action) {
+    /** From here on the order is tracked, with whatever fills of it had passed for plain ones. */
+    private Step withOrder(ExecutionId report, String name, Function<SpreadOrder, Step> action) {
+        Key key = new Key(report, name);
         SpreadOrder known = recent.get(key);
         SpreadOrder order = known == null ? new SpreadOrder() : known;
+        if (known == null) {
+            plain.of(report, name, Integer.MAX_VALUE).forEach(fill -> order.pair(fill, false));
+        }
         recentFills -= known == null ? 0 : known.size();
+        order.turn = known != null && known.turn == turns ? turns : ++turns;
         recent.putLast(key, order);
         try {
             return action.apply(order);

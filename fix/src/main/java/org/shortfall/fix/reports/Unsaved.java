@@ -5,8 +5,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionAlias;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Input;
@@ -34,7 +35,7 @@ final class Unsaved {
     synchronized void answered(Batch batch) {
         batches.remove(batch);
         if (!byId.isEmpty()) {
-            batch.inputs.forEach(input -> byId.remove(idOf(withoutOrder(input))));
+            batch.inputs.forEach(input -> forEachSaved(input, (id, _) -> byId.remove(id)));
         }
     }
 
@@ -56,11 +57,7 @@ final class Unsaved {
 
     private void index(Batch batch) {
         for (; batch.indexed < batch.inputs.size(); batch.indexed++) {
-            Input input = withoutOrder(batch.inputs.get(batch.indexed));
-            ExecutionId id = idOf(input);
-            if (id != null) {
-                byId.put(id, input);
-            }
+            forEachSaved(batch.inputs.get(batch.indexed), byId::put);
         }
     }
 
@@ -68,11 +65,18 @@ final class Unsaved {
         return input instanceof OrderFill fill ? fill.execution() : input;
     }
 
-    private static @Nullable ExecutionId idOf(Input input) {
-        return switch (input) {
-            case Report report -> (ExecutionId) report.id();
-            case ExecutionAlias alias -> alias.id();
-            default -> null;
-        };
+    /** Gives what a shard may save for the input, under each identity. */
+    private static void forEachSaved(Input input, BiConsumer<ExecutionId, Input> action) {
+        switch (input) {
+            case OrderFill(Execution fill, String order) -> {
+                ExecutionId first =
+                        OrderFill.firstFill(fill.id(), order, fill.id().side());
+                action.accept(fill.id(), fill);
+                action.accept(first, new ExecutionAlias(first, fill.id().execId()));
+            }
+            case Report report -> action.accept((ExecutionId) report.id(), input);
+            case ExecutionAlias alias -> action.accept(alias.id(), input);
+            default -> {}
+        }
     }
 }

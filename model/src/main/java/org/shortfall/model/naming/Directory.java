@@ -21,6 +21,11 @@ public interface Directory {
     /** The options with this strike, or for 0 the futures. */
     List<Instrument> contracts(long strike);
 
+    /** At least those options with this strike that have one of these roots or underlyings. */
+    default List<Instrument> options(long strike, List<String> roots) {
+        return contracts(strike);
+    }
+
     /** The names and terms as they stood at an input's own time. */
     Directory at(long timeNs);
 

@@ -2,12 +2,15 @@ package org.shortfall.model.naming;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Instrument;
@@ -19,6 +22,9 @@ public final class ListedDirectory implements Directory {
 
     /** Each option under every strike that it has had, and the futures under 0. */
     private final Map<Long, List<Instrument>> byStrike;
+
+    /** A strike may have thousands of options, so they are sorted by root when it is first searched. */
+    private final Map<Long, Map<String, List<Instrument>>> byRoot;
 
     /** Each name's, earliest first. */
     private final Map<String, List<PastMeaning>> past;
@@ -37,6 +43,7 @@ public final class ListedDirectory implements Directory {
         this.aliases = aliases;
         this.byStrike = byStrike;
         this.past = past;
+        byRoot = new ConcurrentHashMap<>();
         timeNs = Long.MAX_VALUE;
         spans = new TreeMap<>(Map.of(timeNs, this));
         past.values().stream()
@@ -49,6 +56,7 @@ public final class ListedDirectory implements Directory {
         aliases = present.aliases;
         byStrike = present.byStrike;
         past = present.past;
+        byRoot = present.byRoot;
         spans = present.spans;
         this.timeNs = timeNs;
     }
@@ -95,7 +103,13 @@ public final class ListedDirectory implements Directory {
                         added,
                         (old, _) -> Stream.concat(old.stream(), added.stream()).toList()));
         changed.forEach(each -> names.put(each.instrument(), each));
-        return new ListedDirectory(names, aliases, strikes, past);
+        ListedDirectory next = new ListedDirectory(names, aliases, strikes, past);
+        byRoot.forEach((strike, sorted) -> {
+            if (Objects.equals(strikes.get(strike), byStrike.get(strike))) {
+                next.byRoot.put(strike, sorted);
+            }
+        });
+        return next;
     }
 
     /** Times with no change between them give the same object. */
@@ -116,7 +130,34 @@ public final class ListedDirectory implements Directory {
 
     @Override
     public List<Instrument> contracts(long strike) {
-        List<Instrument> ever = byStrike.getOrDefault(strike, List.of());
+        return ofThisTime(byStrike.getOrDefault(strike, List.of()));
+    }
+
+    @Override
+    public List<Instrument> options(long strike, List<String> roots) {
+        Map<String, List<Instrument>> sorted =
+                byStrike.containsKey(strike) ? byRoot.computeIfAbsent(strike, this::sortByRoot) : Map.of();
+        return ofThisTime(roots.stream()
+                .distinct()
+                .flatMap(root -> sorted.getOrDefault(root, List.of()).stream())
+                .distinct()
+                .toList());
+    }
+
+    private Map<String, List<Instrument>> sortByRoot(long strike) {
+        Map<String, List<Instrument>> sorted = new HashMap<>();
+        for (Instrument option : byStrike.getOrDefault(strike, List.of())) {
+            if (option.kind().isOption()) {
+                OptionSearch.possibleRoots(option)
+                        .distinct()
+                        .forEach(root -> sorted.computeIfAbsent(root, _ -> new ArrayList<>(2))
+                                .add(option));
+            }
+        }
+        return sorted;
+    }
+
+    private List<Instrument> ofThisTime(List<Instrument> ever) {
         return past.isEmpty()
                 ? ever
                 : ever.stream()

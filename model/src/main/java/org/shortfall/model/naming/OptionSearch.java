@@ -4,6 +4,8 @@ import java.time.LocalDate;
 import java.time.YearMonth;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
@@ -74,9 +76,9 @@ record OptionSearch(Description wanted, Directory directory) {
 
     /** A holiday may move a month's standard option to the Thursday, so that day serves if the Friday has none. */
     private @Nullable String match(Maturity maturity) {
-        String symbol = directory.symbolOf(wanted.name());
-        List<Instrument> fitting = directory.contracts(wanted.strike()).stream()
-                .filter(it -> mayMature(it, maturity) && mayHaveRoot(it, symbol))
+        List<String> roots =
+                List.of(wanted.root(), Symbols.withoutPunctuation(wanted.root()), directory.symbolOf(wanted.name()));
+        List<Instrument> fitting = directory.options(wanted.strike(), roots).stream()
                 .filter(it -> wanted.kinds().contains(it.kind()) && hasRoot(it) && matures(it, maturity))
                 .toList();
         boolean hasFriday =
@@ -97,13 +99,19 @@ record OptionSearch(Description wanted, Directory directory) {
         return !(isPlain && isAdjusted(option)) && hasOwnRoot(option);
     }
 
-    /** What {@link #hasOwnRoot} needs at least. It spares the patterns for nearly all the other options of a strike. */
-    private boolean mayHaveRoot(Instrument option, String symbol) {
+    /** Each word by which {@link #hasOwnRoot} may find the option. */
+    static Stream<String> possibleRoots(Instrument option) {
+        String name = option.instrument();
         String underlying = Objects.requireNonNull(option.underlying());
-        return underlying.equals(symbol)
-                || underlying.startsWith(wanted.root())
-                || Symbols.withoutPunctuation(option.instrument())
-                        .startsWith(Symbols.withoutPunctuation(wanted.root()));
+        Stream<String> beginnings = IntStream.range(0, name.length())
+                .filter(end -> !Character.isLetterOrDigit(name.charAt(end)))
+                .mapToObj(end -> name.substring(0, end));
+        return Stream.of(
+                        Stream.ofNullable(Symbols.rootOfOption(name)).map(Symbols::withoutPunctuation),
+                        beginnings,
+                        Stream.of(underlying),
+                        Stream.ofNullable(Symbols.rootOfFuture(underlying)))
+                .flatMap(roots -> roots);
     }
 
     private boolean hasOwnRoot(Instrument option) {
@@ -150,18 +158,13 @@ record OptionSearch(Description wanted, Directory directory) {
                 || Symbols.isOfMonth(Objects.requireNonNull(option.underlying()), maturity.nearestMonth());
     }
 
-    /** A strike may have thousands of options, and comparing dates costs far less than comparing roots. */
-    private static boolean mayMature(Instrument option, Maturity maturity) {
-        return maturity.date() == null || maturity.date().equals(option.expiry());
-    }
-
     /**
      * A month alone means its standard option. One on a future may expire in the month before, and share its future
      * with weekly and serial ones, so only its own root and the month in its name can tell.
      */
     private boolean matures(Instrument option, Maturity maturity) {
         if (maturity.date() != null) {
-            return mayMature(option, maturity);
+            return maturity.date().equals(option.expiry());
         }
         Instrument underlying = directory.find(Objects.requireNonNull(option.underlying()));
         if (Symbols.isExchangeName(option.instrument()) || (underlying != null && underlying.kind() == Kind.FUTURE)) {

@@ -1,0 +1,122 @@
+package org.shortfall.fix.reports;
+
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+import org.shortfall.model.Execution;
+import org.shortfall.model.ExecutionId;
+import org.shortfall.model.Quantity;
+import org.shortfall.model.Side;
+
+/**
+ * One source's latest fills of orders that are not known to be spreads, in case one turns out to be. They are copied into
+ * a ring of slots that are used again: as objects, they would be copied at every collection, and lengthen its pause.
+ */
+final class PlainFills {
+    /** A summary of an older fill finds its order booked from reports, and flags the leg that it can't pair. */
+    static final int MOST = 25_000;
+
+    private static final int BUCKETS = 1 << 16;
+
+    private static final class Slot {
+        int hash;
+
+        /** The number of the fill before it in its bucket. */
+        long previous;
+
+        long tradeDay;
+        boolean isSale;
+        long sizeMillionths;
+        long price;
+        long timeNs;
+
+        /** The order, the account, the ExecID, the book and the instrument, each after its length. */
+        char[] texts = {};
+    }
+
+    private final List<Slot> slots = new ArrayList<>();
+
+    /** By hash, the number of the latest fill. They count from 1. */
+    private final long[] buckets = new long[BUCKETS];
+
+    private long added;
+
+    void add(Execution fill, String order) {
+        if (slots.size() < MOST) {
+            slots.add(new Slot());
+        }
+        Slot slot = slot(++added);
+        ExecutionId id = fill.id();
+        slot.hash = hash(id, order);
+        slot.previous = buckets[slot.hash & (BUCKETS - 1)];
+        buckets[slot.hash & (BUCKETS - 1)] = added;
+        slot.tradeDay = id.tradeDate().toEpochDay();
+        slot.isSale = id.side() == Side.SELL;
+        slot.sizeMillionths = fill.exactSize().millionths();
+        slot.price = fill.price();
+        slot.timeNs = fill.timeNs();
+        write(slot, order, id.account(), id.execId(), fill.book(), fill.instrument());
+    }
+
+    /** The latest {@code most} fills of the order, in the report's account and trade date, oldest first. */
+    List<Execution> of(ExecutionId report, String order, int most) {
+        int hash = hash(report, order);
+        List<Execution> found = new ArrayList<>();
+        for (long number = buckets[hash & (BUCKETS - 1)];
+                number > Math.max(0, added - MOST) && found.size() < most;
+                number = slot(number).previous) {
+            Slot slot = slot(number);
+            if (slot.hash == hash && slot.tradeDay == report.tradeDate().toEpochDay()) {
+                addIfOf(slot, report, order, found);
+            }
+        }
+        return found.reversed();
+    }
+
+    private static void addIfOf(Slot slot, ExecutionId report, String order, List<Execution> found) {
+        if (text(slot, 0).equals(order) && text(slot, 1).equals(report.account())) {
+            LocalDate date = report.tradeDate();
+            Side side = slot.isSale ? Side.SELL : Side.BUY;
+            found.add(new Execution(
+                    new ExecutionId(report.source(), date, text(slot, 2), report.account(), side),
+                    text(slot, 3),
+                    text(slot, 4),
+                    new Quantity(slot.sizeMillionths),
+                    slot.price,
+                    slot.timeNs));
+        }
+    }
+
+    private Slot slot(long number) {
+        return slots.get((int) ((number - 1) % MOST));
+    }
+
+    private static int hash(ExecutionId report, String order) {
+        int hash = 31 * report.account().hashCode() + order.hashCode();
+        return hash ^ (hash >>> Short.SIZE);
+    }
+
+    private static void write(Slot slot, String... texts) {
+        int length = texts.length;
+        for (String text : texts) {
+            length += text.length();
+        }
+        if (slot.texts.length < length) {
+            slot.texts = new char[length + length / 2];
+        }
+        int at = 0;
+        for (String text : texts) {
+            slot.texts[at] = (char) text.length();
+            text.getChars(0, text.length(), slot.texts, at + 1);
+            at += 1 + text.length();
+        }
+    }
+
+    private static String text(Slot slot, int which) {
+        int at = 0;
+        for (int skipped = 0; skipped < which; skipped++) {
+            at += 1 + slot.texts[at];
+        }
+        return new String(slot.texts, at + 1, slot.texts[at]);
+    }
+}
