@@ -1,5 +1,6 @@
 package org.shortfall.harness.micro;
 
+import org.shortfall.model.OpeningPosition;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
@@ -40,7 +41,7 @@ import org.shortfall.storage.identities.IdentityStore;
 
 /**
  * Prints what the benchmark's fills and marks cost the {@code ledger} thread in CPU time, with its sleeping and its waking of real
- * workers. Entries come at a node's pace, and then in bursts. The accounts open with no positions. Two builds agree if they print
+ * workers. Entries come at a node's pace, and then in bursts. The accounts open with one position each. Two builds agree if they print
  * the same hash. Options are system properties, and journal/small-core.md says how to run it on a release.
  */
 public final class LedgerThreadSpeed {
@@ -67,13 +68,13 @@ public final class LedgerThreadSpeed {
     /** A batch of fills from each site, and perhaps an epoch. */
     private record Entry(List<byte[]> batches, int fills, List<byte[]> epochs, int marks) {}
 
-    private record Usage(long cpuNs, long allocatedBytes) {
+    private record Usage(long cpuNs, long userNs, long allocatedBytes) {
         static Usage ofThisThread() {
-            return new Usage(THREADS.getCurrentThreadCpuTime(), THREADS.getCurrentThreadAllocatedBytes());
+            return new Usage(THREADS.getCurrentThreadCpuTime(), THREADS.getCurrentThreadUserTime(), THREADS.getCurrentThreadAllocatedBytes());
         }
 
         Usage plus(int sign, Usage other) {
-            return new Usage(cpuNs + sign * other.cpuNs, allocatedBytes + sign * other.allocatedBytes);
+            return new Usage(cpuNs + sign * other.cpuNs, userNs + sign * other.userNs, allocatedBytes + sign * other.allocatedBytes);
         }
     }
 
@@ -100,7 +101,7 @@ public final class LedgerThreadSpeed {
     private long entriesMade;
 
     /** The ledger thread's own. */
-    private Usage onEpochs = new Usage(0, 0);
+    private Usage onEpochs = new Usage(0, 0, 0);
 
     public static void main(String[] args) {
         new LedgerThreadSpeed().run();
@@ -135,7 +136,9 @@ public final class LedgerThreadSpeed {
         Stream<Input> names = IntStream.range(0, WorkloadAccounts.MAX_BOOKS)
                 .mapToObj(id -> new Fill(
                         "venue" + id, 1L << 40, accounts.name(0), WorkloadAccounts.bookName(id), "STK0", 1, 1, 0));
-        Stream.of(workload.instruments().definitions(), workload.instruments().scenarios(), definitions, names)
+        Stream<Input> openings = IntStream.range(0, accounts.count() / SHARDS)
+                .mapToObj(id -> new OpeningPosition(accounts.name(id), WorkloadAccounts.bookName(0), "STK1", 1));
+        Stream.of(workload.instruments().definitions(), workload.instruments().scenarios(), definitions, names, openings)
                 .<Input>flatMap(inputs -> inputs)
                 .gather(Gatherers.windowFixed(Records.MAX_INPUTS))
                 .forEach(inputs -> apply(new Records(++requests, inputs).encode()));
@@ -213,9 +216,9 @@ public final class LedgerThreadSpeed {
         double fills = entries.stream().mapToLong(Entry::fills).sum();
         double marks = entries.stream().mapToLong(Entry::marks).sum();
         System.out.printf(
-                "%s: %.0f ns and %.1f bytes a fill, %.0f ns a mark%n",
+                "%s: %.0f ns (%.0f outside the kernel) and %.1f bytes a fill, %.0f ns a mark%n",
                 phase,
-                onFills.cpuNs / fills,
+                onFills.cpuNs / fills, onFills.userNs / fills,
                 onFills.allocatedBytes / fills,
                 (onEpochs.cpuNs - onEpochsBeforeNs) / marks);
     }
