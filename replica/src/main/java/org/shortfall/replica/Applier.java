@@ -2,6 +2,7 @@ package org.shortfall.replica;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.consensus.Contact;
 import org.shortfall.consensus.Entry;
@@ -96,9 +97,11 @@ final class Applier {
         return run == null ? -1 : run.queue.appliedIndex();
     }
 
-    /** Notes how far the ledger has come, and returns the bytes of clients' inputs that it has applied since. */
-    long poll() {
-        return run == null ? 0 : run.queue.poll();
+    /** Notes how far the ledger has come. */
+    void poll() {
+        if (run != null) {
+            run.queue.poll();
+        }
     }
 
     void advance(long nowNs) {
@@ -118,7 +121,6 @@ final class Applier {
             give(entry, current);
         }
         choosePace(current, nowNs);
-        current.queue.watch();
         progress.setReadable(
                 trusted && !current.catchingUp && current.queue.appliedIndex() >= sequencer.caughtUpIndex());
         noteContact(current);
@@ -126,7 +128,8 @@ final class Applier {
 
     private void give(Entry entry, Run current) {
         long inputBytes = 0;
-        for (InputBatch batch : InputBatch.unpack(entry.payload())) {
+        List<InputBatch> batches = InputBatch.unpack(entry.payload());
+        for (InputBatch batch : batches) {
             Submissions.Call waiting = trusted ? submissions.claim(batch) : null;
             if (waiting == null) {
                 current.ledger.apply(batch.body(), batch.batchId());
@@ -144,7 +147,7 @@ final class Applier {
                 desk.inputsJournaled();
             }
         }
-        current.queue.onGiven(entry, inputBytes);
+        current.queue.onGiven(entry, batches.size());
         snapshots.onApplied(entry, inputBytes, current.ledger);
     }
 

@@ -2,7 +2,6 @@ package org.shortfall.replica;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.concurrent.atomic.AtomicLong;
 import org.shortfall.consensus.Entry;
 import org.shortfall.ledger.Ledger;
 
@@ -15,16 +14,12 @@ final class LedgerQueue {
 
     private static final int ENTRY_OVERHEAD_BYTES = 256;
 
-    /** With checks only at the end of a long run of entries, the ledger would seem to stand still and then leap. */
-    private static final long CHECK_EVERY_BYTES = Admission.LEAST_WINDOW_BYTES / 2;
-
-    private record Point(long index, long bytes, long inputBytes) {}
+    /** An entry, with the bytes and the bodies that the ledger had been given by its end. */
+    private record Point(long index, long bytes, long bodies) {}
 
     private final Ledger ledger;
     private final long mostBytesInReplay;
-    private final Deque<Point> checks = new ArrayDeque<>();
-    private final AtomicLong passedChecks = new AtomicLong();
-    private long notedChecks;
+    private final Deque<Point> unapplied = new ArrayDeque<>();
     private Point given;
     private Point applied;
 
@@ -47,37 +42,19 @@ final class LedgerQueue {
         return given.bytes - applied.bytes >= (isReplaying ? mostBytesInReplay : MOST_BYTES);
     }
 
-    void onGiven(Entry entry, long inputBytes) {
+    void onGiven(Entry entry, int bodies) {
         given = new Point(
-                entry.index(),
-                given.bytes + ENTRY_OVERHEAD_BYTES + entry.payload().length,
-                given.inputBytes + inputBytes);
-        if (given.inputBytes - lastChecked().inputBytes >= CHECK_EVERY_BYTES) {
-            watch();
-        }
+                entry.index(), given.bytes + ENTRY_OVERHEAD_BYTES + entry.payload().length, given.bodies + bodies);
+        unapplied.add(given);
     }
 
-    /** Follows the entries just given with a check, which then reaches the workers along with them. */
-    void watch() {
-        if (given.index != lastChecked().index) {
-            checks.add(given);
-            ledger.whenApplied(_ -> passedChecks.incrementAndGet());
+    /** Takes note of how far the workers have come. The sequencer's thread is seldom idle, so they don't wake it to say. */
+    void poll() {
+        if (!unapplied.isEmpty()) {
+            long finished = ledger.finishedBodies();
+            while (!unapplied.isEmpty() && unapplied.element().bodies <= finished) {
+                applied = unapplied.remove();
+            }
         }
-    }
-
-    /**
-     * Takes note of the checks that the ledger has passed, and returns the bytes of clients' inputs that they cover. The
-     * sequencer's thread is seldom idle, so it is not woken for them.
-     */
-    long poll() {
-        long before = applied.inputBytes;
-        for (long passed = passedChecks.get(); notedChecks < passed; notedChecks++) {
-            applied = checks.remove();
-        }
-        return applied.inputBytes - before;
-    }
-
-    private Point lastChecked() {
-        return checks.isEmpty() ? applied : checks.getLast();
     }
 }

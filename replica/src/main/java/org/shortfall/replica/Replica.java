@@ -346,7 +346,7 @@ public final class Replica {
         progress.setLeftOut(sequencer.isLeftOut());
         submissions.send();
         long nowNs = clock.monotonicNs();
-        var _ = applier.poll();
+        applier.poll();
         admission.onProgress(applier.appliedIndex(), nowNs);
         desk.setLeastRound(admission.leastRoundNs(intake.waitingBytes(), desk.lastEpochWorkNs()));
         backPressure.onProgress(applier.appliedIndex(), desk.lastEpochWorkNs(), nowNs);

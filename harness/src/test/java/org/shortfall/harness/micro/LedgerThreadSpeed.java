@@ -1,6 +1,5 @@
 package org.shortfall.harness.micro;
 
-import org.shortfall.model.OpeningPosition;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
@@ -29,6 +28,7 @@ import org.shortfall.ledger.StateDigest;
 import org.shortfall.model.Account;
 import org.shortfall.model.Fill;
 import org.shortfall.model.Input;
+import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Tag;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.Activation;
@@ -70,11 +70,17 @@ public final class LedgerThreadSpeed {
 
     private record Usage(long cpuNs, long userNs, long allocatedBytes) {
         static Usage ofThisThread() {
-            return new Usage(THREADS.getCurrentThreadCpuTime(), THREADS.getCurrentThreadUserTime(), THREADS.getCurrentThreadAllocatedBytes());
+            return new Usage(
+                    THREADS.getCurrentThreadCpuTime(),
+                    THREADS.getCurrentThreadUserTime(),
+                    THREADS.getCurrentThreadAllocatedBytes());
         }
 
         Usage plus(int sign, Usage other) {
-            return new Usage(cpuNs + sign * other.cpuNs, userNs + sign * other.userNs, allocatedBytes + sign * other.allocatedBytes);
+            return new Usage(
+                    cpuNs + sign * other.cpuNs,
+                    userNs + sign * other.userNs,
+                    allocatedBytes + sign * other.allocatedBytes);
         }
     }
 
@@ -138,7 +144,12 @@ public final class LedgerThreadSpeed {
                         "venue" + id, 1L << 40, accounts.name(0), WorkloadAccounts.bookName(id), "STK0", 1, 1, 0));
         Stream<Input> openings = IntStream.range(0, accounts.count() / SHARDS)
                 .mapToObj(id -> new OpeningPosition(accounts.name(id), WorkloadAccounts.bookName(0), "STK1", 1));
-        Stream.of(workload.instruments().definitions(), workload.instruments().scenarios(), definitions, names, openings)
+        Stream.of(
+                        workload.instruments().definitions(),
+                        workload.instruments().scenarios(),
+                        definitions,
+                        names,
+                        openings)
                 .<Input>flatMap(inputs -> inputs)
                 .gather(Gatherers.windowFixed(Records.MAX_INPUTS))
                 .forEach(inputs -> apply(new Records(++requests, inputs).encode()));
@@ -218,7 +229,8 @@ public final class LedgerThreadSpeed {
         System.out.printf(
                 "%s: %.0f ns (%.0f outside the kernel) and %.1f bytes a fill, %.0f ns a mark%n",
                 phase,
-                onFills.cpuNs / fills, onFills.userNs / fills,
+                onFills.cpuNs / fills,
+                onFills.userNs / fills,
                 onFills.allocatedBytes / fills,
                 (onEpochs.cpuNs - onEpochsBeforeNs) / marks);
     }

@@ -6,7 +6,6 @@ import java.util.List;
 import org.shortfall.ledger.actions.PaidDividends;
 import org.shortfall.ledger.actions.Payouts;
 import org.shortfall.ledger.actions.Settlement;
-import org.shortfall.ledger.state.CutOffs.Closed;
 import org.shortfall.margin.engine.Book;
 import org.shortfall.model.Accrual;
 import org.shortfall.model.Dividend;

@@ -3,7 +3,6 @@ package org.shortfall.ledger.effects;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.shortfall.ledger.state.CutOffs.Closed;
 
 /** Each account's cut-offs at one position of the journal, by id. */
 public record ClosedPasts(List<@Nullable Closed> byAccount) {

@@ -3,7 +3,6 @@ package org.shortfall.ledger.effects;
 import java.math.BigDecimal;
 import java.util.List;
 import org.shortfall.ledger.actions.PaidDividends;
-import org.shortfall.ledger.state.CutOffs.Closed;
 import org.shortfall.margin.engine.Book;
 import org.shortfall.model.Accrual;
 import org.shortfall.model.Dividend;

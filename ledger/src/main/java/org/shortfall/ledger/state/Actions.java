@@ -150,7 +150,7 @@ public final class Actions {
         LocalDate expiry = given.expiry();
         // Allow one day's slack, because the shard's day is Chicago's, and some markets settle while it is still the
         // day before there.
-        boolean isEarly = expiry != null && expiry.toEpochDay() > UnsettledExpiries.dayAt(state.calendar.bodyNs()) + 1;
+        boolean isEarly = expiry != null && expiry.toEpochDay() > JournalDays.dayAt(state.calendar.bodyNs()) + 1;
         boolean followsUnderlying = given.kind().isOption()
                 && adjustments.isSettled(instruments.get(id).terms().underlying());
         Validator.settlement(given.instrument(), given.kind());

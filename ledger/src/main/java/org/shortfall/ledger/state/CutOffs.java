@@ -2,50 +2,16 @@ package org.shortfall.ledger.state;
 
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.effects.Closed;
 import org.shortfall.ledger.effects.ClosedPasts;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.protocol.ByteReader;
-import org.shortfall.protocol.ByteWriter;
 
 /** How far each account's past has been closed by its opening and its statements. */
 public final class CutOffs implements Section {
     /** How far a sender's clock may be from the shard's. */
     static final long CLOCK_SKEW_NS = 2_000_000_000L;
-
-    /**
-     * The cut-offs of the latest statements for one account.
-     *
-     * @param tradesNs zero if the account has had no statement
-     * @param changedAt the position of the latest change to what it held at the cut-off
-     * @param run that of the latest adjustment
-     * @param parts how many of that run's parts are booked
-     * @param halfAdjusted more are to come
-     */
-    public record Closed(long tradesNs, long cashNs, long changedAt, long run, int parts, boolean halfAdjusted) {
-        public static final Closed NEVER = new Closed(0, 0, 0, 0, 0, false);
-
-        public boolean coversTrade(long timeNs) {
-            return tradesNs != 0 && timeNs <= tradesNs;
-        }
-
-        public boolean coversCash(long timeNs) {
-            return cashNs != 0 && timeNs <= cashNs;
-        }
-
-        private void write(ByteWriter out) {
-            out.varint(tradesNs)
-                    .varint(cashNs)
-                    .varint(changedAt)
-                    .i64(run)
-                    .varint(parts)
-                    .bool(halfAdjusted);
-        }
-
-        private static Closed read(ByteReader in) {
-            return new Closed(in.varint(), in.varint(), in.varint(), in.i64(), (int) in.varint(), in.bool());
-        }
-    }
 
     private final ByAccount<Closed> accounts = new ByAccount<>(Closed::write, this::restored);
     private long latestNs = Long.MIN_VALUE;
@@ -60,7 +26,7 @@ public final class CutOffs implements Section {
     void set(int account, Closed closed) {
         accounts.put(account, closed);
         frozen = null;
-        latestNs = Math.max(latestNs, closed.tradesNs);
+        latestNs = Math.max(latestNs, closed.tradesNs());
     }
 
     /** The latest cut-off of any account. */
@@ -100,7 +66,7 @@ public final class CutOffs implements Section {
     void pastChanged(int account, long position) {
         Closed closed = accounts.get(account);
         if (closed != null) {
-            set(account, new Closed(closed.tradesNs, closed.cashNs, position, 0, 0, closed.halfAdjusted));
+            set(account, new Closed(closed.tradesNs(), closed.cashNs(), position, 0, 0, closed.halfAdjusted()));
         }
     }
 
@@ -110,7 +76,7 @@ public final class CutOffs implements Section {
 
     private Closed restored(ByteReader in) {
         Closed closed = Closed.read(in);
-        latestNs = Math.max(latestNs, closed.tradesNs);
+        latestNs = Math.max(latestNs, closed.tradesNs());
         return closed;
     }
 

@@ -114,7 +114,7 @@ public final class InstrumentTable implements Section {
 
     /** The journal's time is now this, or zero if it has none yet. */
     void setTime(long timeNs) {
-        int day = timeNs == 0 ? Market.NO_DATE : (int) UnsettledExpiries.dayAt(timeNs);
+        int day = timeNs == 0 ? Market.NO_DATE : (int) JournalDays.dayAt(timeNs);
         if (day != today) {
             today = day;
             effects.toHolders(new BookEffect.NewDay(day));

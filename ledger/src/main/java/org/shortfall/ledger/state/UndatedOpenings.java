@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.effects.Closed;
 import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.CutOff;
 import org.shortfall.model.Outcome;
@@ -201,7 +202,7 @@ public final class UndatedOpenings {
     }
 
     /** An input with no time was left out of the comparison if it was dated later, so a break may be that very input. */
-    void reconciled(int account, CutOffs.Closed closed, boolean hadBreaks) {
+    void reconciled(int account, Closed closed, boolean hadBreaks) {
         boolean isUnsure = of(account).untimed.spans(closed.tradesNs());
         if (isUnsure && hadBreaks) {
             doubt(account, closed.tradesNs());
