@@ -60,7 +60,6 @@ public final class Ledger {
     private final WorkerEffects dispatcher;
     private final ShardState state;
     private final Sweeps stream;
-    private final Balancer balancer;
     private final Valuations noAnswers;
     private final LocalDoubts localDoubts;
     private final FirstCopies firstCopies = new FirstCopies();
@@ -71,16 +70,6 @@ public final class Ledger {
 
     public Ledger(
             int shard, Executor applyThread, List<Executor> workers, LedgerListener listener, IdentityStore store) {
-        this(shard, applyThread, workers, listener, store, Balancer.ROUND);
-    }
-
-    Ledger(
-            int shard,
-            Executor applyThread,
-            List<Executor> workers,
-            LedgerListener listener,
-            IdentityStore store,
-            int balancingRound) {
         this.applyThread = applyThread;
         this.workers = new Workers(
                 applyThread,
@@ -88,8 +77,7 @@ public final class Ledger {
                 new Tag(shard, 0, 0),
                 listener,
                 () -> applyThread.execute(this::uncountShortfall));
-        balancer = new Balancer(applyThread, this.workers, balancingRound);
-        dispatcher = new WorkerEffects(this.workers, balancer, listener);
+        dispatcher = new WorkerEffects(this.workers, listener);
         state = new ShardState(shard, dispatcher, store);
         stream = new Sweeps(applyThread, this.workers, state.names().accounts(), listener);
         localDoubts = new LocalDoubts(applyThread, this.workers);
@@ -163,9 +151,6 @@ public final class Ledger {
             workers.reach(state.tag());
             // No event says that an account has left, so subscribers must take the list again.
             stream.skip();
-        }
-        if (!catchingUp) {
-            balancer.review();
         }
         if (Body.isEpoch(body)) {
             workers.handOver();

@@ -1,9 +1,7 @@
 package org.shortfall.ledger;
 
 import java.util.List;
-import java.util.concurrent.Future;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.effects.BookEffect;
 import org.shortfall.ledger.effects.Effect;
 import org.shortfall.ledger.state.Verdicts;
@@ -39,13 +37,6 @@ record Step(Tag before, Tag after, long bodiesBefore, long run, Work work) {
         }
     }
 
-    /**
-     * Work that is no input's effect, such as the start of a list or a snapshot.
-     *
-     * @param needed what it waits for from another worker
-     */
-    record Visit(
-            Consumer<Book> visitor,
-            boolean movesMarket,
-            @Nullable Future<?> needed) implements Work {}
+    /** Work that is no input's effect, such as the start of a list or a snapshot. */
+    record Visit(Consumer<Book> visitor, boolean movesMarket) implements Work {}
 }

@@ -28,7 +28,6 @@ import org.shortfall.protocol.Epoch;
 /** Writes each of a body's effects to the inbox of the worker that it concerns. */
 final class WorkerEffects implements Effects {
     private final Workers workers;
-    private final Balancer balancer;
     private final LedgerListener listener;
     private final Inbox[] inboxes;
     private final IntArrayList markedInstruments = new IntArrayList();
@@ -42,12 +41,8 @@ final class WorkerEffects implements Effects {
     private long positionBeforeInput;
     private boolean awaitsWorkers;
 
-    @SuppressWarnings("unused") // Written so that the compiler keeps the reads that fetch memory ahead.
-    private long prefetched;
-
-    WorkerEffects(Workers workers, Balancer balancer, LedgerListener listener) {
+    WorkerEffects(Workers workers, LedgerListener listener) {
         this.workers = workers;
-        this.balancer = balancer;
         this.listener = listener;
         inboxes = workers.all().stream().map(worker -> worker.inbox).toArray(Inbox[]::new);
     }
@@ -111,19 +106,8 @@ final class WorkerEffects implements Effects {
     }
 
     @Override
-    public void expectTrades(int[] accounts, int from, int to) {
-        long sum = 0;
-        for (int row = from; row < to; row++) {
-            sum += workers.indexOf(Math.max(0, accounts[row]));
-        }
-        prefetched = sum;
-    }
-
-    @Override
     public void trade(int account, int book, int instrument, long millionths, long price) {
-        int worker = workers.indexOf(account);
-        balancer.traded(worker, account);
-        inboxes[worker].ring.add(RowRing.TRADE, account, book, instrument, millionths, price);
+        inboxOf(account).ring.add(RowRing.TRADE, account, book, instrument, millionths, price);
     }
 
     @Override

@@ -1,8 +1,6 @@
 package org.shortfall.ledger;
 
-import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
@@ -11,7 +9,6 @@ import java.util.function.Consumer;
 import org.shortfall.ledger.state.Names;
 import org.shortfall.margin.accounts.Pass;
 import org.shortfall.margin.engine.Book;
-import org.shortfall.margin.engine.MovedAccount;
 import org.shortfall.model.Tag;
 
 /**
@@ -34,8 +31,6 @@ final class Workers {
     private volatile Tag sent;
     private long bodies;
     private volatile long bodiesSent;
-    /** Each account's worker, up to the highest that has moved. Other threads may see an outdated one. */
-    private volatile byte[] movedTo = {};
 
     /** @param onRemovedInShortfall see {@link RowReader} */
     Workers(
@@ -65,33 +60,9 @@ final class Workers {
         return all;
     }
 
-    /** On any thread but the apply thread, the account may have left that worker, or be yet to reach it. */
+    /** Moving busy accounts to idle workers gained nothing: see journal/balancing.md. */
     int indexOf(int account) {
-        byte[] moved = movedTo;
-        return account < moved.length ? moved[account] : account % count;
-    }
-
-    /** From the apply thread, between bodies. */
-    void move(int[] accounts, int from, int to) {
-        for (int account : accounts) {
-            if (account >= movedTo.length) {
-                byte[] longer = new byte[2 * account + 1];
-                for (int id = 0; id < longer.length; id++) {
-                    longer[id] = (byte) indexOf(id);
-                }
-                movedTo = longer;
-            }
-            movedTo[account] = (byte) to;
-        }
-        CompletableFuture<List<MovedAccount>> moved = new CompletableFuture<>();
-        all.get(from)
-                .submit(
-                        reached,
-                        reached,
-                        false,
-                        book -> moved.complete(
-                                Arrays.stream(accounts).mapToObj(book::moveOut).toList()));
-        all.get(to).submitWhen(reached, moved, (book, arrived) -> arrived.forEach(book::moveIn));
+        return account % count;
     }
 
     /** On the apply thread: every step up to this tag has been submitted. */
@@ -164,19 +135,9 @@ final class Workers {
         ask(names, accounts, done, (worker, share) -> worker.inbox.answer(now, share));
     }
 
-    /**
-     * From any thread, which has seen {@code known} as {@link #sent}. An account that is not found may be on its way between
-     * workers, so the read is then made again in the journal's order.
-     */
+    /** From any thread, which has seen {@code known} as {@link #sent}. */
     void read(Names names, int[] accounts, Tag known, long atLeastPosition, Consumer<? super Valuations> done) {
-        Consumer<Valuations> checked = values -> {
-            if (values.missedAny() && movedTo.length > 0) {
-                applyThread.execute(() -> answer(names, accounts, reached, done));
-            } else {
-                done.accept(values);
-            }
-        };
-        ask(names, accounts, checked, (worker, share) -> worker.read(known, atLeastPosition, share));
+        ask(names, accounts, done, (worker, share) -> worker.read(known, atLeastPosition, share));
     }
 
     private void ask(

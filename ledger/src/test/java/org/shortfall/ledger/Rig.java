@@ -23,9 +23,6 @@ import org.shortfall.storage.identities.IdentityStore;
 
 /** A ledger whose executors take turns on the test's thread, in an order drawn from a seed. */
 public final class Rig implements LedgerListener {
-    /** So short that accounts keep moving between workers. */
-    private static final int BALANCING_ROUND = 1;
-
     public final Ledger ledger;
     final List<Crossings> swept = new ArrayList<>();
     final List<ListedInstrument> listed = new ArrayList<>();
@@ -87,8 +84,7 @@ public final class Rig implements LedgerListener {
                 executor(),
                 Stream.generate(this::executor).limit(workers).toList(),
                 this,
-                IdentityStore.temporary(),
-                BALANCING_ROUND);
+                IdentityStore.temporary());
         if (version != Version.V1) {
             ledger.apply(bytes(new Activation(version)));
         }

@@ -44,9 +44,6 @@ public interface Effects {
     /** Adds millionths of a share or contract to a position, and takes the trade's value from cash. */
     void trade(int account, int book, int instrument, long millionths, long price);
 
-    /** Only a hint: trades of these accounts are about to follow. Some of the ids may be negative. */
-    default void expectTrades(int[] accounts, int from, int to) {}
-
     /** Only news: the next {@link #toAccount} books this trade, which is in the shares and multiplier from before a split. */
     default void tradingBeforeSplit(
             int account, int book, int instrument, long millionths, long price, Multiplier multiplier) {}

@@ -67,7 +67,6 @@ final class TradingCore {
             sum += clearance.prefetchPrice(Math.max(0, rows.instruments[row]));
         }
         prefetched = sum;
-        effects.expectTrades(rows.accounts, from, to);
     }
 
     /** Returns the first row that must be referred, whose position it has counted, or else {@code end}. */
