@@ -22,7 +22,7 @@ Bytes a fill on the benchmark's peak workload, with all names known:
 The header dominates below about eight fills. That is also when there is little traffic, so no timer holds a batch back:
 a batch is whatever arrived while the client's thread was busy. One fill and its answer take about 150 µs.
 
-Rare inputs and queries are records in Smile, so a new one needs no wire work. Two things went wrong with that.
+[Executions](executions.md) later joined the columns. Rare inputs and queries are records in Smile, so a new one needs no wire work. Two things went wrong with that.
 
 - No query could be decoded in the first version (`4f6065f`). We assumed that Jackson would find a sealed interface's
   subclasses by their simple names, and it does not. The first round-trip test caught it.
