@@ -1,6 +1,5 @@
 package org.shortfall.client;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -32,9 +31,6 @@ final class Dispatcher {
     private static final long IDLE_TICK_NS = SECONDS.toNanos(1);
     private static final long IDLE_AFTER_NS = MILLISECONDS.toNanos(250);
     private static final long SETTLE_EVERY_NS = SECONDS.toNanos(1);
-
-    private static final long INPUT_SPACING_NS =
-            MICROSECONDS.toNanos(Long.getLong("shortfall.inputSpacingUs", Timing.SPACING_NS / 1000));
 
     /** Inputs are held after a send for one spacing for each shard that it went to, up to this many. */
     private static final int MOST_SPACINGS = 2;
@@ -189,9 +185,9 @@ final class Dispatcher {
         for (Batcher batcher : batchers) {
             shards += batcher.sendAll() ? 1 : 0;
         }
-        long readsHoldNs = Math.clamp(readers - 1, 0, READERS_PER_SPACING) * INPUT_SPACING_NS / READERS_PER_SPACING;
+        long readsHoldNs = Math.clamp(readers - 1, 0, READERS_PER_SPACING) * Timing.SPACING_NS / READERS_PER_SPACING;
         readers = 0;
-        return Math.max(readsHoldNs, Math.min(shards, MOST_SPACINGS) * INPUT_SPACING_NS);
+        return Math.max(readsHoldNs, Math.min(shards, MOST_SPACINGS) * Timing.SPACING_NS);
     }
 
     void close() {

@@ -22,8 +22,6 @@ final class Admission {
     /** For a follower that keeps up. The far one's word is a round trip old, and one window in that time would be too few. */
     private static final int WINDOWS_ON_THE_WAY = 4;
 
-    static final long LEAST_WINDOW_BYTES = 32 << 10;
-
     private record Proposal(long bytesBefore, long atNs) {}
 
     private record Follower(Pace pace, long heardAtNs, long laggedAtNs) {}
