@@ -10,6 +10,7 @@ import org.shortfall.ledger.effects.HoldingClaims;
 import org.shortfall.ledger.effects.Judgement;
 import org.shortfall.ledger.effects.Removal;
 import org.shortfall.ledger.state.Verdicts;
+import org.shortfall.margin.accounts.Invariants;
 import org.shortfall.margin.engine.Book;
 
 /**
@@ -29,9 +30,7 @@ record RowReader(RowRing ring, Book book, Runnable onRemovedInShortfall) {
     void change(Step.Changes changes) {
         Iterator<Effect> effects = changes.effects().iterator();
         readUntil(changes.endRow(), (cells, from, to) -> change(cells, from, to, effects, changes.verdicts()));
-        if (effects.hasNext()) {
-            throw new IllegalStateException("a body's rows ended before its effect " + effects.next());
-        }
+        Invariants.check(!effects.hasNext(), "each of a body's effects is applied");
     }
 
     /** The rows come in two stretches if they pass the end of the array. */

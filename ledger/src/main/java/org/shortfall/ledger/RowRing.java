@@ -1,5 +1,6 @@
 package org.shortfall.ledger;
 
+import org.shortfall.margin.accounts.Invariants;
 import org.shortfall.margin.engine.Book;
 
 /**
@@ -78,9 +79,7 @@ final class RowRing {
 
     /** On the worker: the rows before this one may be overwritten. */
     void release(long row) {
-        if (row < released) {
-            throw new IllegalStateException("a worker went back to row " + row + ", and would book trades twice");
-        }
+        Invariants.check(row >= released, "a worker books each row once");
         released = row;
     }
 

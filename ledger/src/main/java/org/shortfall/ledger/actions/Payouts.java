@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntPredicate;
+import org.shortfall.margin.accounts.Invariants;
 import org.shortfall.margin.accounts.PastLot;
 import org.shortfall.margin.engine.Book;
 import org.shortfall.margin.rules.Lot;
@@ -28,6 +29,8 @@ public record Payouts(int instrument, int currency, List<Payout> bySplit) {
             Payouts payouts = Objects.requireNonNull(byInstrument.get(lot.instrument()));
             BigDecimal after =
                     payouts.carry(book, holder.account(), lot.book(), payouts.bySplit.size() - 1, lot.quantity());
+            Invariants.check(
+                    after.signum() != -lot.quantity().signum(), "a split turns no lot from long to short, or back");
             book.setQuantity(holder.account(), lot.book(), lot.instrument(), after);
         }
     }

@@ -1,6 +1,7 @@
 package org.shortfall.ledger.actions;
 
 import java.math.BigDecimal;
+import org.shortfall.margin.accounts.Invariants;
 import org.shortfall.margin.engine.Book;
 import org.shortfall.model.Added;
 import org.shortfall.model.Decimals;
@@ -22,9 +23,9 @@ public record Settlement(
     public void close(Book book, int account, int accountsBook) {
         if (!awaitsDeliveries) {
             book.addCash(account, currency, proceeds(book.settle(account, accountsBook, instrument)));
-            if (book.quantity(account, accountsBook, instrument).signum() != 0) {
-                throw new IllegalStateException("a lot that was turned into cash is still held, and would count twice");
-            }
+            Invariants.check(
+                    book.quantity(account, accountsBook, instrument).signum() == 0,
+                    "a lot that is turned into cash is no longer held");
         }
     }
 

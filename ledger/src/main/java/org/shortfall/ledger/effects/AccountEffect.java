@@ -6,6 +6,7 @@ import java.util.List;
 import org.shortfall.ledger.actions.PaidDividends;
 import org.shortfall.ledger.actions.Payouts;
 import org.shortfall.ledger.actions.Settlement;
+import org.shortfall.margin.accounts.Invariants;
 import org.shortfall.margin.engine.Book;
 import org.shortfall.model.Accrual;
 import org.shortfall.model.Dividend;
@@ -142,6 +143,7 @@ public sealed interface AccountEffect extends Effect {
     record MergedLot(int book, int from, int into) implements AccountEffect {
         @Override
         public void applyTo(Book target, int account) {
+            Invariants.check(from != into, "a lot is not merged into itself, which would double it");
             BigDecimal both = target.quantity(account, book, from).add(target.quantity(account, book, into));
             target.setQuantity(account, book, from, BigDecimal.ZERO);
             target.setQuantity(account, book, into, both);

@@ -4,6 +4,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.snapshot.Section;
+import org.shortfall.margin.accounts.Invariants;
 import org.shortfall.model.Outcome;
 import org.shortfall.protocol.Original;
 
@@ -61,7 +62,7 @@ public final class Identities {
 
     /** Takes an identity that was judged new. */
     public void save(int source, long sequence, int fingerprint, long timeNs) {
-        sequences.of(source).add(sequence);
+        Invariants.check(sequences.of(source).add(sequence), "a number is saved once");
         if (keepsOriginals.getAsBoolean()) {
             originals.add(source, sequence, fingerprint, timeNs);
         } else {

@@ -39,19 +39,23 @@ final class SequenceSet {
         return (block != null && block.contains((char) number)) || settled.contains(number);
     }
 
+    /** Returns false if it had been added before, and has not been settled since. */
     @SuppressWarnings("ReferenceEquality") // A container that outgrows its kind returns its replacement.
-    void add(long number) {
+    boolean add(long number) {
         long key = number >>> BLOCK_BITS;
         highestAdded = Math.max(highestAdded, number);
         Container before = block(key);
+        int sizeBefore = before == null ? 0 : before.getCardinality();
         Container after = (before == null ? new ArrayContainer() : before).add((char) number);
         if (after != before) {
             blocks.put(key, after);
             latestBlock = after;
         }
-        if (after.getCardinality() == BLOCK_SIZE) {
+        int size = after.getCardinality();
+        if (size == BLOCK_SIZE) {
             settle(key << BLOCK_BITS, number | (BLOCK_SIZE - 1));
         }
+        return size > sizeBefore;
     }
 
     /** Adds a range, and says whether it reached beyond the earlier ones. */

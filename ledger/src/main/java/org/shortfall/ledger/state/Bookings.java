@@ -9,6 +9,7 @@ import org.shortfall.ledger.effects.AccountEffect;
 import org.shortfall.ledger.identity.Identities;
 import org.shortfall.ledger.identity.IdentityMatch;
 import org.shortfall.ledger.state.DatedPostings.Paid;
+import org.shortfall.margin.accounts.Invariants;
 import org.shortfall.model.Accrual;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.Fill;
@@ -292,6 +293,7 @@ final class Bookings {
     private void book(CashMovement cash, Function<Paid, DatedPostings.Posting> posting) {
         int account = names.accounts().id(cash.account());
         int currency = instruments.currencyId(cash.currency());
+        Invariants.check(instruments.isCurrency(currency), "cash is booked only in a currency");
         effects.cash(account, currency, cash.amount());
         long timeNs = timeOf(cash);
         postings.add(posting.apply(new Paid(account, currency, cash.amount(), timeNs)));

@@ -17,6 +17,7 @@ import org.shortfall.ledger.actions.PaidDividends;
 import org.shortfall.ledger.effects.AccountEffect;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
+import org.shortfall.margin.accounts.Invariants;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.NumberedId;
 import org.shortfall.model.RuleChange;
@@ -132,7 +133,7 @@ public final class Dividends implements Section {
     }
 
     void markPaid(Entry entry) {
-        paid.add(entry);
+        Invariants.check(paid.add(entry), "a dividend is paid once");
         paidByInstrument
                 .computeIfAbsent(entry.instrument, _ -> new ArrayList<>())
                 .add(entry.dividend);

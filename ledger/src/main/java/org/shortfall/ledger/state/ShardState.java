@@ -11,6 +11,7 @@ import org.shortfall.ledger.snapshot.Chunk;
 import org.shortfall.ledger.snapshot.FrozenSections;
 import org.shortfall.ledger.snapshot.SectionRestorer;
 import org.shortfall.ledger.state.DatedPostings.Posting;
+import org.shortfall.margin.accounts.Invariants;
 import org.shortfall.margin.rules.Market;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Reason;
@@ -157,6 +158,9 @@ public final class ShardState {
                 apply(body, verdicts);
                 finish(body, verdicts);
             }
+            Invariants.check(
+                    body.inputCount() == 0 || sections.progress.position() == before + body.inputCount(),
+                    "each input takes one position");
         } catch (StorageException e) {
             // Only this node's disk is at fault, so nobody must be led to skip the batch.
             throw e;

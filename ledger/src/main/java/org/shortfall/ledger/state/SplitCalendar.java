@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
+import org.shortfall.margin.accounts.Invariants;
 import org.shortfall.model.NumberedId;
 import org.shortfall.model.Split;
 import org.shortfall.protocol.ByteReader;
@@ -159,7 +160,7 @@ final class SplitCalendar implements Section {
 
     void tookEffect(Split split) {
         List<Split> more = siblingsOf(split).toCome;
-        toCome.remove(split);
+        Invariants.check(toCome.remove(split), "a split takes effect once");
         more.remove(split);
         addInEffect(split);
         stocksToSplit.set(names.id(split.instrument()), !more.isEmpty());

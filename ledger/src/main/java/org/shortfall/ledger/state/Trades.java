@@ -13,6 +13,7 @@ import org.shortfall.ledger.effects.AccountEffect;
 import org.shortfall.ledger.effects.LateOpening;
 import org.shortfall.ledger.state.DatedPostings.Amended;
 import org.shortfall.ledger.state.DatedPostings.Traded;
+import org.shortfall.margin.accounts.Invariants;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
@@ -71,6 +72,7 @@ final class Trades {
 
     /** The quantity and price are in the shares of the trade's own time. */
     void trade(int account, int book, int instrument, long millionths, long price, long timeNs) {
+        Invariants.check(instruments.isListed(instrument), "a trade is booked only in a defined instrument");
         recentFills.add(account, book, instrument, millionths, price, timeNs, calendar.nowNs());
         postings.traded(account, book, instrument, millionths, price, timeNs);
         newAccounts.stopWaiting(account);
