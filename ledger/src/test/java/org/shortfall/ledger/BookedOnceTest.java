@@ -43,6 +43,7 @@ import org.shortfall.model.StatementAdjustment.OfCash;
 import org.shortfall.model.StatementAdjustment.OfPosition;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.Activation;
+import org.shortfall.protocol.Carried;
 
 /** Whatever reaches an account by two routes counts once. Account A opens at hour 1, and it is now hour 200. */
 class BookedOnceTest {
@@ -185,6 +186,17 @@ class BookedOnceTest {
         desk.send(Split.now("s", 1, "X", 2, 1, 200 * HOUR));
 
         assertThat(causes().contains(UNDATED_OPENING)).isEqualTo(flagged);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void aCarriedSplitFlagsOnlyIfItsSenderGaveNoTime(boolean undated) {
+        reconcile(STATEMENT_NS, "X", 100, "USD", 0);
+        Split inEffect = Split.now("s", 1, "X", 2, 1, 200 * HOUR);
+        desk.rig.apply(new Carried(2, 1, 0, Version.V4, List.of(undated ? inEffect.asUndated() : inEffect)));
+
+        assertThat(desk.quantity("A", "X")).isEqualTo(400);
+        assertThat(causes().contains(UNDATED_OPENING)).isEqualTo(undated);
     }
 
     @Test

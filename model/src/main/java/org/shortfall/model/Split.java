@@ -6,9 +6,17 @@ package org.shortfall.model;
  *
  * @param effectiveNs ticks and fills dated at this time or later are in the new shares
  * @param sentNs the sender's time. A split that is effective by then takes effect as it is journaled
+ * @param undated set by the deciding shard if the sender gave no time, as every split that it carries in effect looks immediate
  */
 public record Split(
-        String source, long sequence, String instrument, long newShares, long oldShares, long effectiveNs, long sentNs)
+        String source,
+        long sequence,
+        String instrument,
+        long newShares,
+        long oldShares,
+        long effectiveNs,
+        long sentNs,
+        @Added boolean undated)
         implements Input.ForEveryShard {
     public static final long MAX_SHARES = 1_000_000_000L;
 
@@ -24,6 +32,17 @@ public record Split(
         }
     }
 
+    public Split(
+            String source,
+            long sequence,
+            String instrument,
+            long newShares,
+            long oldShares,
+            long effectiveNs,
+            long sentNs) {
+        this(source, sequence, instrument, newShares, oldShares, effectiveNs, sentNs, false);
+    }
+
     /** A split that is effective as it is sent. */
     public static Split now(
             String source, long sequence, String instrument, long newShares, long oldShares, long nowNs) {
@@ -32,7 +51,11 @@ public record Split(
 
     /** The same split, naming its stock by another of its names. */
     public Split of(String symbol) {
-        return new Split(source, sequence, symbol, newShares, oldShares, effectiveNs, sentNs);
+        return new Split(source, sequence, symbol, newShares, oldShares, effectiveNs, sentNs, undated);
+    }
+
+    public Split asUndated() {
+        return new Split(source, sequence, instrument, newShares, oldShares, effectiveNs, sentNs, true);
     }
 
     public boolean isImmediate() {
@@ -44,7 +67,7 @@ public record Split(
     }
 
     public Split timed(long newEffectiveNs, long newSentNs) {
-        return new Split(source, sequence, instrument, newShares, oldShares, newEffectiveNs, newSentNs);
+        return new Split(source, sequence, instrument, newShares, oldShares, newEffectiveNs, newSentNs, undated);
     }
 
     /** Whether this says the same as an earlier split. An immediate one says nothing about the time. */

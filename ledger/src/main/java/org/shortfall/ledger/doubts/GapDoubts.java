@@ -19,7 +19,7 @@ import org.shortfall.protocol.ByteReader;
  * dark, when the shard has no time to file a doubt for each of a venue's accounts.
  */
 public final class GapDoubts implements Section {
-    /** @param dismissed the accounts that an operator has cleared, which a later trade does not flag again */
+    /** An operator has cleared the {@code dismissed} accounts, so a later trade does not flag them again. */
     public record Open(
             String source, StoredReason stored, Reason reason, long position, BitSet accounts, BitSet dismissed) {}
 
@@ -97,18 +97,18 @@ public final class GapDoubts implements Section {
 
     @Override
     public Items freeze() {
-        record Frozen(Open gap, byte[] accounts, byte[] dismissed) {}
+        record Frozen(Open gap, BitSet accounts, BitSet dismissed) {}
         return Items.of(
                 open.values().stream()
-                        .map(gap -> new Frozen(gap, gap.accounts.toByteArray(), gap.dismissed.toByteArray()))
+                        .map(gap -> new Frozen(gap, (BitSet) gap.accounts.clone(), (BitSet) gap.dismissed.clone()))
                         .toList(),
                 (each, out) -> each.gap
                         .stored
                         .writeTo(out)
                         .string(each.gap.source)
                         .varint(each.gap.position)
-                        .bytes(each.accounts)
-                        .bytes(each.dismissed));
+                        .bytes(each.accounts.toByteArray())
+                        .bytes(each.dismissed.toByteArray()));
     }
 
     @Override

@@ -81,7 +81,8 @@ public final class Splits {
             return Verdict.refused(refusal);
         }
         state.identities.save(source, split.sequence(), FINGERPRINT, Original.NO_TIME);
-        schedule(split, stock);
+        boolean isUndated = split.isImmediate() && state.versions.has(RuleChange.EVERY_UNDATED_INPUT);
+        schedule(isUndated ? split.asUndated() : split, stock);
         return Verdict.SAVED;
     }
 

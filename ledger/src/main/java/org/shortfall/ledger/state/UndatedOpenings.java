@@ -134,9 +134,8 @@ public final class UndatedOpenings {
 
     /** A statement that had the new shares before a split with no time came has booked them as a break. */
     Verdict judged(Split split, Verdict verdict) {
-        if (split.isImmediate()
-                && verdict.outcome() == Outcome.SAVED
-                && state.versions.has(RuleChange.EVERY_UNDATED_INPUT)) {
+        Split saved = verdict.outcome() == Outcome.SAVED ? state.calendar.find(split) : null;
+        if (saved != null && saved.undated()) {
             state.bookedBreaks
                     .accountsWithBreaksIn(state.names.instruments().id(split.instrument()))
                     .forEach(account -> mayBeFrom(account, new Untimed(0, state.postings.presentNs())));
