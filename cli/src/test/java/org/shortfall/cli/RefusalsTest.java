@@ -37,7 +37,6 @@ import org.shortfall.cluster.FixSession;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.fix.reports.Booker;
 import org.shortfall.fix.reports.ClusterDirectory;
-import org.shortfall.fix.reports.Tags;
 import org.shortfall.fix.reports.Texts;
 import org.shortfall.gateway.Gateway;
 import org.shortfall.model.Account;
@@ -127,8 +126,7 @@ class RefusalsTest {
                                 row.get("price"),
                                 row.get("trade_date").replace("-", "")));
         Booker fix = new Booker(FixSession.of("v", "4.4", "V"), client, new ClusterDirectory(client));
-        assertThat(fix.book(List.of(Tags.parse(report))).join().getFirst().reason())
-                .contains(refusal);
+        assertThat(fix.book(List.of(report)).join().getFirst().reason()).contains(refusal);
         assertRefused(
                 "executions",
                 row,

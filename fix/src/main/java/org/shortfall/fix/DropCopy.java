@@ -94,7 +94,7 @@ final class DropCopy implements AutoCloseable {
             return CompletableFuture.completedFuture(List.of());
         }
         try {
-            return booker.book(messages.stream().map(FixEnvelope::tags).toList());
+            return booker.book(messages.stream().map(FixEnvelope::text).toList());
         } catch (RuntimeException e) {
             if (messages.size() == 1) {
                 return giveUp(messages.getFirst(), e);

@@ -1,7 +1,8 @@
 package org.shortfall.fix;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.Set;
-import org.shortfall.fix.reports.Tags;
 import quickfix.MessageUtils;
 import quickfix.SessionID;
 import quickfix.field.MsgSeqNum;
@@ -10,11 +11,11 @@ import quickfix.field.SenderCompID;
 import quickfix.field.TargetCompID;
 
 /**
- * A message as the session sees it. Its fields are found but not judged, so nothing in its body can stop the session.
+ * A message as the session sees it. The body is not parsed, so nothing in it can stop the session.
  *
  * @param number its MsgSeqNum, or 0 if it has none
  */
-record FixEnvelope(String text, Tags tags, String type, int number) {
+record FixEnvelope(String text, String type, int number) {
     private static final char SOH = '\001';
     private static final int CHECKSUM_DIGITS = 3;
 
@@ -22,13 +23,12 @@ record FixEnvelope(String text, Tags tags, String type, int number) {
     private static final Set<String> REPORTS = Set.of("8", "AE", "n");
 
     static FixEnvelope of(String text) {
-        Tags tags = Tags.parse(text);
-        return new FixEnvelope(text, tags, tags.first(MsgType.FIELD), whole(tags.first(MsgSeqNum.FIELD)));
+        return new FixEnvelope(text, field(text, MsgType.FIELD), whole(field(text, MsgSeqNum.FIELD)));
     }
 
     /** Empty if the field is absent. */
     String field(int tag) {
-        return tags.first(tag);
+        return field(text, tag);
     }
 
     /** 0 if the field is absent, or not a sequence number. */
@@ -51,7 +51,7 @@ record FixEnvelope(String text, Tags tags, String type, int number) {
     /** The decoder has seen to it that the text ends in a CheckSum field. */
     boolean isGarbled() {
         int end = text.length() - 1;
-        return number == 0 || whole(text.substring(end - CHECKSUM_DIGITS, end), -1) != tags.checksum();
+        return number == 0 || whole(text.substring(end - CHECKSUM_DIGITS, end), -1) != MessageUtils.checksum(text);
     }
 
     /** {@code session} is named from the cluster's end. */
@@ -87,6 +87,10 @@ record FixEnvelope(String text, Tags tags, String type, int number) {
             case 9, 10, 43, 52, 97, 122, 369 -> true;
             default -> false;
         };
+    }
+
+    private static String field(String text, int tag) {
+        return requireNonNullElse(MessageUtils.getStringField(text, tag), "");
     }
 
     private static int whole(String digits) {

@@ -29,7 +29,6 @@ import org.shortfall.client.Consistency;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.fix.reports.Booker;
 import org.shortfall.fix.reports.ClusterDirectory;
-import org.shortfall.fix.reports.Tags;
 import org.shortfall.fix.reports.Texts;
 import org.shortfall.model.Alias;
 import org.shortfall.model.CutOff;
@@ -92,7 +91,7 @@ class BookerTest {
     }
 
     private List<Result> book(String... messages) {
-        return booker.book(Stream.of(messages).map(Tags::parse).toList()).join().stream()
+        return booker.book(List.of(messages)).join().stream()
                 .map(Booker.Settled::result)
                 .toList();
     }
@@ -157,9 +156,8 @@ class BookerTest {
 
     @Test
     void aReportThatANodeTurnsAwaySpoilsNoOther() {
-        List<Booker.Settled> settled = booker.book(
-                        List.of(Tags.parse(report("17=1")), Tags.parse(report("17=2|75=21000101"))))
-                .join();
+        List<Booker.Settled> settled =
+                booker.book(List.of(report("17=1"), report("17=2|75=21000101"))).join();
         assertThat(settled.getLast().reason()).contains("trade date 2100-01-01 is more than 4 days ahead");
         assertThat(positions(account)).containsExactly("ACME 10");
         assertThat(cluster.margin(account).incomplete()).isTrue();

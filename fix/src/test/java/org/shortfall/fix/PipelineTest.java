@@ -29,7 +29,7 @@ class PipelineTest {
     @Test
     void nothingPassesAnUnsavedMessage() throws Exception {
         try (Pipeline pipeline = new Pipeline("test", this::call)) {
-            Pipeline.Step message = new Pipeline.Book(FixEnvelope.of("35=8\00134=2\001"));
+            Pipeline.Step message = new Pipeline.Book(new FixEnvelope("", "8", 2));
             pipeline.add(message);
             Call first = calls.take();
             pipeline.add(new Pipeline.Then(() -> done.add("bookmark")));

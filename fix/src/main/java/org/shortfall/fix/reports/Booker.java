@@ -51,10 +51,10 @@ public final class Booker {
     }
 
     /**
-     * Takes application messages, in the order received, and may wait for look-ups. It completes once all their fills
+     * Takes the text of application messages, in the order received, and may wait for look-ups. It completes once all their fills
      * and doubts are saved. If it fails, call again with the same messages.
      */
-    public CompletableFuture<List<Settled>> book(List<Tags> messages) {
+    public CompletableFuture<List<Settled>> book(List<String> messages) {
         try {
             return save(planner.plan(messages));
         } catch (CompletionException e) {

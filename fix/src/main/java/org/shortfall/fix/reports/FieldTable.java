@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 final class FieldTable {
     private static final char SOH = '\001';
     private static final int LONGEST_TAG = 9;
-    private static final int CHECKSUM_FIELD_LENGTH = "10=000\001".length();
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long EACH_BYTE = 0x0101010101010101L;
 
@@ -38,32 +37,28 @@ final class FieldTable {
     /** A field's tag, and the start and the end of its value. */
     private static final int INTS = 3;
 
-    private static final int USUAL_FIELD_LENGTH = 8;
+    private static final int USUAL_COUNT = 16;
     private static final int USUAL_KEPT_LENGTH = 64;
     private static final int SLOTS = 256;
     private static final byte SEVERAL = -1;
 
-    private final byte[] bytes;
-
     /** By the low bits of a tag: 0 if no such field has a value, or one more than the only one's place, or several. */
     private final byte[] slots = new byte[SLOTS];
 
-    private int[] fields;
+    private byte[] bytes = {};
+    private int[] fields = new int[INTS * USUAL_COUNT];
     private int count;
     private @Nullable String flaw;
 
-    private FieldTable(byte[] bytes) {
-        this.bytes = bytes;
-        fields = new int[INTS * (1 + bytes.length / USUAL_FIELD_LENGTH)];
-    }
-
-    /** The engine gives each byte as one character. */
-    static FieldTable parse(String text) {
-        FieldTable table = new FieldTable(text.getBytes(ISO_8859_1));
-        for (int at = 0; at < table.bytes.length; ) {
-            at = table.readField(at) + 1;
+    /** It replaces the message before. The engine gives each byte as one character. */
+    void read(String text) {
+        bytes = text.getBytes(ISO_8859_1);
+        Arrays.fill(slots, (byte) 0);
+        count = 0;
+        flaw = null;
+        for (int at = 0; at < bytes.length; ) {
+            at = readField(at) + 1;
         }
-        return table;
     }
 
     /** Returns where it ends. */
@@ -122,14 +117,6 @@ final class FieldTable {
             int slot = tag & (SLOTS - 1);
             slots[slot] = slots[slot] == 0 && count <= Byte.MAX_VALUE ? (byte) count : SEVERAL;
         }
-    }
-
-    int checksum() {
-        int sum = 0;
-        for (int at = 0; at < bytes.length - CHECKSUM_FIELD_LENGTH; at++) {
-            sum += bytes[at];
-        }
-        return sum & 0xFF;
     }
 
     int count() {

@@ -19,11 +19,6 @@ final class PlainFills {
     private static final int BUCKETS = 1 << 16;
 
     private static final class Slot {
-        int hash;
-
-        /** The number of the fill before it in its bucket. */
-        long previous;
-
         long tradeDay;
         boolean isSale;
         long sizeMillionths;
@@ -39,17 +34,23 @@ final class PlainFills {
     /** By hash, the number of the latest fill. They count from 1. */
     private final long[] buckets = new long[BUCKETS];
 
+    // By slot: its fill's hash, and the number of the fill before it in its bucket. A search seldom needs more than
+    // these.
+    private final int[] hashes = new int[MOST];
+    private final long[] previous = new long[MOST];
+
     private long added;
 
     void add(Execution fill, String order) {
         if (slots.size() < MOST) {
             slots.add(new Slot());
         }
-        Slot slot = slot(++added);
+        int place = placeOf(++added);
+        Slot slot = slots.get(place);
         ExecutionId id = fill.id();
-        slot.hash = hash(id, order);
-        slot.previous = buckets[slot.hash & (BUCKETS - 1)];
-        buckets[slot.hash & (BUCKETS - 1)] = added;
+        hashes[place] = hash(id, order);
+        previous[place] = buckets[hashes[place] & (BUCKETS - 1)];
+        buckets[hashes[place] & (BUCKETS - 1)] = added;
         slot.tradeDay = id.tradeDate().toEpochDay();
         slot.isSale = id.side() == Side.SELL;
         slot.sizeMillionths = fill.exactSize().millionths();
@@ -64,17 +65,18 @@ final class PlainFills {
         List<Execution> found = new ArrayList<>();
         for (long number = buckets[hash & (BUCKETS - 1)];
                 number > Math.max(0, added - MOST) && found.size() < most;
-                number = slot(number).previous) {
-            Slot slot = slot(number);
-            if (slot.hash == hash && slot.tradeDay == report.tradeDate().toEpochDay()) {
-                addIfOf(slot, report, order, found);
+                number = previous[placeOf(number)]) {
+            if (hashes[placeOf(number)] == hash) {
+                addIfOf(slots.get(placeOf(number)), report, order, found);
             }
         }
         return found.reversed();
     }
 
     private static void addIfOf(Slot slot, ExecutionId report, String order, List<Execution> found) {
-        if (text(slot, 0).equals(order) && text(slot, 1).equals(report.account())) {
+        if (slot.tradeDay == report.tradeDate().toEpochDay()
+                && text(slot, 0).equals(order)
+                && text(slot, 1).equals(report.account())) {
             LocalDate date = report.tradeDate();
             Side side = slot.isSale ? Side.SELL : Side.BUY;
             found.add(new Execution(
@@ -87,8 +89,8 @@ final class PlainFills {
         }
     }
 
-    private Slot slot(long number) {
-        return slots.get((int) ((number - 1) % MOST));
+    private static int placeOf(long number) {
+        return (int) ((number - 1) % MOST);
     }
 
     private static int hash(ExecutionId report, String order) {

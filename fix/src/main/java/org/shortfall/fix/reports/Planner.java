@@ -42,7 +42,7 @@ final class Planner {
         targets = new Targets(sightings, spreads);
     }
 
-    synchronized Planned plan(List<Tags> messages) {
+    synchronized Planned plan(List<String> messages) {
         return plan(translate(messages), false);
     }
 
@@ -52,7 +52,7 @@ final class Planner {
     }
 
     /** The leader is asked only before a report is refused, or left to wait for its instrument. */
-    private List<Meaning> translate(List<Tags> messages) {
+    private List<Meaning> translate(List<String> messages) {
         Supplier<Directory> checked = directory.check(Consistency.SESSION);
         List<Meaning> meanings = read(messages, directory.last());
         meanings = reread(messages, meanings, checked.get());
@@ -67,16 +67,16 @@ final class Planner {
         return meanings;
     }
 
-    private List<Meaning> reread(List<Tags> messages, List<Meaning> meanings, Directory instruments) {
+    private List<Meaning> reread(List<String> messages, List<Meaning> meanings, Directory instruments) {
         return reader.uses(instruments) ? meanings : read(messages, instruments);
     }
 
-    private List<Meaning> read(List<Tags> messages, Directory instruments) {
+    private List<Meaning> read(List<String> messages, Directory instruments) {
         if (!reader.uses(instruments)) {
             reader = new ReportReader(session, instruments);
         }
         List<Meaning> meanings = new ArrayList<>(messages.size());
-        for (Tags message : messages) {
+        for (String message : messages) {
             meanings.add(reader.translate(message));
         }
         return meanings;

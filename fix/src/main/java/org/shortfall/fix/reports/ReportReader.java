@@ -15,7 +15,7 @@ import org.shortfall.model.UnbookedReport;
 import org.shortfall.model.UnknownTime;
 import org.shortfall.model.naming.Directory;
 
-/** Says what one message means. PossDup and PossResend play no part: only the cluster can tell a repeat. */
+/** Says what one message means. PossDup and PossResend play no part: only the cluster can tell a repeat. For one thread at a time. */
 final class ReportReader {
     private static final String EXECUTION_REPORT = "8";
     private static final String TRADE_CAPTURE_REPORT = "AE";
@@ -37,6 +37,7 @@ final class ReportReader {
     private final FixSession session;
     private final Directory directory;
     private final Contracts contracts;
+    private final FieldTable table = new FieldTable();
 
     ReportReader(FixSession session, Directory directory) {
         this.session = session;
@@ -48,7 +49,8 @@ final class ReportReader {
         return directory.equals(other);
     }
 
-    Meaning translate(Tags sent) {
+    Meaning translate(String text) {
+        Tags sent = Tags.parse(text, table);
         String type = sent.first(Field.MSG_TYPE);
         String payload = type.equals(WRAPPER) ? sent.first(Field.XML_DATA).strip() : "";
         boolean isWrapped = payload.startsWith(OPENING) && payload.endsWith(CLOSING);

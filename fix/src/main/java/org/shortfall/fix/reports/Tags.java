@@ -19,7 +19,7 @@ import quickfix.FieldConvertError;
  * A run of a message's fields, in the order sent. FIX gives a group's members tags of their own, so a field is found
  * wherever it stands, and no dictionary is needed to tell where a group ends. A refusal names the field and its tag.
  */
-public final class Tags {
+final class Tags {
     private final FieldTable fields;
     private final int from;
     private final int to;
@@ -31,17 +31,18 @@ public final class Tags {
     }
 
     /** Reads all that can be read, so that even a malformed report may show whose it is. See {@link #requireWhole}. */
-    public static Tags parse(String text) {
-        return of(FieldTable.parse(text));
+    static Tags parse(String text) {
+        return parse(text, new FieldTable());
+    }
+
+    /** The same, in a table that is used again. The result is good until the table's next use. */
+    static Tags parse(String text, FieldTable table) {
+        table.read(text);
+        return of(table);
     }
 
     private static Tags of(FieldTable fields) {
         return new Tags(fields, 0, fields.count());
-    }
-
-    /** What the last field, which is the CheckSum, should hold. */
-    public int checksum() {
-        return fields.checksum();
     }
 
     void requireWhole() {
@@ -73,11 +74,7 @@ public final class Tags {
 
     /** The field's first value, or nothing. It never refuses. */
     String first(Field field) {
-        return first(field.tag());
-    }
-
-    public String first(int tag) {
-        int at = fields.next(tag, from, to);
+        int at = fields.next(field.tag(), from, to);
         return at < 0 ? "" : fields.value(at);
     }
 

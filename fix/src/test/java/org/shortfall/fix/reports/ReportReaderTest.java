@@ -93,7 +93,7 @@ class ReportReaderTest {
 
     /** Every case is also given to a reader that has kept the contracts of all the cases before it. */
     private Meaning translate(String fields) {
-        Tags report = Tags.parse(Texts.message(FILL, fields));
+        String report = Texts.message(FILL, fields);
         Meaning meaning = new ReportReader(session, DEFINED).translate(report);
         ReportReader used = USED_READERS.computeIfAbsent(session, _ -> new ReportReader(session, DEFINED));
         assertThat(List.of(used.translate(report), used.translate(report))).containsOnly(meaning);
@@ -123,9 +123,9 @@ class ReportReaderTest {
         ReportReader reader = new ReportReader(session, split);
         String terms = "167=OPT|201=1|202=50|541=20270319";
         String otherSpan = splitAfterNs == 0 ? "|60=20260303-01:30:00.249" : "|60=20260303-01:30:00.251";
-        reader.translate(Tags.parse(Texts.message(FILL, terms + otherSpan)));
+        reader.translate(Texts.message(FILL, terms + otherSpan));
 
-        Meaning meaning = reader.translate(Tags.parse(Texts.message(FILL, terms)));
+        Meaning meaning = reader.translate(Texts.message(FILL, terms));
 
         assertThat(((Notice.Traded) meaning.notices().getFirst()).execution().instrument())
                 .isEqualTo(name);
@@ -341,9 +341,7 @@ class ReportReaderTest {
         for (int i = 0; i < 200; i++) {
             Collections.shuffle(parts, random);
             String text = Texts.message("35=8", String.join("|", parts));
-            assertThat(new ReportReader(session, DEFINED)
-                            .translate(Tags.parse(text))
-                            .notices())
+            assertThat(new ReportReader(session, DEFINED).translate(text).notices())
                     .containsExactly(bust);
         }
     }
@@ -362,7 +360,7 @@ class ReportReaderTest {
             for (int changes = 0; changes < 3; changes++) {
                 text[random.nextInt(text.length)] = "\001=0123456789-.".charAt(random.nextInt(14));
             }
-            Meaning meaning = new ReportReader(session, DEFINED).translate(Tags.parse(new String(text)));
+            Meaning meaning = new ReportReader(session, DEFINED).translate(new String(text));
             assertThat(meaning.refusal().isEmpty() ? meaning.doubts() : meaning.notices())
                     .isEmpty();
         }
