@@ -1,4 +1,6 @@
-# Sharing fills evenly among the workers
+# Sharing work evenly among the workers
+
+**Chosen:** accounts go to workers by their ids and stay there, and each worker keeps to a core. Moving busy accounts was built, and later deleted.
 
 ## The problem
 
@@ -41,7 +43,7 @@ Counts alone had a fault too. An account of over 8,192 lots never moves, so one 
 all the same, and the others' epochs took 44 to 49% of their time against its 35%. A worker now stops when the share of its lots that it has given away equals its excess
 of trades. That rule has a test, and was not timed by itself.
 
-## How an account moves
+## How an account moved
 
 Every book knows accounts by the shard's own ids. A move is a step in each of two workers, at one place in the journal's order, and the second waits for the first.
 The facts are handed over as they are, with the account's own doubts and what the last sweep found. The rest is built again, at about 1.3 µs a lot to close and 2.4 to build.
@@ -51,8 +53,35 @@ A read goes straight to the worker that it believes has the account. If the acco
 The ledger's tests move accounts after nearly every trade. Leaving out any one of the four things that a move carries failed 70 or more of them. They also found a bug: an account
 that had left a book, followed by an activation, made the next sweep throw.
 
+## Why it was deleted
+
+Its gain in the waits had never been told from noise, and fills had since become cheaper. So it was measured alone, with the skewed seed 7311: off for the first half of a run, and on for the second, with the same bursts.
+
+| | Off | On |
+|---|---|---|
+| At the peak: fill to answer, p50 / p99 in ms | 24 / 88 | 28 / 118 |
+| The slowest worker's time on an epoch, ms | 14.4 | 16.1 |
+| Offered 1.4 million fills a second: MB/s journaled | 10.2 | 9.0 |
+
+Each is one run, and the second half has a larger book, so this shows no harm. But it shows no gain either, and moves were the only case of a worker waiting for another, and of a read that had to be made again.
+The code is at 5c0fbfeb.
+
+## Keeping workers to cores
+
+At the peak a node used five of its eight cores, yet its workers spent half as long waiting for a core as running. The kernel often woke two on one core, and an epoch ends with its slowest worker.
+Settings took turns of 4 s within a run, with the same bursts. Figures are the leader's, in ms, and the last column is the workers' part of the slowest fills' wait.
+
+| Seven workers | An epoch | Fill to answer, p99 | Tick to shortfall, p99 | In the workers |
+|---|---|---|---|---|
+| Placed by the kernel | 13.4 | 83 | 111 | 48 |
+| **Each on a core** | 12.1 | 53 | 89 | 16 |
+| The same, with time slices of 0.1 ms for the other threads, so that they preempt | 13.0 | 70 | 102 | 21 |
+| The same, and workers never preempt (`SCHED_BATCH`) | 13.8 | 76 | 111 | 29 |
+
+In ten earlier runs, keeping to cores lowered the fills' p99 in eight. A lower priority for the workers, real-time priority for the others and spinning were all worse or no better. So were a lower priority for snapshots, the
+index and the compiler (52 against 45), and keeping those to the one free core (47).
+
 ## Not built
 
 - More books than threads, with threads taking whichever has work. An epoch has a large cost for each book: 39 ms of CPU in one book, and 65 in seven.
 - Moving large accounts in slices. The new worker would have to follow a second copy through every kind of input meanwhile.
-- Pinning workers to cores was tried once, and running them at a lower priority twice. Neither showed a gain.

@@ -1,7 +1,7 @@
 # Overload
 
-**Chosen:** a window at the leader and for a follower that lags, longer rounds where those are not enough, live fills ahead of old ones, and a client whose inputs in
-flight are bounded by time. [architecture.md](../docs/architecture.md#overload) has the rules, and `Timing` has every time.
+**Chosen:** one fixed window ahead of the leader's workers, which waits for followers only in an overload; live fills ahead of old ones; and longer rounds where that is not
+enough. `Admission` has the rules, and `Timing` has every time.
 
 ## The problem
 
@@ -15,14 +15,62 @@ recent mean, up to 7 MB/s. On three sites at the peak, fills waited 25 s and 4% 
 - Their clients then left, and resent up to 262,144 inputs each. A third of the journal's bytes were such copies.
 - The leader had one line for each node, so a backlog blocked the live fills that entered at the same node.
 
-## The leader's window
+## One fixed window
+
+The third design, described below, had a window that followed the ledger's best recent rate, another for each follower that lagged, a floor and two estimates of the rate. At the peak its
+slowest fills still spent most of their wait outside the journal: 63 ms of about 110 in one trace, with the workers half idle. A rate that is measured between bursts says
+little about a burst. And a follower that had lost one of its eight cores held its whole shard to 325,000 fills a second, with waits of 30 s.
+
+The window is now 80 KiB for each worker, about 7,400 fills. I had rejected a fixed size unbuilt, since a slow machine takes longer over it. But a slow machine also has fewer workers.
+These are p99s of fill to answer in ms, at `--scale 1` on 8-core virtual machines at three sites. Settings took turns of 4 to 8 s within a run, with the same bursts.
+
+| | Adaptive | Fixed |
+|---|---|---|
+| Four runs of a first version, which always waited for followers | 71; 157; 647; 89 | 65; 66; 113; 105 |
+
+Twice the window gained nothing at the peak (52 against 53). In an overload it took the shard from 530,000 fills a second to 730,000, but a tick's p99 from 129 ms to 250. With a cheaper
+`ledger` thread, 800 KiB in place of 560 gained 4%. Entries of 32 KiB in place of 256, so that a window's first fills commit sooner, gained nothing. Nor did sending entries more often, or half as often.
+
+The first version missed three of `FlowControlTest`'s bounds, and mending it found more:
+
+| What the simulator showed | Mend |
+|---|---|
+| A hopeless follower held the shard to its own rate | An input waits for followers for 125 ms at most. So eight windows a second always go, and no floor or rate has to be worked out |
+| Live fills waited 51 ms behind a backlog that filled the window | A backlog gets half. Giving it what live fills had not lately used failed: their first burst found the window full |
+| Live fills waited for a follower only because a backlog was waiting | Only live inputs that wait make an overload |
+| When fills became five times dearer, the far follower had 5.5 windows on the way before it could say so | Followers always report, and one that keeps up may have four |
+| A narrow link was filled again whenever its lag dipped | A follower gains those windows back one in 125 ms |
+| The leader's own workers fell behind on epochs. Only the followers' lag had hidden that | No epoch is cut while four are unswept |
+
+## A slow follower
+
+The far site's node was confined to four of its eight cores, and then to three, at the peak. Each setting had three turns of 8 s in one run. Figures are p99s at the leader's site, and the slow site's stale share.
+
+| Four cores | Fill, ms | Tick, ms | Stale at the slow site |
+|---|---|---|---|
+| Not confined | 80 | 126 | None |
+| Live fills always wait for it | 107, of which 72 outside the journal | 118 | 1.3% |
+| **They wait only in an overload** | 72 | 119 | 1.4% |
+| The same, and it merges its waiting epochs | 66 | 105 | 1.2% |
+
+Waiting cost the others time, and did not even keep the follower fresh. On three cores it was left behind and its clients went elsewhere, with or without merging. The others' p99 was
+then 75 when they did not wait, 96 when they did, and 218 when they waited and it merged, since it was then left behind less often.
+
+[The prototype](prototypes/merged-epochs.patch), on 32982ec9, has each worker book the fills up to its last waiting epoch, apply those epochs as one, and answer at that tag. It leaves out fetching the skipped
+epochs' crossings from a peer, which could only add to its cost. I expected it to shed most of a follower's work, and it showed no gain. I did not profile why. An epoch's cost goes by its marks and
+most instruments don't tick in every round, so two merged epochs may cost little less than two apart, and the `ledger` thread's share is not shed at all.
+
+Never waiting is wrong too: in an overload a follower is always a little slower or faster, and a window that ignored them left 20 to 34% of answers stale. So followers count once live inputs have waited for 50 ms
+without a break. With 84 ms, a follower of half the speed gave stale answers in the simulator.
+
+## The leader's adaptive window
 
 | Window | Verdict |
 |---|---|
-| A fixed size | Not built. What is 20 ms on a server is most of a second on two shared cores |
+| A fixed size | Not built then. What is 20 ms on a server is most of a second on two shared cores |
 | Stop when the oldest entry is too old | Not built. By then a burst of any size is in the journal |
 | What the ledger applied in the last 20 ms | Not built. One long epoch, or a failover, would close it |
-| The ledger's best recent rate, times its queue plus the waits for a commit and for epochs | Chosen |
+| The ledger's best recent rate, times its queue plus the waits for a commit and for epochs | Chosen then |
 
 Samples of 25 ms can fall between epochs and overstate the rate, so a sample is a whole round. The wait for a commit needs a limit: on a link
 that is too narrow, a longer wait opens the window, which lengthens the wait. In the simulator, with one metro site dark and a far link of
@@ -53,7 +101,7 @@ metro sites' rate fell to a fifth, and almost nothing was stale. These took turn
 
 Prices come first, so the freshest was chosen. A queue of 32 ms, or a lag of 83, multiplied the stale answers and gained no rate.
 
-## Followers
+## Followers' adaptive windows
 
 | A follower that lags | Result |
 |---|---|
@@ -63,7 +111,7 @@ Prices come first, so the freshest was chosen. A queue of 32 ms, or a lag of 83,
 | Asks for half of its best rate; grants credit only from 60 ms | Both failed |
 | Has a window of its own at all times | Failed. The far follower's starts small and grows once a round trip, so in the simulator live fills waited 86 ms and not 32. And a leader that is held back from the start never learns its own rate |
 | Grants credit for three quarters of what it applies, from 42 ms | On slowed local nodes, stale answers at a follower fell from 76-92% to 0-0.2%. Replaced: see below |
-| **Has a window from 42 ms of lag, until it is down to 16** | Chosen |
+| **Has a window from 42 ms of lag, until it is down to 16** | Chosen then |
 
 A trace of every epoch on three sites, at `--scale 1`, showed why credits left followers stale. One lagged by 150 ms for a third of a second while it was
 granted credit. A ledger applies in lumps, and in each beat with no lump the floor was granted as well, so the sum was all that it applied. And where epochs take three
@@ -147,7 +195,7 @@ site. Callers are not blocked by this: the rest waits in the client, up to `maxI
 
 ## Each policy's test
 
-`FlowControlTest` runs the simulator with a real node's bounds, a cost for each fill, and links of a given bandwidth. Each policy was taken out in turn:
+`FlowControlTest` runs the simulator with a real node's bounds, a cost for each fill, and links of a given bandwidth. Each policy of the adaptive design was taken out in turn:
 
 | Without | What failed |
 |---|---|
@@ -163,7 +211,9 @@ site. Callers are not blocked by this: the rest waits in the client, up to `maxI
 
 ## Left as it is
 
-- A follower that needs over 100 ms for each epoch, or that slows to under a quarter of its leader's rate, turns stale.
+- A follower that can't keep up with its shard's fills turns stale, and its clients go elsewhere.
+- A load between a slow follower's rate and the leader's, and above eight windows a second, stays an overload once it has become one. The shard then goes at the follower's pace until the load falls.
+- A client still bounds its own inputs in flight by time, since that limits what it resends. The other limits on a fill's path only bound memory.
 - The window counts bytes, and some inputs cost far more for each byte than fills do. One batch of new terms can take a worker 0.6 s.
 - The sequencer's timers are not in `Timing`. That module depends on no other, and only its heartbeat means the same as a time there.
 - Repeats of text identities, such as FIX fills, are still journaled, as a backlog.
