@@ -64,11 +64,17 @@ final class ReadGates {
 
     /** Safe on any thread. A read whose token this replica has already passed never leaves the caller's thread. */
     void pass(Gate gate, Reply<Opening> reply) {
+        pass(gate, Runnable::run, reply);
+    }
+
+    /** @param afterWait takes a read that had to wait off the sequencer's thread */
+    void pass(Gate gate, Executor afterWait, Reply<Opening> reply) {
         Ledger ledger = progress.readable();
         if (ledger != null && gate.mode() == Gate.Mode.AFTER && ledger.applied().position() >= gate.position()) {
             reply.succeed(new Opening(ledger, gate.position(), false));
         } else {
-            sequencerThread.execute(() -> hold(gate, reply));
+            sequencerThread.execute(() ->
+                    hold(gate, reply.after(opening -> afterWait.execute(() -> reply.succeed(opening)))));
         }
     }
 

@@ -3,6 +3,7 @@ package org.shortfall.replica;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.Applied;
@@ -53,6 +54,8 @@ record Service(
         Vetting vetting,
         ShardRoom room)
         implements ShardService {
+    /** Looking up the names of many more would keep the sequencer from its heartbeats for long enough to bring an election near. */
+    private static final int FEW_ACCOUNTS = 64;
 
     @Override
     public NameIds names() {
@@ -139,7 +142,8 @@ record Service(
 
     @Override
     public void read(AccountRefs accounts, Gate gate, Reply<AnswerRows> reply) {
-        gates.pass(gate, reply.after(opening -> replies.read(opening, accounts, reply)));
+        Executor afterWait = accounts.refs().length > FEW_ACCOUNTS ? stages.queries() : Runnable::run;
+        gates.pass(gate, afterWait, reply.after(opening -> replies.read(opening, accounts, reply)));
     }
 
     @Override

@@ -52,7 +52,7 @@ final class Incarnation implements Clock {
                 computing(this::costOfLastTaskNs),
                 workers,
                 computing(),
-                computing(),
+                computing(() -> machine.queryDelayNs),
                 computing(),
                 computing(),
                 onDisk(),

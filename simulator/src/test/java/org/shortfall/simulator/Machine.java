@@ -41,6 +41,9 @@ final class Machine implements Environment {
     /** The time that its ledger takes over each input. */
     long inputCostNs;
 
+    /** Added to each task of its thread for queries. */
+    long queryDelayNs;
+
     long diskDelayNs;
     long diskStalledUntilNs;
     long archiveHungUntilNs;

@@ -5,11 +5,14 @@ import static org.shortfall.simulator.Scenario.play;
 import static org.shortfall.simulator.Timeline.MS;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Outcome;
 import org.shortfall.protocol.Postings;
+import org.shortfall.protocol.service.AccountRefs;
+import org.shortfall.protocol.service.Gate;
 import org.shortfall.protocol.service.Receipt;
 import org.shortfall.protocol.service.Reply;
 import org.shortfall.replica.Replica;
@@ -100,6 +103,25 @@ class OverloadTest {
 
             assertThat(s.simulation.leader()).isSameAs(s.c);
             s.restart(s.b, () -> {});
+        });
+    }
+
+    @Test
+    void aLargeReadThatWaitedForTheLeaderIsNotBegunOnTheSequencersThread() {
+        play(1, s -> {
+            s.run(300);
+            s.a.queryDelayNs = 100 * MS;
+            List<Integer> answered = new ArrayList<>();
+            for (int size : List.of(1000, 1)) {
+                AccountRefs accounts = AccountRefs.named(Collections.nCopies(size, Firm.account(0)));
+                s.a.call(service -> service.read(accounts, Gate.CONFIRMED, Reply.of(_ -> answered.add(size), _ -> {})));
+            }
+            s.run(50);
+            assertThat(answered).containsExactly(1);
+
+            s.a.queryDelayNs = 0;
+            s.run(100);
+            assertThat(answered).containsExactly(1, 1000);
         });
     }
 
