@@ -2,6 +2,7 @@ package org.shortfall.storage.identities;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,12 +16,14 @@ final class HeapRecords {
     private static final int HEADS_FOR_A_BACKLOG = 1 << 22;
 
     private static final int BACKLOG_SEGMENTS = 4;
+    private static final int MOST_SPARES = 2;
     private static final int HEADS_PER_ROW = 4;
     private static final int ROW_BITS = 20;
     private static final int PLACE_BITS = 40;
     private static final long PLACE_MASK = (1L << PLACE_BITS) - 1;
 
     private final List<HeapSegment> segments = new ArrayList<>();
+    private final Queue<HeapSegment> spares;
     private HeapSegment open;
 
     /** The lowest place that is still here. A place is a segment's number, counted from one, and a row. */
@@ -29,7 +32,8 @@ final class HeapRecords {
     /** A chain's first place, under a bit for each of its hashes, which spares most new keys the walk. */
     private long[] heads = new long[HEADS_PER_ROW];
 
-    HeapRecords(int firstSegment, int pages) {
+    HeapRecords(int firstSegment, int pages, Queue<HeapSegment> spares) {
+        this.spares = spares;
         open = new HeapSegment(firstSegment, pages, 0, 0);
         segments.add(open);
         firstPlace = placeOf(firstSegment, 0);
@@ -65,7 +69,7 @@ final class HeapRecords {
         int at = open.claim(length, hash);
         if (at < 0) {
             sealed = open;
-            open = sealed.next();
+            open = sealed.next(spares.poll());
             segments.add(open);
             at = open.claim(length, hash);
         }
@@ -80,9 +84,18 @@ final class HeapRecords {
         return sealed;
     }
 
-    /** Lets go of the segments before this one, and says how many there were. */
+    int sealedCount() {
+        return segments.size() - 1;
+    }
+
+    /** Lets go of the segments before this one, which no other thread needs any more, and says how many there were. */
     int dropBefore(int number) {
         int count = Math.max(0, number - segments.getFirst().number);
+        for (HeapSegment segment : segments.subList(0, count)) {
+            if (!segment.wasFrozen && spares.size() < MOST_SPARES) {
+                spares.add(segment);
+            }
+        }
         segments.subList(0, count).clear();
         firstPlace = placeOf(segments.getFirst().number, 0);
         return count;

@@ -2,6 +2,7 @@ package org.shortfall.storage.identities;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A segment's pages in memory, with a row for each record. Once it is sealed, other threads may read all but the links. */
 final class HeapSegment {
@@ -17,14 +18,21 @@ final class HeapSegment {
     /** For {@link HeapRecords}, which chains the rows by hash. */
     long[] links;
 
+    /** A snapshot may be reading its bytes, so they must not be used again. */
+    boolean wasFrozen;
+
     /** It starts with the given room, and takes more as it needs it, so that a small log is small. */
     HeapSegment(int number, int pages, int roomBytes, int roomRows) {
+        this(number, pages, new byte[roomBytes], new long[roomRows], new int[roomRows], new long[roomRows]);
+    }
+
+    private HeapSegment(int number, int pages, byte[] bytes, long[] hashes, int[] offsets, long[] links) {
         this.number = number;
         checksums = new int[pages];
-        bytes = new byte[roomBytes];
-        hashes = new long[roomRows];
-        offsets = new int[roomRows];
-        links = new long[roomRows];
+        this.bytes = bytes;
+        this.hashes = hashes;
+        this.offsets = offsets;
+        this.links = links;
     }
 
     /** Room for a record, as a new row. Returns its offset, or -1 if the segment is full and now sealed. */
@@ -32,9 +40,10 @@ final class HeapSegment {
         int at = size;
         int pageEnd = Math.ceilDiv(Math.max(1, size), Page.BYTES) * Page.BYTES;
         if (at + length > pageEnd) {
+            Arrays.fill(roomFor(pageEnd), size, pageEnd, (byte) 0);
             // The page is still in the processor's cache, so this is the cheapest time to sum it.
             checksums[pageEnd / Page.BYTES - 1] =
-                    Hashing.checksum(ByteBuffer.wrap(roomFor(pageEnd), pageEnd - Page.BYTES, Page.BYTES));
+                    Hashing.checksum(ByteBuffer.wrap(bytes, pageEnd - Page.BYTES, Page.BYTES));
             if (pageEnd == checksums.length * Page.BYTES) {
                 return -1;
             }
@@ -57,8 +66,11 @@ final class HeapSegment {
         offsets[rows++] = offset;
     }
 
-    HeapSegment next() {
-        return new HeapSegment(number + 1, checksums.length, bytes.length, rows + rows / 16);
+    /** Takes a spare's arrays, if there is one. New ones for each segment would bring the collector's pauses sooner. */
+    HeapSegment next(@Nullable HeapSegment spare) {
+        return spare == null
+                ? new HeapSegment(number + 1, checksums.length, bytes.length, rows + rows / 16)
+                : new HeapSegment(number + 1, checksums.length, spare.bytes, spare.hashes, spare.offsets, spare.links);
     }
 
     /** Of a sealed segment's content. */

@@ -23,6 +23,7 @@ public final class IdentityStore implements AutoCloseable {
     private static final int MOST_WAITING_SEGMENTS = 24;
 
     final PageCache pages;
+    final Queue<HeapSegment> spares = new ArrayDeque<>();
 
     private final int segmentPages;
     private final Executor ledgerThread;

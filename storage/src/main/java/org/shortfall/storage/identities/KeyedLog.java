@@ -36,6 +36,7 @@ public final class KeyedLog {
     private final HeapRecords recent;
     private long[] digests;
     private @Nullable Indexed indexed;
+    private boolean dropped;
     private long probes;
     private long lastFound = NOWHERE;
 
@@ -44,7 +45,7 @@ public final class KeyedLog {
         this.id = id;
         this.digests = digests;
         segmentBytes = (long) segmentPages * Page.BYTES;
-        recent = new HeapRecords(digests.length, segmentPages);
+        recent = new HeapRecords(digests.length, segmentPages, store.spares);
     }
 
     public long sizeBytes() {
@@ -61,11 +62,13 @@ public final class KeyedLog {
 
     /** Its files stay for as long as a snapshot may name them. */
     public void drop() {
-        store.drop(this, recent.dropBefore(digests.length));
+        dropped = true;
+        store.drop(this, recent.sealedCount());
     }
 
     public Frozen freeze() {
         HeapSegment open = recent.open();
+        open.wasFrozen = true;
         return new Frozen(open.checksums.length, digests, open.bytes, open.size);
     }
 
@@ -114,7 +117,7 @@ public final class KeyedLog {
     /** Returns how many segments have left the heap. */
     int adopt(Indexed runs) {
         indexed = runs;
-        return recent.dropBefore(runs.segments());
+        return dropped ? 0 : recent.dropBefore(runs.segments());
     }
 
     private byte @Nullable [] search(Indexed runs, long hash, byte[] key, int from, int to) {
