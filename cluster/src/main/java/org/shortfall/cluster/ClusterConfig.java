@@ -118,6 +118,14 @@ public record ClusterConfig(
                 id, tls, sites, nodes, newRoutes, historyMib, feedClockErrorMs, archive, slots, fixSessions);
     }
 
+    /** For talking to named nodes that still have the last slot table. It says nothing true about where accounts are. */
+    public ClusterConfig asOfLastVersion() {
+        int version = slots.version() - 1;
+        SlotTable last = new SlotTable(version, slots.shards(), version == 1 ? List.of() : slots.parents());
+        return new ClusterConfig(
+                id, tls, sites, nodes, routes, historyMib, feedClockErrorMs, archive, last, fixSessions);
+    }
+
     /** The same cluster with more shards, whose nodes these are, and the slot table that forks them. */
     public ClusterConfig withShards(List<NodeConfig> added, List<Route> routesToThem) {
         return new ClusterConfig(

@@ -13,6 +13,7 @@ import org.shortfall.cluster.NodeConfig;
 import org.shortfall.protocol.service.Query;
 import org.shortfall.storage.ChildFolder;
 import org.shortfall.storage.DamagedFileException;
+import org.shortfall.storage.ForkFiles;
 import org.shortfall.storage.PendingFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,14 +24,19 @@ final class ParentFetch {
     private static final Duration REST = Duration.ofMillis(100);
     private static final Duration PATIENCE = Duration.ofSeconds(3);
 
+    /** About what the peak adds between two rounds of copying. */
+    private static final int FEW_FILES = 64;
+
     private final ShortfallClient client;
     private final ChildFolder folder;
     private final int version;
+    private boolean wasAnswered;
+    private boolean hasCaughtUp;
 
-    private ParentFetch(ShortfallClient client, ChildFolder folder) {
+    private ParentFetch(ShortfallClient client, ChildFolder folder, int version) {
         this.client = client;
         this.folder = folder;
-        version = client.cluster().slots().version();
+        this.version = version;
     }
 
     /**
@@ -50,10 +56,16 @@ final class ParentFetch {
                 .sorted(Comparator.comparing(source -> !source.site().equals(node.site())))
                 .toList();
         LOG.info("{} fetches its accounts from shard {}, once that has taken the new slot table", node.name(), parent);
-        try (ShortfallClient client =
-                ShortfallClient.open(ClientOptions.ofNode(cluster, node).withTimeout(PATIENCE))) {
-            ParentFetch fetch = new ParentFetch(client, folder);
+        try (ShortfallClient client = open(cluster, node);
+                ShortfallClient early =
+                        open(new ClusterFolder(cluster.path(), cluster.config().asOfLastVersion()), node)) {
+            ParentFetch fetch =
+                    new ParentFetch(client, folder, cluster.config().slots().version());
+            ParentFetch headStart = new ParentFetch(early, folder, ForkFiles.BEFORE_THE_FORK);
             while (sources.stream().noneMatch(fetch::from)) {
+                if (!fetch.wasAnswered) {
+                    headStart.follow(sources.getFirst(), node);
+                }
                 if (cluster.config().members(node.shard()).stream()
                         .anyMatch(peer -> !peer.equals(node) && ChildWatch.serves(client, peer))) {
                     return false;
@@ -64,21 +76,54 @@ final class ParentFetch {
         }
     }
 
+    private static ShortfallClient open(ClusterFolder cluster, NodeConfig node) {
+        return ShortfallClient.open(ClientOptions.ofNode(cluster, node).withTimeout(PATIENCE));
+    }
+
+    /** Copies the fill index while the parent still serves every account, so that little is left once some must wait. */
+    private void follow(NodeConfig source, NodeConfig node) {
+        try {
+            List<String> lacking = folder.keepOnly(namesAt(source));
+            lacking.forEach(name -> copyUnlessMerged(source, name));
+            if (!hasCaughtUp && lacking.size() <= FEW_FILES) {
+                hasCaughtUp = true;
+                LOG.info("{} has its parent's fill index, and is ready for the fork", node.name());
+            }
+        } catch (CompletionException _) {
+            // The parent is down, or has taken the new table.
+        }
+    }
+
+    private List<String> namesAt(NodeConfig source) {
+        List<String> names = client.queryNode(source.name(), new Query.ForkFiles(version))
+                .join()
+                .names();
+        wasAnswered = true;
+        return names;
+    }
+
     private boolean from(NodeConfig source) {
         try {
-            List<String> names = client.queryNode(source.name(), new Query.ForkFiles(version))
-                    .join()
-                    .names();
+            List<String> names = namesAt(source);
             if (names.isEmpty()) {
                 return false;
             }
-            folder.restart();
-            names.forEach(name -> copy(source, name));
+            folder.keepOnly(names).forEach(name -> copy(source, name));
             folder.finish();
             return true;
         } catch (CompletionException | DamagedFileException e) {
             LOG.warn("Could not fetch from {}: {}", source.name(), e.getMessage());
             return false;
+        }
+    }
+
+    private void copyUnlessMerged(NodeConfig source, String name) {
+        try {
+            copy(source, name);
+        } catch (CompletionException e) {
+            if (namesAt(source).contains(name)) {
+                throw e;
+            }
         }
     }
 

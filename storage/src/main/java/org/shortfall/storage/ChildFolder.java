@@ -2,6 +2,7 @@ package org.shortfall.storage;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** The data folder of a forked shard's node, while it fetches its parent's {@link ForkFiles}. It is locked meanwhile. */
 public final class ChildFolder implements AutoCloseable {
@@ -39,12 +40,18 @@ public final class ChildFolder implements AutoCloseable {
         }
     }
 
-    /** Drops what an earlier try fetched, which may have come from another node. */
-    public void restart() {
+    /**
+     * Drops all but these files of the fill index, whose names say what they hold, and returns the names that are still to
+     * fetch. An earlier try's snapshot goes too, as it may have come from another node.
+     */
+    public List<String> keepOnly(List<String> names) {
         PendingFile.deleteLeftovers(disk);
         SnapshotFile.list(disk).forEach(file -> disk.delete(file.name()));
         Disk index = disk.subfolder(DataFolder.FILL_INDEX);
-        index.list().forEach(index::delete);
+        Set<String> kept = Set.copyOf(names);
+        index.list().stream().filter(name -> !kept.contains(name)).forEach(index::delete);
+        index.syncFolder();
+        return names.stream().filter(name -> !index.exists(name)).toList();
     }
 
     public PendingFile receive(String name) {
@@ -68,7 +75,7 @@ public final class ChildFolder implements AutoCloseable {
      * from now on, so the node rebuilds from its peers.
      */
     public void abandon() {
-        restart();
+        var _ = keepOnly(List.of());
         startJournalAs(Origin.REBUILT);
     }
 

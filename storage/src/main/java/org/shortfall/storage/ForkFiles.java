@@ -3,6 +3,8 @@ package org.shortfall.storage;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node keeps for its shard's children until they have fetched it: a snapshot of the state at the fork, and the fill
@@ -10,7 +12,12 @@ import java.util.List;
  * table, and it is published last, so it says that the rest is there.
  */
 public final class ForkFiles {
+    /** In place of a version: the fill index as it is now, of which a child fetches most before the fork. */
+    public static final int BEFORE_THE_FORK = 0;
+
     static final String FOLDER = "fork";
+
+    private static final Pattern NAME = Pattern.compile("[a-z0-9-]+");
 
     private final Disk dataFolder;
     private final Disk fillIndex;
@@ -45,17 +52,19 @@ public final class ForkFiles {
 
     /** Empty unless this version's files are all here. */
     public List<String> names(int version) {
-        return version() == version
-                ? disk().list().stream().filter(PendingFile::isPublished).toList()
-                : List.of();
+        Disk disk = diskOf(version);
+        return disk == null
+                ? List.of()
+                : disk.list().stream().filter(PendingFile::isPublished).toList();
     }
 
     /** Up to so many bytes of one of the {@link #names}, and none at its end. */
     public byte[] read(int version, String name, long offset, int mostBytes) {
-        if (offset < 0 || !names(version).contains(name)) {
+        Disk disk = diskOf(version);
+        if (disk == null || offset < 0 || !NAME.matcher(name).matches() || !disk.exists(name)) {
             throw new StorageException("The fork's files in " + dataFolder + " have no " + name);
         }
-        try (DiskFile file = disk().open(name)) {
+        try (DiskFile file = disk.open(name)) {
             ByteBuffer bytes = ByteBuffer.allocate(mostBytes);
             file.read(offset, bytes);
             return Arrays.copyOf(bytes.array(), bytes.position());
@@ -70,6 +79,10 @@ public final class ForkFiles {
             disk.syncFolder();
             disk.list().forEach(disk::delete);
         }
+    }
+
+    private @Nullable Disk diskOf(int version) {
+        return version == BEFORE_THE_FORK ? fillIndex : version() == version ? disk() : null;
     }
 
     private Disk disk() {
