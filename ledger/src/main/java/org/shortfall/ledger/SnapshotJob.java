@@ -19,11 +19,9 @@ import org.shortfall.model.Tag;
 import org.shortfall.protocol.ByteWriter;
 
 /**
- * Writes one snapshot while the shard carries on: first the apply thread's frozen sections, then the workers'
- * accounts. The apply thread hands out every slice of the work, and only while the sink keeps up. An account that is
- * about to change is frozen out of turn, so a stalled sink costs at most one copy of the accounts. Accounts are encoded
- * from the start, since a frozen one makes its fills copy pages, and their chunks are held until the sections are
- * written.
+ * Writes one snapshot while the shard carries on: the apply thread's frozen sections, and side by side with them the
+ * workers' accounts. The apply thread hands out every slice of the work, and only while the sink keeps up. An account that is
+ * about to change is frozen out of turn, so a stalled sink costs at most one copy of the accounts.
  */
 final class SnapshotJob {
     private static final int MOST_UNWRITTEN_CHUNKS = 16;
@@ -37,7 +35,6 @@ final class SnapshotJob {
     private final Tag tag;
     private final FrozenSections sections;
     private final Queue<Chunk> ready = new ArrayDeque<>();
-    private final Queue<Chunk> held = new ArrayDeque<>();
     private final Queue<Share> idle = new ArrayDeque<>();
     private int unfinishedShares;
     private int unwrittenChunks;
@@ -76,10 +73,6 @@ final class SnapshotJob {
     }
 
     private void proceed() {
-        if (sections.isWritten()) {
-            ready.addAll(held);
-            held.clear();
-        }
         while (unwrittenChunks < MOST_UNWRITTEN_CHUNKS && !ready.isEmpty()) {
             Chunk chunk = ready.remove();
             hash += chunk.hash();
@@ -88,8 +81,10 @@ final class SnapshotJob {
         if (unwrittenChunks >= MOST_UNWRITTEN_CHUNKS || finished) {
             return;
         }
-        idle.forEach(share -> share.worker.execute(share::slice));
-        idle.clear();
+        if (sections.hasWritten(Part.LAST_BEFORE_HOLDINGS)) {
+            idle.forEach(share -> share.worker.execute(share::slice));
+            idle.clear();
+        }
         if (!sections.isWritten()) {
             queueSliceOfSections();
         } else if (unfinishedShares == 0) {
@@ -123,7 +118,7 @@ final class SnapshotJob {
     }
 
     private void sliced(Share share, List<Chunk> chunks, boolean isLast) {
-        held.addAll(chunks);
+        ready.addAll(chunks);
         if (isLast) {
             unfinishedShares--;
         } else {

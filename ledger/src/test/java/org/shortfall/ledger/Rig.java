@@ -96,9 +96,25 @@ public final class Rig implements LedgerListener {
 
     static Rig restored(int shard, List<byte[]> chunks, int workers, long seed) {
         Rig rig = new Rig(shard, workers, seed, Version.V1);
-        chunks.forEach(chunk -> rig.ledger.restore(chunk, () -> {}));
+        withHoldingsEarly(chunks).forEach(chunk -> rig.ledger.restore(chunk, () -> {}));
         rig.<Tag>await(rig.ledger::finishRestore);
         return rig;
+    }
+
+    /**
+     * In a large snapshot, holdings come among the other parts. A small one has them last, which would hide a part that changes
+     * accounts as it is restored. A chunk's second byte is its part.
+     */
+    private static List<byte[]> withHoldingsEarly(List<byte[]> chunks) {
+        List<byte[]> ordered = new ArrayList<>(chunks);
+        List<byte[]> holdings = chunks.stream().filter(chunk -> chunk[1] == 100).toList();
+        ordered.removeAll(holdings);
+        int place = ordered.size();
+        while (place > 0 && ordered.get(place - 1)[1] != 2) {
+            place--;
+        }
+        ordered.addAll(place, holdings);
+        return ordered;
     }
 
     private Executor executor() {

@@ -23,6 +23,10 @@ public final class FrozenSections {
         return unwritten.isEmpty();
     }
 
+    public boolean hasWritten(Part part) {
+        return isWritten() || unwritten.element().part.compareTo(part) > 0;
+    }
+
     /** Takes one step, and returns how many bytes it wrote. */
     public int writeNext() {
         Frozen section = unwritten.element();

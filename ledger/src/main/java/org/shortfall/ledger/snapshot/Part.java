@@ -65,10 +65,13 @@ public enum Part {
     UNDATED_PRICES(88),
     OPENED_CURRENCIES(130),
     LATE_DELIVERIES(131),
-    /** Cash and positions. These come from the workers, with the accounts in no particular order. */
+    /** Cash and positions. These come from the workers in no order, and among the parts after {@link #LAST_BEFORE_HOLDINGS}. */
     HOLDINGS(100),
     /** The state hash. */
     END(101);
+
+    /** A book needs its version's rules before it reads an account, and a replay chooses accounts by name. */
+    public static final Part LAST_BEFORE_HOLDINGS = ACCOUNT_NAMES;
 
     private static final int LAYOUT = 1;
 
