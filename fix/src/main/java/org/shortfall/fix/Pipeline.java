@@ -10,6 +10,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.shortfall.model.SessionReport;
@@ -24,7 +25,11 @@ import org.slf4j.LoggerFactory;
 final class Pipeline implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Pipeline.class);
     private static final int MOST_IN_BATCH = 1024;
-    private static final int MOST_BATCHES_IN_FLIGHT = 16;
+    private static final int MOST_IN_FLIGHT = 16 * MOST_IN_BATCH;
+
+    /** One for each millisecond of a slow round trip from the far site, so that small batches don't wait for a place. */
+    private static final int MOST_BATCHES_IN_FLIGHT = 128;
+
     private static final int MOST_GATHERED = 8 * MOST_IN_BATCH;
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
 
@@ -56,6 +61,7 @@ final class Pipeline implements AutoCloseable {
     private final Saver saver;
     private final BlockingQueue<Step> gathered = new LinkedBlockingQueue<>();
     private final BlockingQueue<Batch> inFlight = new ArrayBlockingQueue<>(MOST_BATCHES_IN_FLIGHT);
+    private final Semaphore roomInFlight = new Semaphore(MOST_IN_FLIGHT);
     private final AtomicInteger unsettled = new AtomicInteger();
     private final List<Thread> threads;
     private volatile long progressNs;
@@ -94,7 +100,9 @@ final class Pipeline implements AutoCloseable {
 
     private void sendNext() throws InterruptedException {
         List<Step> steps = new ArrayList<>(List.of(gathered.take()));
+        roomInFlight.acquire(MOST_IN_BATCH);
         gathered.drainTo(steps, MOST_IN_BATCH - 1);
+        roomInFlight.release(MOST_IN_BATCH - steps.size());
         inFlight.put(new Batch(steps, send(steps)));
     }
 
@@ -112,6 +120,7 @@ final class Pipeline implements AutoCloseable {
         }
         progressNs = System.nanoTime();
         unsettled.addAndGet(-batch.steps.size());
+        roomInFlight.release(batch.steps.size());
     }
 
     private Runnable outcomeOf(Batch batch) throws InterruptedException {
