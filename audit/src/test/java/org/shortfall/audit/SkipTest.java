@@ -58,7 +58,7 @@ class SkipTest {
                     if (method.getName().equals("trade")) {
                         throw new StackOverflowError();
                     }
-                    return null;
+                    return method.getReturnType() == boolean.class ? true : null;
                 });
         ShardState state = new ShardState(1, buggy, IdentityStore.temporary());
         return catchThrowable(() -> List.of(new Activation(Version.CURRENT), OPENING, FILLS)

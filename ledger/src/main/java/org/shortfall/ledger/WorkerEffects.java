@@ -71,6 +71,11 @@ final class WorkerEffects implements Effects {
     }
 
     @Override
+    public boolean watchesEachInput() {
+        return false;
+    }
+
+    @Override
     public void beforeInput(long position) {
         positionBeforeInput = position;
     }

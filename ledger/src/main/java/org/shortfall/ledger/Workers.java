@@ -20,7 +20,7 @@ final class Workers {
      * Once this many inputs are held, they are handed over without waiting for more, so that the workers don't sit
      * idle.
      */
-    private static final int MOST_INPUTS_HELD = 1024;
+    private static final int MOST_INPUTS_HELD = 4096;
 
     private final Executor applyThread;
     private final List<Worker> all;

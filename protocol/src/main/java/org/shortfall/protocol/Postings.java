@@ -113,6 +113,24 @@ public final class Postings implements Body {
         return fractional ? quantities[row] : quantities[row] * Quantity.ONE;
     }
 
+    /** See {@link QuantityCode}. */
+    public long quantityCode(int row) {
+        return fractional ? QuantityCode.of(quantities[row]) : quantities[row];
+    }
+
+    /** The whole column, for a loop over many rows. It may be too long, and is not to be changed. So are the next two. */
+    public long[] prices() {
+        return prices;
+    }
+
+    public long[] timesNs() {
+        return timesNs;
+    }
+
+    public long[] sequences() {
+        return sequences;
+    }
+
     public long price(int row) {
         return prices[row];
     }

@@ -1,6 +1,8 @@
 package org.shortfall.protocol;
 
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.LongConsumer;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Quantity;
@@ -81,24 +83,38 @@ final class PostingsCodec {
             case EXECUTIONS -> postings.executions().read(postings, in);
             case OPENING_POSITIONS -> {}
         }
-        for (int row = 0; row < rows; row++) {
-            if (postings.fractional) {
-                Quantity.check(postings.quantities[row]);
-            } else {
-                Limits.quantity("quantity", postings.quantities[row]);
-            }
-            Limits.price("price", postings.prices[row]);
-            if (type == Postings.Type.FILLS) {
-                Limits.sequence(postings.sequences[row]);
-            }
+        if (postings.fractional) {
+            Arrays.stream(postings.quantities, 0, rows).forEach(Quantity::check);
+        } else {
+            checkRange(postings.quantities, rows, quantity -> Limits.quantity("quantity", quantity));
+        }
+        checkRange(postings.prices, rows, price -> Limits.price("price", price));
+        if (type == Postings.Type.FILLS) {
+            checkRange(postings.sequences, rows, Limits::sequence);
         }
         return postings;
     }
 
+    /** Checks only a column's least and greatest, which the compiler finds several rows at a time. */
+    private static void checkRange(long[] column, int rows, LongConsumer check) {
+        long least = Long.MAX_VALUE;
+        long greatest = Long.MIN_VALUE;
+        for (int row = 0; row < rows; row++) {
+            least = Math.min(least, column[row]);
+            greatest = Math.max(greatest, column[row]);
+        }
+        if (rows > 0) {
+            check.accept(least);
+            check.accept(greatest);
+        }
+    }
+
     private static void checkRefs(Postings postings, NameSpace space) {
         long[] refs = postings.refs[space.index()];
-        for (int row = 0; row < postings.size; row++) {
-            if (Limits.whole("a name's reference", refs[row], -postings.literalCount(), Integer.MAX_VALUE) < 0) {
+        int literals = postings.literalCount();
+        checkRange(refs, postings.size, ref -> Limits.whole("a name's reference", ref, -literals, Integer.MAX_VALUE));
+        for (int row = 0; literals > 0 && row < postings.size; row++) {
+            if (refs[row] < 0) {
                 space.check(postings.literal((int) refs[row]));
             }
         }

@@ -140,8 +140,8 @@ public final class LedgerThreadSpeed {
         Stream<Input> definitions = IntStream.range(0, accounts.count() / SHARDS)
                 .mapToObj(id -> new Account(accounts.name(id), accounts.method(id), BigDecimal.TEN));
         Stream<Input> names = IntStream.range(0, WorkloadAccounts.MAX_BOOKS)
-                .mapToObj(id -> new Fill(
-                        "venue" + id, 1L << 40, accounts.name(0), WorkloadAccounts.bookName(id), "STK0", 1, 1, 0));
+                .mapToObj(id ->
+                        new Fill("venue" + id, 0, accounts.name(0), WorkloadAccounts.bookName(id), "STK0", 1, 1, 0));
         Stream<Input> openings = IntStream.range(0, accounts.count() / SHARDS)
                 .mapToObj(id -> new OpeningPosition(accounts.name(id), WorkloadAccounts.bookName(0), "STK1", 1));
         Stream.of(

@@ -1,13 +1,13 @@
 package org.shortfall.ledger.actions;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Pages;
@@ -25,21 +25,33 @@ public final class RecentFills implements Section {
 
     private static final int PAGE_FILLS = 1 << 10;
     private static final int WIDTH = 6;
-    private static final int INSTRUMENT = 2;
-    private static final int TIME = 5;
+
+    // Where each column begins in a page.
+    private static final int ACCOUNT = 0;
+    private static final int BOOK = PAGE_FILLS;
+    private static final int INSTRUMENT = 2 * PAGE_FILLS;
+    private static final int QUANTITY = 3 * PAGE_FILLS;
+    private static final int PRICE = 4 * PAGE_FILLS;
+    private static final int TIME = 5 * PAGE_FILLS;
 
     /** A fill dated further past the shard's time than this is misdated, and must not block splits for ever. */
     private static final long CREDIBLE_LEAD_NS = 60_000_000_000L;
 
-    private static final int RING_PAGES = KEPT / PAGE_FILLS + 1;
+    /** The times of so many dropped pages are noted together, so that the table of them is fetched once, and not for each fill. */
+    private static final int PAGES_NOTED_AT_ONCE = 64;
+
+    private static final int RING_PAGES = KEPT / PAGE_FILLS + 1 + PAGES_NOTED_AT_ONCE;
     private static final int FORGOTTEN_PAGE_BITS = 10;
     private static final int FORGOTTEN_IN_PAGE = 1 << FORGOTTEN_PAGE_BITS;
 
-    /** The full pages, and after them the one being written. */
+    /** The dropped pages that are yet to be noted, the full ones that are kept, and the one being written. */
     private final Pages ring = new Pages(WIDTH * PAGE_FILLS);
 
     private final Pages forgottenUntilNs = new Pages(FORGOTTEN_IN_PAGE);
     private final IntPredicate isOwnAccount;
+
+    /** For each dropped page that is yet to be noted, oldest first, the latest time that was credible when it was dropped. */
+    private final LongArrayList droppedLimitsNs = new LongArrayList();
 
     /** Not replicated: it follows from the ring. */
     private @Nullable FillChains chains;
@@ -56,16 +68,17 @@ public final class RecentFills implements Section {
         this.isOwnAccount = isOwnAccount;
     }
 
-    public void add(int account, int book, int instrument, long millionths, long price, long timeNs, long nowNs) {
-        long[] rows = ring.write(page);
-        rows[end] = account;
-        rows[end + 1] = book;
-        rows[end + INSTRUMENT] = instrument;
-        rows[end + 3] = QuantityCode.of(millionths);
-        rows[end + 4] = price;
-        rows[end + TIME] = timeNs;
-        end += WIDTH;
-        if (end == rows.length) {
+    /** @param quantity a {@link QuantityCode} */
+    public void add(int account, int book, int instrument, long quantity, long price, long timeNs, long nowNs) {
+        long[] cells = ring.write(page);
+        int row = end++;
+        cells[ACCOUNT + row] = account;
+        cells[BOOK + row] = book;
+        cells[INSTRUMENT + row] = instrument;
+        cells[QUANTITY + row] = quantity;
+        cells[PRICE + row] = price;
+        cells[TIME + row] = timeNs;
+        if (end == PAGE_FILLS) {
             turnPage(nowNs + CREDIBLE_LEAD_NS);
         }
     }
@@ -73,14 +86,27 @@ public final class RecentFills implements Section {
     private void turnPage(long limitNs) {
         page = (int) (++pagesTurned % RING_PAGES);
         end = 0;
-        if (fullPages < RING_PAGES - 1) {
+        if (fullPages < KEPT / PAGE_FILLS) {
             fullPages++;
             return;
         }
-        long[] oldest = ring.read(page);
-        for (int at = 0; at < oldest.length; at += WIDTH) {
-            noteForgotten((int) oldest[at + INSTRUMENT], Math.min(oldest[at + TIME], limitNs));
+        droppedLimitsNs.addLong(limitNs);
+        if (droppedLimitsNs.size() == PAGES_NOTED_AT_ONCE) {
+            noteDroppedPages();
         }
+    }
+
+    /** Must come before any use of the forgotten times. */
+    private void noteDroppedPages() {
+        int count = droppedLimitsNs.size();
+        for (int index = 0; index < count; index++) {
+            long[] cells = ring.read(Math.floorMod(page - fullPages - count + index, RING_PAGES));
+            long limitNs = droppedLimitsNs.getLong(index);
+            for (int row = 0; row < PAGE_FILLS; row++) {
+                noteForgotten((int) cells[INSTRUMENT + row], Math.min(cells[TIME + row], limitNs));
+            }
+        }
+        droppedLimitsNs.clear();
     }
 
     private void noteForgotten(int instrument, long timeNs) {
@@ -91,6 +117,7 @@ public final class RecentFills implements Section {
 
     /** The latest time of an instrument's fills that are no longer kept, or 0. */
     public long forgottenUntilNs(int instrument) {
+        noteDroppedPages();
         return timeNs(forgottenUntilNs, instrument);
     }
 
@@ -100,6 +127,7 @@ public final class RecentFills implements Section {
 
     /** The latest time of any fill that is no longer kept, or 0. */
     public long forgottenUntilNs() {
+        noteDroppedPages();
         return IntStream.range(0, forgottenUntilNs.count() * FORGOTTEN_IN_PAGE)
                 .mapToLong(this::forgottenUntilNs)
                 .max()
@@ -113,7 +141,7 @@ public final class RecentFills implements Section {
         instruments.stream()
                 .forEach(instrument -> linked.forEach(instrument, oldest(), fill -> {
                     if (pageOf(fill)[rowOf(fill) + TIME] >= timeNs
-                            && isOwnAccount.test((int) pageOf(fill)[rowOf(fill)])) {
+                            && isOwnAccount.test((int) pageOf(fill)[rowOf(fill) + ACCOUNT])) {
                         found.add(fill);
                     }
                 }));
@@ -127,8 +155,7 @@ public final class RecentFills implements Section {
         if (chains == null) {
             chains = new FillChains(RING_PAGES * PAGE_FILLS);
         }
-        chains.extend(
-                oldest(), pagesTurned * PAGE_FILLS + end / WIDTH, fill -> (int) pageOf(fill)[rowOf(fill) + INSTRUMENT]);
+        chains.extend(oldest(), pagesTurned * PAGE_FILLS + end, fill -> (int) pageOf(fill)[rowOf(fill) + INSTRUMENT]);
         return chains;
     }
 
@@ -146,71 +173,85 @@ public final class RecentFills implements Section {
     }
 
     private static int rowOf(long fill) {
-        return (int) (fill % PAGE_FILLS) * WIDTH;
+        return (int) (fill % PAGE_FILLS);
     }
 
-    private static Trade trade(long[] rows, int at) {
+    private static Trade trade(long[] cells, int row) {
         return new Trade(
-                (int) rows[at],
-                (int) rows[at + 1],
-                (int) rows[at + INSTRUMENT],
-                QuantityCode.millionths(rows[at + 3]),
-                rows[at + 4],
-                rows[at + TIME]);
+                (int) cells[ACCOUNT + row],
+                (int) cells[BOOK + row],
+                (int) cells[INSTRUMENT + row],
+                QuantityCode.millionths(cells[QUANTITY + row]),
+                cells[PRICE + row],
+                cells[TIME + row]);
     }
 
     /** Copies the fills dated after a time, for any thread to go through later. */
     public Consumer<Consumer<Trade>> copyAfter(long timeNs) {
-        List<long[]> copies = timeNs == Long.MAX_VALUE
+        List<Page> copies = timeNs == Long.MAX_VALUE
                 ? List.of()
                 : pages().stream()
-                        .filter(rows -> anyAfter(rows, timeNs))
-                        .map(long[]::clone)
+                        .filter(each -> each.anyAfter(timeNs))
+                        .map(Page::copy)
                         .toList();
-        return visitor -> forEachAfter(copies, timeNs, visitor);
+        return visitor -> copies.forEach(each -> each.forEachAfter(timeNs, visitor));
     }
 
-    private static boolean anyAfter(long[] rows, long timeNs) {
-        for (int at = TIME; at < rows.length; at += WIDTH) {
-            if (rows[at] > timeNs) {
-                return true;
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    private record Page(long[] cells, int size) {
+        Page copy() {
+            return new Page(cells.clone(), size);
+        }
+
+        boolean anyAfter(long timeNs) {
+            for (int row = 0; row < size; row++) {
+                if (cells[TIME + row] > timeNs) {
+                    return true;
+                }
+            }
+            return false;
+        }
+
+        void forEachAfter(long timeNs, Consumer<Trade> visitor) {
+            for (int row = 0; row < size; row++) {
+                if (cells[TIME + row] > timeNs) {
+                    visitor.accept(trade(cells, row));
+                }
             }
         }
-        return false;
-    }
 
-    private static void forEachAfter(List<long[]> pages, long timeNs, Consumer<Trade> visitor) {
-        for (long[] rows : pages) {
-            for (int at = 0; at < rows.length; at += WIDTH) {
-                if (rows[at + TIME] > timeNs) {
-                    visitor.accept(trade(rows, at));
-                }
+        void writeTo(ByteWriter out) {
+            long[] column = new long[size];
+            out.varint(size);
+            for (int field = 0; field < WIDTH && size > 0; field++) {
+                System.arraycopy(cells, field * PAGE_FILLS, column, 0, size);
+                out.column(column, size);
             }
         }
     }
 
     /** Oldest first. They hold until the next fill, or while the ring is lent. */
-    private List<long[]> pages() {
-        List<long[]> pages = new ArrayList<>();
-        for (int age = fullPages; age > 0; age--) {
-            pages.add(ring.read(Math.floorMod(page - age, RING_PAGES)));
+    private List<Page> pages() {
+        List<Page> pages = new ArrayList<>();
+        for (int age = fullPages; age >= 0; age--) {
+            pages.add(new Page(ring.read(Math.floorMod(page - age, RING_PAGES)), age == 0 ? end : PAGE_FILLS));
         }
-        pages.add(Arrays.copyOf(ring.read(page), end));
         return pages;
     }
 
     /** An item is a page of fills or an instrument's forgotten time, and its first byte says which. */
     @Override
     public Items freeze() {
+        noteDroppedPages();
         ring.lend();
-        List<long[]> pages = pages();
+        List<Page> pages = pages();
         Pages forgotten = forgottenUntilNs.lend();
         return new Items(
                 pages.size() + forgotten.count() * FORGOTTEN_IN_PAGE,
                 (out, index) -> {
                     int instrument = index - pages.size();
                     if (instrument < 0) {
-                        write(pages.get(index), out.bool(true));
+                        pages.get(index).writeTo(out.bool(true));
                     } else if (timeNs(forgotten, instrument) != 0) {
                         out.bool(false).varint(instrument).i64(timeNs(forgotten, instrument));
                     }
@@ -219,17 +260,6 @@ public final class RecentFills implements Section {
                     ring.endLoan();
                     forgottenUntilNs.endLoan();
                 });
-    }
-
-    private static void write(long[] rows, ByteWriter out) {
-        long[] column = new long[rows.length / WIDTH];
-        out.varint(column.length);
-        for (int field = 0; field < WIDTH && column.length > 0; field++) {
-            for (int row = 0; row < column.length; row++) {
-                column[row] = rows[row * WIDTH + field];
-            }
-            out.column(column, column.length);
-        }
     }
 
     @Override
@@ -242,16 +272,14 @@ public final class RecentFills implements Section {
     }
 
     private void readPage(ByteReader in) {
-        long[] rows = ring.write(page);
+        long[] cells = ring.write(page);
         long[] column = new long[in.count("fills in a page", PAGE_FILLS)];
         for (int field = 0; field < WIDTH && column.length > 0; field++) {
             in.column(column, column.length);
-            for (int row = 0; row < column.length; row++) {
-                rows[row * WIDTH + field] = column[row];
-            }
+            System.arraycopy(column, 0, cells, field * PAGE_FILLS, column.length);
         }
-        end = column.length * WIDTH;
-        if (end == rows.length) {
+        end = column.length;
+        if (end == PAGE_FILLS) {
             turnPage(Long.MAX_VALUE);
         }
     }
@@ -262,13 +290,13 @@ public final class RecentFills implements Section {
                 instruments.stream().mapToLong(this::forgottenUntilNs).max().orElse(0);
         for (int age = 0; age <= fullPages; age++) {
             int index = Math.floorMod(page - age, RING_PAGES);
-            long[] rows = ring.read(index);
-            for (int at = 0; at < (age == 0 ? end : rows.length); at += WIDTH) {
-                if (instruments.get((int) rows[at + INSTRUMENT])) {
-                    rows = ring.write(index);
-                    latestNs = Math.max(latestNs, rows[at + TIME]);
-                    rows[at + 3] = QuantityCode.of(0L);
-                    rows[at + TIME] = 0;
+            long[] cells = ring.read(index);
+            for (int at = 0; at < (age == 0 ? end : PAGE_FILLS); at++) {
+                if (instruments.get((int) cells[at + INSTRUMENT])) {
+                    cells = ring.write(index);
+                    latestNs = Math.max(latestNs, cells[at + TIME]);
+                    cells[at + QUANTITY] = QuantityCode.of(0L);
+                    cells[at + TIME] = 0;
                 }
             }
         }

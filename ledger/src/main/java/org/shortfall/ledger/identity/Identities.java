@@ -70,6 +70,22 @@ public final class Identities {
         }
     }
 
+    /**
+     * Saves rows for as long as each has the highest number that its source has had, and returns the row at which it stopped.
+     *
+     * @param fingerprints in the low halves
+     */
+    public int saveWhileHighest(int[] sources, long[] numbers, long[] fingerprints, long[] timesNs, int from, int to) {
+        if (!keepsOriginals.getAsBoolean()) {
+            return from;
+        }
+        int row = from;
+        for (; row < to && sequences.addIfHighest(sources[row], numbers[row]); row++) {
+            originals.add(sources[row], numbers[row], (int) fingerprints[row], timesNs[row]);
+        }
+        return row;
+    }
+
     public Lookup lookup(int source, long sequence) {
         return new Lookup(source, sequence, originals.indexed());
     }

@@ -10,7 +10,7 @@ import org.shortfall.protocol.Original;
 /**
  * The latest originals, in a ring of blocks, found by their numbers through hash chains. A chain runs from newer to older
  * and ends where the ring does, so nothing is ever removed from one. Neighbouring numbers have neighbouring chains, so a
- * stream of fills writes to memory in order.
+ * stream of fills writes to memory in order. An original is only appended: the chains are brought up to date when a search needs that.
  */
 public final class OriginalTable {
     /** Four numbers share a chain, which keeps the heads of a thinned-out stream in few cache lines. */
@@ -27,6 +27,7 @@ public final class OriginalTable {
 
     private long from;
     private long to;
+    private long linkedTo;
 
     /** The capacity is a power of two, of at least a block. */
     public OriginalTable(int capacity) {
@@ -49,6 +50,7 @@ public final class OriginalTable {
         Arrays.fill(blocks, null);
         from = ordinal;
         to = ordinal;
+        linkedTo = ordinal;
     }
 
     /** Returns the block that had to make room, if any. */
@@ -56,20 +58,28 @@ public final class OriginalTable {
     OriginalBlock add(int source, long sequence, int fingerprint, long timeNs) {
         OriginalBlock dropped = row(to) == 0 ? open(new OriginalBlock(to)) : null;
         blockOf(to).set(row(to), source, sequence, fingerprint, timeNs);
-        link(source, sequence);
+        to++;
         return dropped;
     }
 
     /** Adds the full block that comes next, to a table with room for it. */
     public void add(OriginalBlock block) {
         blocks[slot(to)] = block;
-        for (int row = 0; row < OriginalBlock.ROWS; row++) {
-            link(block.source(row), block.sequence(row));
-        }
+        to += OriginalBlock.ROWS;
     }
 
     public Original.@Nullable Saved find(int source, long sequence) {
-        long newer = to;
+        // A number is saved only once, so an original that is found among the linked ones is the only one.
+        Original.Saved found = findLinked(source, sequence);
+        if (found != null || linkedTo == to) {
+            return found;
+        }
+        link();
+        return findLinked(source, sequence);
+    }
+
+    private Original.@Nullable Saved findLinked(int source, long sequence) {
+        long newer = linkedTo;
         for (long at = widen(heads[chain(source, sequence)]);
                 at >= from && at < newer;
                 newer = at, at = widen(older[(int) at & mask])) {
@@ -97,10 +107,19 @@ public final class OriginalTable {
         return dropped;
     }
 
-    private void link(int source, long sequence) {
-        int chain = chain(source, sequence);
-        older[(int) to & mask] = heads[chain];
-        heads[chain] = (int) to++;
+    private void link() {
+        for (long at = Math.max(linkedTo, from); at < to; ) {
+            OriginalBlock block = blockOf(at);
+            int first = (int) block.span().from();
+            int end = (int) Math.min(OriginalBlock.ROWS, row(at) + to - at);
+            for (int row = row(at); row < end; row++) {
+                int chain = chain(block.source(row), block.sequence(row));
+                older[(first + row) & mask] = heads[chain];
+                heads[chain] = first + row;
+            }
+            at = block.span().to();
+        }
+        linkedTo = to;
     }
 
     /**
@@ -108,7 +127,7 @@ public final class OriginalTable {
      * harmless, as the search then only visits rows that don't match.
      */
     private long widen(int low) {
-        return to - 1 - Integer.toUnsignedLong((int) (to - 1) - low);
+        return linkedTo - 1 - Integer.toUnsignedLong((int) (linkedTo - 1) - low);
     }
 
     private int chain(int source, long sequence) {

@@ -38,6 +38,11 @@ final class Ranges {
         return true;
     }
 
+    /** It is -1 if there is none. */
+    long highest() {
+        return highest;
+    }
+
     int size() {
         return lastByFirst.size();
     }

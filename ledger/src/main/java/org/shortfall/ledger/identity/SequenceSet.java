@@ -31,35 +31,81 @@ final class SequenceSet {
     private long latestKey;
     private @Nullable Container latestBlock;
 
-    /** No number in a block is higher. Most new ones are, and so need no search. */
-    private long highestAdded = -1;
+    /** No number is higher. Most new ones are, and so need no search. */
+    private long highest = -1;
+
+    /** The latest numbers, as bits from {@link #wordStart} on. They go to their block together, before it is next used. */
+    private long word;
+
+    private long wordStart;
 
     boolean contains(long number) {
-        Container block = number > highestAdded ? null : block(number >>> BLOCK_BITS);
+        if (number > highest) {
+            return false;
+        } else if ((number & -Long.SIZE) == wordStart && (word & (1L << number)) != 0) {
+            return true;
+        }
+        Container block = block(number >>> BLOCK_BITS);
         return (block != null && block.contains((char) number)) || settled.contains(number);
     }
 
-    /** Returns false if it had been added before, and has not been settled since. */
-    @SuppressWarnings("ReferenceEquality") // A container that outgrows its kind returns its replacement.
+    /** Does nothing and returns false unless the number is above all so far. */
+    boolean addIfHighest(long number) {
+        if (number <= highest) {
+            return false;
+        }
+        if ((number & -Long.SIZE) != wordStart) {
+            flush();
+            wordStart = number & -Long.SIZE;
+        }
+        word |= 1L << number;
+        highest = number;
+        return true;
+    }
+
+    /** Returns false if the set had it. */
     boolean add(long number) {
-        long key = number >>> BLOCK_BITS;
-        highestAdded = Math.max(highestAdded, number);
+        if (addIfHighest(number)) {
+            return true;
+        } else if (contains(number)) {
+            return false;
+        }
+        flush();
+        wordStart = number & -Long.SIZE;
+        word = 1L << number;
+        return true;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // A container that outgrows its kind returns its replacement.
+    private void flush() {
+        if (word == 0) {
+            return;
+        }
+        long key = wordStart >>> BLOCK_BITS;
+        int first = (char) wordStart;
         Container before = block(key);
-        int sizeBefore = before == null ? 0 : before.getCardinality();
-        Container after = (before == null ? new ArrayContainer() : before).add((char) number);
+        Container after = before == null ? new ArrayContainer() : before;
+        if (word == -1) {
+            after = after.iadd(first, first + Long.SIZE);
+        } else {
+            for (long rest = word; rest != 0; rest &= rest - 1) {
+                after = after.add((char) (first + Long.numberOfTrailingZeros(rest)));
+            }
+        }
+        word = 0;
         if (after != before) {
             blocks.put(key, after);
             latestBlock = after;
         }
-        int size = after.getCardinality();
-        if (size == BLOCK_SIZE) {
-            settle(key << BLOCK_BITS, number | (BLOCK_SIZE - 1));
+        if (after.getCardinality() == BLOCK_SIZE) {
+            settle(key << BLOCK_BITS, wordStart | (BLOCK_SIZE - 1));
         }
-        return size > sizeBefore;
     }
 
     /** Adds a range, and says whether it reached beyond the earlier ones. */
     boolean settle(long first, long last) {
+        flush();
+        highest = Math.max(highest, last);
         latestBlock = null;
         Iterator<Map.Entry<Long, Container>> covered = blocks.subMap(
                         first >>> BLOCK_BITS, true, last >>> BLOCK_BITS, true)
@@ -79,6 +125,7 @@ final class SequenceSet {
     }
 
     long sizeBytes() {
+        flush();
         long bytes = (long) ENTRY_BYTES * (settled.size() + blocks.size());
         for (Container block : blocks.values()) {
             bytes += block.getSizeInBytes();
@@ -88,6 +135,7 @@ final class SequenceSet {
 
     /** The layout follows from the numbers alone, whichever container holds them. */
     void writeTo(ByteWriter out) {
+        flush();
         settled.writeTo(out);
         out.varint(blocks.size());
         blocks.forEach((key, block) -> {
@@ -102,12 +150,13 @@ final class SequenceSet {
 
     void readFrom(ByteReader in) {
         settled.readFrom(in);
+        highest = settled.highest();
         for (long count = in.varint(); count > 0; count--) {
             long key = in.varint();
             int size = in.count("the size of a block of numbers", BLOCK_SIZE);
             Container block = size <= MOST_LISTED ? readList(in, size) : readBitmap(in, size);
             blocks.put(key, block);
-            highestAdded = Math.max(highestAdded, key << BLOCK_BITS | block.last());
+            highest = Math.max(highest, key << BLOCK_BITS | block.last());
         }
     }
 

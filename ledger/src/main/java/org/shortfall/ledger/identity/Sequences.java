@@ -31,6 +31,12 @@ final class Sequences implements Section {
         return seen != null && seen.contains(sequence);
     }
 
+    /** False also for a source that is new or closed. */
+    boolean addIfHighest(int source, long sequence) {
+        SequenceSet seen = source < bySource.size() ? bySource.get(source) : null;
+        return seen != null && seen.addIfHighest(sequence);
+    }
+
     SequenceSet of(int source) {
         while (bySource.size() <= source) {
             bySource.add(null);

@@ -14,6 +14,19 @@ public final class Hashes {
         return mixed ^ (mixed >>> 31);
     }
 
+    /** Folds a column into the first so many hashes. The loop is short enough to be compiled to vector instructions. */
+    public static void mixAll(long[] hashes, long[] values, int count) {
+        for (int i = 0; i < count; i++) {
+            hashes[i] = mix(hashes[i], values[i]);
+        }
+    }
+
+    public static void mixAll(long[] hashes, int[] values, int count) {
+        for (int i = 0; i < count; i++) {
+            hashes[i] = mix(hashes[i], values[i]);
+        }
+    }
+
     static long ofBytes(long hash, byte[] bytes, int offset, int length) {
         CRC32C checksum = new CRC32C();
         checksum.update(bytes, offset, length);

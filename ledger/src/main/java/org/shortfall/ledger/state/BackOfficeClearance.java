@@ -1,9 +1,17 @@
 package org.shortfall.ledger.state;
 
 /** Every way in which {@link Bookings} and {@link Trades} would do more with a fill than book it. */
-record BackOfficeClearance(Sections state, SuspectFills suspectFills) implements Clearance {
+final class BackOfficeClearance implements Clearance {
+    private final Sections state;
+    private final SuspectFills suspectFills;
+
+    // The rows in hand, by kind.
+    private int[] options = {};
+    private int[] others = {};
+
     BackOfficeClearance(Sections state) {
-        this(state, new SuspectFills(state));
+        this.state = state;
+        suspectFills = new SuspectFills(state);
     }
 
     @Override
@@ -50,13 +58,41 @@ record BackOfficeClearance(Sections state, SuspectFills suspectFills) implements
         return state.splits.anyToCome() ? state.calendar.toCome().getFirst().effectiveNs() - 1 : Long.MAX_VALUE;
     }
 
+    /** Options are judged by one table and the rest by another. A branch between them could not be predicted, so each kind has its own loop. */
     @Override
-    public boolean clearsPrice(int instrument, long price, long timeNs) {
-        return !state.instruments.refusesPrice(instrument, price) && !suspectFills.isSuspect(instrument, price, timeNs);
+    public int clearPrices(FillRows rows, int from, int to) {
+        if (to - from > options.length) {
+            options = new int[to - from];
+            others = new int[to - from];
+        }
+        int optionCount = 0;
+        for (int row = from; row < to; row++) {
+            options[optionCount] = row;
+            others[row - from - optionCount] = row;
+            optionCount += state.instruments.isOption(rows.instruments[row]) ? 1 : 0;
+        }
+        int end = to;
+        long[] prices = rows.postings.prices();
+        for (int i = 0; i < optionCount; i++) {
+            int row = options[i];
+            if (!suspectFills.isPlainOptionPrice(rows.instruments[row], prices[row]) && !clearsPrice(rows, row)) {
+                end = row;
+                break;
+            }
+        }
+        for (int i = 0; i < to - from - optionCount; i++) {
+            int row = others[i];
+            if (!suspectFills.isPlainPrice(rows.instruments[row], prices[row]) && !clearsPrice(rows, row)) {
+                return Math.min(end, row);
+            }
+        }
+        return end;
     }
 
-    @Override
-    public long prefetchPrice(int instrument) {
-        return suspectFills.touch(instrument);
+    private boolean clearsPrice(FillRows rows, int row) {
+        int instrument = rows.instruments[row];
+        long price = rows.postings.price(row);
+        return !state.instruments.refusesPrice(instrument, price)
+                && !suspectFills.isSuspect(instrument, price, rows.postings.timeNs(row));
     }
 }

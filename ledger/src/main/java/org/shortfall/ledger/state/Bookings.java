@@ -17,7 +17,6 @@ import org.shortfall.model.NumberedId;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Trade;
 import org.shortfall.protocol.Original;
-import org.shortfall.protocol.QuantityCode;
 
 /**
  * Fills and cash. A first sight takes its identity and is then placed: applied, or put in suspense.
@@ -74,7 +73,7 @@ final class Bookings {
         // A split may have given the name to another instrument, even within this batch.
         int fingerprint = names.instruments().formerOwners.isEmpty()
                 ? fingerprintAsSent
-                : fingerprint(account, book, instrument, millionths, price);
+                : Fingerprints.of(account, book, instrument, millionths, price);
         IdentityMatch seen = identities.judge(source, sequence, fingerprint);
         if (seen == IdentityMatch.SAME) {
             return Verdict.DUPLICATE;
@@ -232,16 +231,12 @@ final class Bookings {
     }
 
     int fingerprint(Trade trade, int instrument) {
-        return fingerprint(
+        return Fingerprints.of(
                 names.accounts().id(trade.account()),
                 names.books().id(trade.book()),
                 instrument,
                 trade.exactQuantity().millionths(),
                 trade.price());
-    }
-
-    static int fingerprint(int account, int book, int instrument, long millionths, long price) {
-        return (int) mix(mix(mix(mix(mix(0, account), book), instrument), QuantityCode.of(millionths)), price);
     }
 
     void place(long position, Trade fill) {

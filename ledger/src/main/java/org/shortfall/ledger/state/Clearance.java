@@ -20,9 +20,6 @@ interface Clearance {
 
     long latestNs();
 
-    /** For an instrument and a time that are cleared. */
-    boolean clearsPrice(int instrument, long price, long timeNs);
-
-    /** Reads what {@link #clearsPrice} will need first. */
-    long prefetchPrice(int instrument);
+    /** Returns the first of these rows whose price is not cleared, or else {@code to}. They are cleared in every other way. */
+    int clearPrices(FillRows rows, int from, int to);
 }

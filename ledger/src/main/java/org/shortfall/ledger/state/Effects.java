@@ -26,6 +26,11 @@ public interface Effects {
     /** The effects so far are exactly those of this prefix of the journal, and another input follows. */
     default void beforeInput(long position) {}
 
+    /** Whether {@link #beforeInput} must come before every input. If not, plain fills are taken many at a time. */
+    default boolean watchesEachInput() {
+        return true;
+    }
+
     /** From here on accounts are valued by this version's rules. A restored snapshot says so before anything else. */
     default void activated(Version version) {}
 

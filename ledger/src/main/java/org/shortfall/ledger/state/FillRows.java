@@ -13,6 +13,9 @@ final class FillRows {
     /** What each spelling meant as the batch began. */
     int[] instruments = {};
 
+    /** See {@link org.shortfall.protocol.QuantityCode}. */
+    long[] quantityCodes = {};
+
     /** Has the quantities, prices and times. */
     Postings postings = new Postings(Postings.Type.FILLS, 0);
 
@@ -26,6 +29,10 @@ final class FillRows {
             books = new int[sources.length];
             spellings = new int[sources.length];
             instruments = new int[sources.length];
+            quantityCodes = new long[sources.length];
+        }
+        for (int row = 0; row < size; row++) {
+            quantityCodes[row] = batch.quantityCode(row);
         }
     }
 

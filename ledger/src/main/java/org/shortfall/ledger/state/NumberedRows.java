@@ -13,7 +13,8 @@ final class NumberedRows implements FillJudge {
     private final Suspense suspense;
     private final Bookings bookings;
     private final Reports reports;
-    private int[] fingerprints = {};
+    private final Fingerprints batchFingerprints = new Fingerprints();
+    private long[] fingerprints = {};
 
     NumberedRows(Sections state, FillRows rows, Bookings bookings, Reports reports) {
         this.rows = rows;
@@ -23,28 +24,25 @@ final class NumberedRows implements FillJudge {
         suspense = state.suspense;
     }
 
-    /** Each fingerprint is a long chain of multiplications. In a loop of their own, those of many rows overlap. */
     void start() {
-        if (rows.size > fingerprints.length) {
-            fingerprints = new int[2 * rows.size];
-        }
-        for (int row = 0; row < rows.size; row++) {
-            fingerprints[row] = Bookings.fingerprint(
-                    rows.accounts[row],
-                    rows.books[row],
-                    rows.instruments[row],
-                    rows.postings.millionths(row),
-                    rows.postings.price(row));
-        }
+        fingerprints = batchFingerprints.of(rows);
+    }
+
+    @Override
+    public int saveFirsts(int from, int to) {
+        return suspense.awaitsAnyNumber()
+                ? from
+                : identities.saveWhileHighest(
+                        rows.sources, rows.postings.sequences(), fingerprints, rows.postings.timesNs(), from, to);
     }
 
     @Override
     public Sight identify(int row) {
         int source = rows.sources[row];
         long sequence = rows.postings.sequence(row);
-        IdentityMatch seen = identities.judge(source, sequence, fingerprints[row]);
+        IdentityMatch seen = identities.judge(source, sequence, (int) fingerprints[row]);
         if (seen == IdentityMatch.NEW && !suspense.awaitsNumber(sequence)) {
-            identities.save(source, sequence, fingerprints[row], rows.postings.timeNs(row));
+            identities.save(source, sequence, (int) fingerprints[row], rows.postings.timeNs(row));
             return Sight.FIRST;
         }
         return seen == IdentityMatch.SAME ? Sight.REPEAT : Sight.UNSURE;
@@ -56,7 +54,7 @@ final class NumberedRows implements FillJudge {
         Verdict verdict = bookings.fill(
                 rows.sources[row],
                 fills.sequence(row),
-                fingerprints[row],
+                (int) fingerprints[row],
                 rows.accounts[row],
                 rows.books[row],
                 rows.spellings[row],
@@ -74,12 +72,14 @@ final class NumberedRows implements FillJudge {
     RepeatedBatch judgeIfRepeats() {
         RepeatedBatch batch = new RepeatedBatch(rows.size);
         for (int row = 0; row < rows.size; row++) {
-            IdentityMatch seen = identities.judge(rows.sources[row], rows.postings.sequence(row), fingerprints[row]);
+            IdentityMatch seen =
+                    identities.judge(rows.sources[row], rows.postings.sequence(row), (int) fingerprints[row]);
             if (seen != IdentityMatch.SAME && seen != IdentityMatch.INDEXED) {
                 return null;
             }
             if (seen == IdentityMatch.INDEXED) {
-                batch.lookUp(identities.lookup(rows.sources[row], rows.postings.sequence(row)), fingerprints[row]);
+                batch.lookUp(
+                        identities.lookup(rows.sources[row], rows.postings.sequence(row)), (int) fingerprints[row]);
             }
             batch.verdicts().set(row, Verdict.DUPLICATE, rows.accounts[row]);
         }

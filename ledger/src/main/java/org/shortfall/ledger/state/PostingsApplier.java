@@ -139,6 +139,15 @@ final class PostingsApplier {
     private void findIds(Postings postings, NameSpace space, int[] ids) {
         Names table = names.of(space);
         int known = table.size();
+        if (postings.literalCount() == 0) {
+            for (int row = 0; row < postings.size(); row++) {
+                // The sign fills an id that is past the end with ones. Without a branch, the loop takes several rows at
+                // a time.
+                int ref = postings.ref(space, row);
+                ids[row] = ref | ((known - 1 - ref) >> (Integer.SIZE - 1));
+            }
+            return;
+        }
         int[] ofLiteral = new int[postings.literalCount()];
         Arrays.fill(ofLiteral, Names.UNKNOWN);
         for (int row = 0; row < postings.size(); row++) {

@@ -31,16 +31,20 @@ final class SuspectFills {
         adjustments = state.adjustments;
     }
 
-    /**
-     * Whether the fill's price is implausible. This runs for every fill, so the common case is settled by the first
-     * test.
-     */
+    /** The quick test for an option, which most prices pass. One that does is neither negative nor suspect. */
+    boolean isPlainOptionPrice(int option, long price) {
+        return price >= 0 && state.prices.options.surelyAdmits(option, price) && !adjustments.has(option);
+    }
+
+    /** The same for any other instrument. */
+    boolean isPlainPrice(int instrument, long price) {
+        return Plausibility.isWithinTwofold(instruments.latestPrice(instrument), price) && !adjustments.has(instrument);
+    }
+
+    /** Whether the fill's price is implausible. */
     boolean isSuspect(int instrument, long price, long timeNs) {
         boolean isOption = instruments.isOption(instrument);
-        if (!adjustments.has(instrument)
-                && (isOption
-                        ? state.prices.options.surelyAdmits(instrument, price)
-                        : Plausibility.isWithinTwofold(instruments.latestPrice(instrument), price))) {
+        if (isOption ? isPlainOptionPrice(instrument, price) : isPlainPrice(instrument, price)) {
             return false;
         }
         long present = inPresentShares(instrument, price, timeNs);
@@ -69,13 +73,6 @@ final class SuspectFills {
         return options.isInForce()
                 && price > options.ceiling(option, adjustments.markInForce(underlying))
                 && price > options.ceiling(option, trustedMarketMark(underlying));
-    }
-
-    /** Reads what {@link #isSuspect} will need first. */
-    long touch(int instrument) {
-        // Each kind reads only its own table. A branch could not be predicted, so the other is read at its start.
-        int ifOption = instruments.isOption(instrument) ? instrument : 0;
-        return instruments.latestPrice(instrument - ifOption) + state.prices.options.touch(ifOption);
     }
 
     void raise(int account, ReportId id, int instrument, long millionths, long price, long timeNs) {

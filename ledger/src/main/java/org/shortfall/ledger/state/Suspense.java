@@ -107,9 +107,13 @@ public final class Suspense implements Section {
         }
     }
 
+    boolean awaitsAnyNumber() {
+        return !awaitedSequences.isEmpty();
+    }
+
     /** Whether an amendment waits for a fill with this sequence, from any source. */
     boolean awaitsNumber(long sequence) {
-        return !awaitedSequences.isEmpty() && awaitedSequences.containsKey(sequence);
+        return awaitsAnyNumber() && awaitedSequences.containsKey(sequence);
     }
 
     /** Drops the amendments whose trades can no longer arrive. */

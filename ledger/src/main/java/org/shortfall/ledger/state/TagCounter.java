@@ -49,9 +49,19 @@ public final class TagCounter implements Section {
     }
 
     void nextInput() {
-        endInput.run();
+        endInput();
         effects.beforeInput(position);
-        position++;
+        count(1);
+    }
+
+    /** Runs the step that is due between inputs, if it has not been run. */
+    void endInput() {
+        endInput.run();
+    }
+
+    /** For inputs that leave nothing to be done between them, and that nobody watches. */
+    void count(int inputs) {
+        position += inputs;
         timeNs = usesEntryTimes ? entryTimeNs : 0;
     }
 

@@ -17,6 +17,7 @@ import org.shortfall.margin.accounts.Invariants;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
+import org.shortfall.protocol.QuantityCode;
 
 /** Books trades and opening positions whose names are defined: through any split since, and into cash if expired. */
 final class Trades {
@@ -73,7 +74,7 @@ final class Trades {
     /** The quantity and price are in the shares of the trade's own time. */
     void trade(int account, int book, int instrument, long millionths, long price, long timeNs) {
         Invariants.check(instruments.isListed(instrument), "a trade is booked only in a defined instrument");
-        recentFills.add(account, book, instrument, millionths, price, timeNs, calendar.nowNs());
+        recentFills.add(account, book, instrument, QuantityCode.of(millionths), price, timeNs, calendar.nowNs());
         postings.traded(account, book, instrument, millionths, price, timeNs);
         newAccounts.stopWaiting(account);
         undated.traded(account, timeNs);

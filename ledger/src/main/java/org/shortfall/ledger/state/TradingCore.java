@@ -9,11 +9,12 @@ import org.shortfall.protocol.Postings;
 
 /**
  * Books the fills that the back office has {@linkplain Clearance cleared}, which is nearly all of them, and refers the others. A
- * row that it books makes no object and hashes no text.
+ * row that it books makes no object and hashes no text. The thread finds its caches cold at each batch, so each stage is a short loop over
+ * many rows, whose waits for memory overlap.
  */
 final class TradingCore {
-    /** So many rows' memory fits in the nearest cache. */
-    private static final int PREFETCHED_AT_ONCE = 256;
+    /** So many rows' columns fit in the nearest cache. */
+    private static final int MOST_AT_ONCE = 512;
 
     private final TagCounter progress;
     private final InstrumentNames names;
@@ -24,8 +25,13 @@ final class TradingCore {
     private final ClearedIds instruments;
     private final Effects effects;
 
-    @SuppressWarnings("unused") // Written so that the compiler keeps the reads that fetch memory ahead.
-    private long prefetched;
+    /** The rows whose identities are saved, and which are yet to be booked. */
+    private final int[] firsts = new int[MOST_AT_ONCE];
+
+    private int firstCount;
+
+    /** How many rows are cleared at once. It shrinks while rows are referred, as what was cleared beyond one must be cleared again. */
+    private int atOnce = MOST_AT_ONCE;
 
     TradingCore(
             TagCounter progress,
@@ -46,62 +52,101 @@ final class TradingCore {
 
     /** @param refusals gives null for a row that may be referred to the judge */
     void take(FillRows rows, FillJudge judge, IntFunction<@Nullable Verdict> refusals, Verdicts verdicts) {
-        for (int row = 0; row < rows.size; ) {
-            int end = Math.min(rows.size, row + PREFETCHED_AT_ONCE);
-            prefetch(rows, row, end);
-            while (row < end && (row = takeCleared(rows, row, end, judge, verdicts)) < end) {
-                Verdict refusal = refusals.apply(row);
-                verdicts.set(row, refusal != null ? refusal : judge.refer(row), rows.accounts[row]);
-                row++;
+        boolean isWatched = effects.watchesEachInput();
+        boolean hasReferred = false;
+        for (int from = 0; from < rows.size; ) {
+            progress.endInput();
+            int to = Math.min(rows.size, from + (isWatched ? 1 : atOnce));
+            int cleared = clear(rows, from, to, hasReferred);
+            verdicts.setSaved(rows.accounts, from, cleared);
+            int end = identify(rows, from, cleared, judge, isWatched, verdicts);
+            book(rows);
+            if (end == to) {
+                atOnce = Math.min(2 * atOnce, MOST_AT_ONCE);
+                from = to;
+            } else {
+                if (end == cleared) {
+                    progress.nextInput();
+                }
+                Verdict refusal = refusals.apply(end);
+                verdicts.set(end, refusal != null ? refusal : judge.refer(end), rows.accounts[end]);
+                hasReferred = true;
+                atOnce = end + 1 - from;
+                from = end + 1;
             }
         }
     }
 
-    /** The thread sleeps between batches and finds its caches emptied. In short loops, many rows' waits for memory overlap. */
-    private void prefetch(FillRows rows, int from, int to) {
-        long sum = 0;
-        for (int row = from; row < to; row++) {
-            sum += (accounts.has(rows.accounts[row]) ? 1 : 0) + (instruments.has(rows.instruments[row]) ? 1 : 0);
-        }
-        for (int row = from; row < to; row++) {
-            sum += clearance.prefetchPrice(Math.max(0, rows.instruments[row]));
-        }
-        prefetched = sum;
-    }
-
-    /** Returns the first row that must be referred, whose position it has counted, or else {@code end}. */
-    private int takeCleared(FillRows rows, int from, int end, FillJudge judge, Verdicts verdicts) {
-        Postings postings = rows.postings;
+    /**
+     * Returns the first row that is not cleared, or else {@code to}.
+     *
+     * @param hasReferred an earlier row may have brought on a split, which gives names to other instruments
+     */
+    private int clear(FillRows rows, int from, int to, boolean hasReferred) {
         long earliestNs = clearance.earliestNs();
         long latestNs = clearance.latestNs();
-        long nowNs = shardTimeNs.getAsLong();
-        for (int row = from; row < end; row++) {
-            progress.nextInput();
-            int account = rows.accounts[row];
-            int instrument = rows.instruments[row];
-            long price = postings.price(row);
-            long timeNs = postings.timeNs(row);
-            boolean isCleared = rows.hasEveryId(row)
-                    && timeNs >= earliestNs
-                    && timeNs <= latestNs
-                    // A split that an earlier row brought on may have given the name to another instrument.
-                    && names.meaning(rows.spellings[row]) == instrument
-                    && (accounts.has(account) || clearAccount(account))
-                    && (instruments.has(instrument) || clearInstrument(instrument))
-                    && clearance.clearsPrice(instrument, price, timeNs);
-            FillJudge.Sight sight = isCleared ? judge.identify(row) : FillJudge.Sight.UNSURE;
-            if (sight == FillJudge.Sight.FIRST) {
-                long millionths = postings.millionths(row);
-                recentFills.add(account, rows.books[row], instrument, millionths, price, timeNs, nowNs);
-                effects.trade(account, rows.books[row], instrument, millionths, price);
-                verdicts.setPlain(row, Outcome.SAVED, account);
-            } else if (sight == FillJudge.Sight.REPEAT) {
-                verdicts.setPlain(row, Outcome.DUPLICATE, account);
-            } else {
-                return row;
+        long[] timesNs = rows.postings.timesNs();
+        int row = from;
+        while (row < to
+                && rows.hasEveryId(row)
+                && timesNs[row] >= earliestNs
+                && timesNs[row] <= latestNs
+                && (!hasReferred || names.meaning(rows.spellings[row]) == rows.instruments[row])
+                && (accounts.has(rows.accounts[row]) || clearAccount(rows.accounts[row]))
+                && (instruments.has(rows.instruments[row]) || clearInstrument(rows.instruments[row]))) {
+            row++;
+        }
+        return clearance.clearPrices(rows, from, row);
+    }
+
+    /** Counts positions, and gathers the first sights. Returns the first row that the judge is unsure of, which is counted too, or else {@code to}. */
+    private int identify(FillRows rows, int from, int to, FillJudge judge, boolean isWatched, Verdicts verdicts) {
+        for (int row = from; row < to; row++) {
+            int end = isWatched ? row : judge.saveFirsts(row, to);
+            if (end > row) {
+                progress.count(end - row);
+                for (; row < end; row++) {
+                    firsts[firstCount++] = row;
+                }
+            }
+            if (row < to) {
+                progress.nextInput();
+                switch (judge.identify(row)) {
+                    case FIRST -> firsts[firstCount++] = row;
+                    case REPEAT -> verdicts.setPlain(row, Outcome.DUPLICATE, rows.accounts[row]);
+                    case UNSURE -> {
+                        return row;
+                    }
+                }
             }
         }
-        return end;
+        return to;
+    }
+
+    private void book(FillRows rows) {
+        Postings postings = rows.postings;
+        long nowNs = shardTimeNs.getAsLong();
+        for (int i = 0; i < firstCount; i++) {
+            int row = firsts[i];
+            recentFills.add(
+                    rows.accounts[row],
+                    rows.books[row],
+                    rows.instruments[row],
+                    rows.quantityCodes[row],
+                    postings.price(row),
+                    postings.timeNs(row),
+                    nowNs);
+        }
+        for (int i = 0; i < firstCount; i++) {
+            int row = firsts[i];
+            effects.trade(
+                    rows.accounts[row],
+                    rows.books[row],
+                    rows.instruments[row],
+                    postings.millionths(row),
+                    postings.price(row));
+        }
+        firstCount = 0;
     }
 
     private boolean clearAccount(int account) {

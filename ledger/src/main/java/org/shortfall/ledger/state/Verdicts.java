@@ -55,6 +55,12 @@ public final class Verdicts {
         accounts[input] = account;
     }
 
+    /** For the inputs between two indexes, with the accounts at the same indexes. Any may be set again. */
+    void setSaved(int[] named, int from, int to) {
+        Arrays.fill(outcomes, from, to, SAVED);
+        System.arraycopy(named, from, accounts, from, to - from);
+    }
+
     private static byte codeOf(Outcome outcome) {
         return (byte) (outcome.ordinal() + 1);
     }

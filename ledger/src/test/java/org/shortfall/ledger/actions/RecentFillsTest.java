@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
+import org.shortfall.protocol.QuantityCode;
 
 class RecentFillsTest {
     private final RecentFills fills = new RecentFills(_ -> true);
@@ -18,7 +19,7 @@ class RecentFillsTest {
     private void add(int count) {
         for (int i = 0; i < count; i++) {
             timeNs++;
-            fills.add(i, 1, i % 1000, -i, 7L * i, timeNs, timeNs);
+            fills.add(i, 1, i % 1000, QuantityCode.of(-i), 7L * i, timeNs, timeNs);
         }
     }
 

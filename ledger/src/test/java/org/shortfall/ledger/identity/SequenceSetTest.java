@@ -2,7 +2,10 @@ package org.shortfall.ledger.identity;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +39,36 @@ class SequenceSetTest {
             }
         }
         assertThat(bytes(restored)).isEqualTo(bytes(steady));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 10, 200})
+    void risingNumbersAreKeptJustAsTheSameOnesInAnyOrder(int mostStep) {
+        Random random = new Random(mostStep);
+        List<Long> numbers = new ArrayList<>();
+        SequenceSet rising = new SequenceSet();
+        for (long number = 0; number < SPAN; number += 1 + random.nextInt(mostStep)) {
+            assertThat(rising.contains(number)).isFalse();
+            assertThat(rising.addIfHighest(number)).isTrue();
+            numbers.add(number);
+            assertThat(rising.add(numbers.get(Math.max(0, numbers.size() - 1 - random.nextInt(100)))))
+                    .isFalse();
+        }
+        SequenceSet shuffled = new SequenceSet();
+        Collections.shuffle(numbers, random);
+        numbers.forEach(shuffled::add);
+
+        assertThat(bytes(rising)).isEqualTo(bytes(shuffled));
+    }
+
+    @Test
+    void aSettledNumberIsNeverTheHighest() {
+        SequenceSet set = new SequenceSet();
+        set.settle(10, 20);
+
+        assertThat(set.addIfHighest(20)).isFalse();
+        assertThat(read(bytes(set)).addIfHighest(20)).isFalse();
+        assertThat(set.addIfHighest(21)).isTrue();
     }
 
     @Test

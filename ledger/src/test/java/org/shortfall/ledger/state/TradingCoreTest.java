@@ -54,7 +54,13 @@ class TradingCoreTest {
         Shard(boolean usesCore) {
             Effects recorder = (Effects) Proxy.newProxyInstance(
                     Effects.class.getClassLoader(), new Class<?>[] {Effects.class}, (_, method, args) -> {
-                        note(method.getName(), args);
+                        switch (method.getName()) {
+                            case "watchesEachInput" -> {
+                                return !usesCore;
+                            }
+                            case "beforeInput" -> {}
+                            default -> note(method.getName(), args);
+                        }
                         return null;
                     });
             state = new ShardState(1, recorder, IdentityStore.temporary());
@@ -72,7 +78,8 @@ class TradingCoreTest {
             if (effect.equals("trade")
                     && StackWalker.getInstance()
                             .walk(frames -> frames.anyMatch(
-                                    frame -> frame.getMethodName().equals("takeCleared")))) {
+                                    frame -> frame.getMethodName().equals("book")
+                                            && frame.getClassName().endsWith("TradingCore")))) {
                 bookedByCore++;
             }
         }
