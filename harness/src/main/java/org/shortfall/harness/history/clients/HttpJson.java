@@ -43,7 +43,8 @@ final class HttpJson {
                         "book", fill.book(),
                         "instrument", fill.instrument(),
                         "quantity", fill.quantity(),
-                        "price", Decimals.format(fill.price())))
+                        "price", Decimals.format(fill.price()),
+                        "time", Times.toInstant(fill.timeNs()).toString()))
                 .toList());
     }
 
