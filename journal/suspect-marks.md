@@ -69,6 +69,9 @@ The `ledger` thread's CPU, in ns, with all three builds taking turns by the seco
 The first version took 237 for a crash's mark against 205, since a crash anchors every option in every epoch. Narrowing the band once, and working out the ceiling once, paid for the checks.
 Version 3 shares only part of that saving, so the checks alone cost at least 6 to 9% of a crash's marks, and a quarter or more in its worst second.
 
+A move of the underlying explains anything from no change to the whole move, so for a minute after a rally of 20% a call's 24 could be misprinted as 0.24 and pass. Judging by the latest quote too would flag a true quote that
+follows a lagging one. So only a fall counts, and only to below the intrinsic value.
+
 ## Index options that lag
 
 Version 3 took the floor from index options, since a call on a volatility index really trades under it. A put of 20 then stayed at 20 as its index fell 12%, and an excess of

@@ -40,7 +40,12 @@ final class PlainQuotes {
         }
         Quote reference = first.get(option);
         long allowance = share(5, reference, at);
-        if (!isExplained(reference, at, now.mark) || isFallToZero(latest.get(option), at, now.mark)) {
+        long intrinsic = (at.option().kind() == Kind.CALL ? 1 : -1)
+                * (now.stock - at.option().strike());
+        boolean fellUnderIntrinsic = now.mark + allowance < Math.min(latest.get(option).mark, intrinsic);
+        if (fellUnderIntrinsic
+                || !isExplained(reference, at, now.mark)
+                || isFallToZero(latest.get(option), at, now.mark)) {
             jumpedTo.merge(option, now.mark, (old, mark) -> Math.abs(mark - old) > allowance ? mark : old);
             return mark -> mark == now.mark;
         }

@@ -61,7 +61,8 @@ final class OptionJumps {
         long allowance = share(ALLOWANCE_PERCENT, underlying, reference.delivered(), delivered);
         long low = reference.lowest(option, delivered) - allowance;
         long high = reference.highest(option, delivered) + allowance;
-        if (mark < low || mark > high || (mark == 0 && isFallToZero(option, underlying, table.latest(id), delivered))) {
+        boolean isLow = mark < Math.max(low, kept(id, option, underlying, delivered) - allowance);
+        if (isLow || mark > high || (mark == 0 && isFallToZero(option, underlying, table.latest(id), delivered))) {
             doubt(id, mark, allowance, timeNs);
             return false;
         }
@@ -71,6 +72,16 @@ final class OptionJumps {
         instruments.anchors.narrow(
                 id, Math.max(0, Math.max(low, mark - step)), mark <= ceiling ? Math.min(high, ceiling) : high, 0);
         return mark <= ceiling;
+    }
+
+    /**
+     * What the option has gained since the trusted quote and can't lose again while its underlying stays. Its latest mark alone could be one
+     * that lags. An index option may really trade under its intrinsic value.
+     */
+    private long kept(int id, Terms option, Terms underlying, long delivered) {
+        return underlying.kind() == Kind.INDEX
+                ? 0
+                : Math.min(table.latest(id).mark(), Rules.inTheMoney(option, delivered));
     }
 
     private void doubt(int id, long mark, long allowance, long timeNs) {
