@@ -8,6 +8,7 @@ import org.shortfall.commands.ClusterOption;
 import org.shortfall.commands.Subcommand;
 import org.shortfall.fix.FixGateway;
 import org.shortfall.gateway.Gateway;
+import org.shortfall.margin.engine.CrashRehearsal;
 import org.shortfall.node.Node;
 import org.shortfall.node.QueuedLog;
 import org.shortfall.provision.Provisioner;
@@ -21,6 +22,7 @@ import picocli.CommandLine.Parameters;
         description = "Run one node in the foreground. With a missing or empty data folder it rebuilds from its peers.")
 final class NodeCommand extends Subcommand {
     private static final Duration LOG_PATIENCE = Duration.ofSeconds(1);
+    private static final int CORES_TO_REHEARSE = 4;
 
     @Parameters(paramLabel = "NAME", description = "The node, such as a1.")
     private String name;
@@ -48,12 +50,20 @@ final class NodeCommand extends Subcommand {
         System.setErr(log.asPrintStream());
         try (Node node = Node.start(cluster.open(), name)) {
             stopWithOthers(node, log);
+            rehearseCrash();
             boolean runsOn;
             do {
                 runsOn = serve(node);
             } while (runsOn);
         } finally {
             log.drain(LOG_PATIENCE);
+        }
+    }
+
+    /** A node that has only a few cores would start more slowly for it. */
+    private static void rehearseCrash() {
+        if (Runtime.getRuntime().availableProcessors() >= CORES_TO_REHEARSE) {
+            Thread.ofPlatform().name("rehearsal").daemon().start(CrashRehearsal::run);
         }
     }
 

@@ -1,0 +1,19 @@
+package org.shortfall.margin.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.shortfall.margin.rules.Reference;
+
+class CrashRehearsalTest {
+    /** A rehearsal whose nets were set aside would not run the code that a real crash needs. */
+    @Test
+    void itIsAnOrdinaryBookThatEndsAsTheReferenceDoes() {
+        Book book = CrashRehearsal.rehearsed();
+        assertThat(book.sortsSetAside()).isEmpty();
+        for (int account = 0; book.hasAccount(account); account++) {
+            assertThat(book.value(account)).isEqualTo(Reference.value(book.holdings(account), book.market()));
+        }
+        assertThat(book.roughLotCount()).isGreaterThan(5_000);
+    }
+}
