@@ -21,6 +21,7 @@ import org.shortfall.ledger.effects.BookEffect;
 import org.shortfall.ledger.effects.Judgement;
 import org.shortfall.ledger.state.Effects;
 import org.shortfall.ledger.state.ListedInstrument;
+import org.shortfall.ledger.state.PriceChain;
 import org.shortfall.ledger.state.ShardState;
 import org.shortfall.margin.rules.RiskVector;
 import org.shortfall.margin.rules.Terms;
@@ -38,15 +39,18 @@ import org.shortfall.storage.identities.IdentityStore;
 /**
  * Prints, for each second of the benchmark's ticks, how many options are anchored anew, what the epochs cost the ledger's
  * front, and what pricing every new vector costs another thread. Times are the thread's CPU time. The arguments are the
- * day, and {@code true} to load the book's supplied vectors first. {@code -Duntidy=true} takes the book of strategies.
+ * day, and {@code true} to load the book's supplied vectors first. {@code -Duntidy=true} takes the book of strategies, and
+ * {@code -Dwide=true} the wide one.
  */
 public final class RepricingSpeed implements Effects {
     private static final long MS = 1_000_000;
     private static final int SECONDS = 8;
-    private static final int EPOCH_MS = 10;
+    private static final int EPOCH_MS = Integer.getInteger("epochMs", 10);
+    private static final boolean WIDE = Boolean.getBoolean("wide");
 
     private final ShardState state = new ShardState(1, this, IdentityStore.temporary());
     private final List<RiskVector> refreshed = new ArrayList<>();
+    private final PriceChain chain = new PriceChain();
     private long requests;
 
     private RepricingSpeed() {}
@@ -56,10 +60,15 @@ public final class RepricingSpeed implements Effects {
     }
 
     private void run(Day day, boolean supplied) {
-        BookShape shape = new BookShape(1, 1, false, Boolean.getBoolean("untidy"));
+        BookShape shape = new BookShape(1, 1, WIDE, Boolean.getBoolean("untidy"));
         Workload workload = new Workload(shape);
         Schedule schedule = new Schedule(
-                1, day, true, 0, SECONDS, List.of(new Load(0, shape.peak().ticksPerS(), 0)));
+                1,
+                day,
+                true,
+                0,
+                SECONDS,
+                List.of(new Load(0, WIDE ? 10_000_000 : shape.peak().ticksPerS(), 0)));
         WorkloadInstruments instruments = workload.instruments();
         apply(new Activation(Version.CURRENT));
         // Ids are given in order of first mention, so classes are named only once every id is the workload's index.
@@ -87,7 +96,7 @@ public final class RepricingSpeed implements Effects {
             long epochNs = 0;
             for (Marks part : ticks.until(ms * MS)) {
                 marks += part.size();
-                epochNs += apply(Epoch.of(ConflatedTicks.NOON_NS + ms * MS, part));
+                epochNs += apply(chain.encode(Epoch.of(ConflatedTicks.NOON_NS + ms * MS, part), false));
             }
             frontNs += epochNs;
             longestNs = Math.max(longestNs, epochNs);

@@ -63,10 +63,7 @@ public final class AnchorTable {
      * band, and pricing each time would be nearly all of the work. So such a move waits for the next {@link #review}.
      */
     public void quoted(int id, long mark) {
-        float rough = (float) mark;
-        boolean isWellInside =
-                id >= roughBands.length / 2 || (rough >= roughBands[2 * id] && rough <= roughBands[2 * id + 1]);
-        if (isWellInside || isInBand(id, mark)) {
+        if (isWellInside(id, mark) || isInBand(id, mark)) {
             return;
         }
         if (isBounce(id, mark)) {
@@ -74,6 +71,12 @@ public final class AnchorTable {
         } else {
             outdated.add(id);
         }
+    }
+
+    /** If this is true, {@link #quoted} has nothing to do. It reads only the rough band. */
+    public boolean isWellInside(int id, long mark) {
+        float rough = (float) mark;
+        return id >= roughBands.length / 2 || (rough >= roughBands[2 * id] && rough <= roughBands[2 * id + 1]);
     }
 
     private boolean isBounce(int id, long mark) {

@@ -32,7 +32,15 @@ public final class TrustTable implements Section {
 
     /** Whether a mark in this period is trusted and changes nothing here. */
     public boolean isOrdinary(int id, long mark, long period) {
-        return rows.get(id, PERIOD) == period && Math.abs(mark - rows.get(id, REFERENCE)) <= rows.get(id, TOLERANCE);
+        long[] page = rows.pageToRead(id);
+        int at = rows.start(id);
+        return page[at + PERIOD] == period && Math.abs(mark - page[at + REFERENCE]) <= page[at + TOLERANCE];
+    }
+
+    /** Reads what {@link #isOrdinary} will, to bring it into the cache. */
+    public long touch(int id) {
+        long[] page = rows.pageToRead(id);
+        return page[rows.start(id) + PERIOD] + page[rows.start(id) + TOLERANCE];
     }
 
     /** Null if the instrument's mark has not moved since it was last beyond question. */

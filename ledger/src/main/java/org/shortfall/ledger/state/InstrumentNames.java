@@ -264,6 +264,10 @@ public final class InstrumentNames extends Names {
      * and an epoch does not say which of them a quote came under.
      */
     boolean hadAnotherOwner(int instrument, long timeNs) {
+        // Every mark asks, and a live one is spared the wait for its symbol.
+        if (timeNs >= formerOwners.latestNs()) {
+            return false;
+        }
         FormerNames.Former name = formerOwners.ofSpelling(at(symbols, instrument), timeNs);
         FormerNames.Former own = formerOwners.ofInstrument(instrument, timeNs);
         return (name != null && name.instrument() != instrument) || (own != null && own.isWholeSpan() && !own.isKept());

@@ -421,8 +421,7 @@ public final class InstrumentTable implements Section {
     void fetch(Marks marks, int fromRow, int toRow) {
         long sum = 0;
         for (int row = fromRow; row < toRow; row++) {
-            sum += ticks.price(marks.instrument(row)) + ticks.timeNs(marks.instrument(row));
-            sum += anchors.touchBand(marks.instrument(row));
+            sum += ticks.timeNs(marks.instrument(row));
         }
         fetched = sum;
     }

@@ -3,7 +3,6 @@ package org.shortfall.ledger.state;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
@@ -188,8 +187,13 @@ final class Repricing implements Section {
         if (untold.isEmpty()) {
             return;
         }
-        int[] options =
-                IntStream.of(untold.drain()).filter(instruments::isOption).toArray();
+        int[] ids = untold.drain();
+        int count = 0;
+        for (int id : ids) {
+            ids[count] = id;
+            count += instruments.isOption(id) ? 1 : 0;
+        }
+        int[] options = Arrays.copyOf(ids, count);
         RiskVector[] vectors = new RiskVector[options.length];
         for (int i = 0; i < options.length; i++) {
             vectors[i] = Objects.requireNonNull(untoldVectors[options[i]]);

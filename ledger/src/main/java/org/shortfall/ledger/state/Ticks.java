@@ -15,11 +15,9 @@ import org.shortfall.protocol.Marks;
 
 /** Applies ticks, whether they come as records or in epochs. */
 public final class Ticks {
-    /** So few that what is fetched for them is still in the nearest cache when it is used. */
-    private static final int MARKS_AT_ONCE = 256;
 
     /** In place of a period, under the first version, which believed every mark. */
-    private static final long UNJUDGED = 0;
+    static final long UNJUDGED = 0;
 
     private final Sections state;
     private final SuspectMarks suspectMarks;
@@ -28,7 +26,7 @@ public final class Ticks {
     private final InstrumentTable instruments;
     private final Adjustments adjustments;
     private final Splits splits;
-    private final Effects effects;
+    private final MovedMarks moved;
 
     Ticks(Sections state, Effects effects) {
         this.state = state;
@@ -38,7 +36,7 @@ public final class Ticks {
         adjustments = state.adjustments;
         splits = state.splits;
         adjuster = new OptionAdjuster(state, new Renamings(state, this, effects), effects);
-        this.effects = effects;
+        moved = new MovedMarks(state, effects);
     }
 
     Verdict tick(Tick tick) {
@@ -177,8 +175,8 @@ public final class Ticks {
                 takeAndLower(new Tick(name, changed.price(row), changed.timeNs(row)));
             }
         }
-        for (int from = 0; from < changed.size(); from += MARKS_AT_ONCE) {
-            mark(changed, from, Math.min(changed.size(), from + MARKS_AT_ONCE), periodAt(epoch.timeNs()));
+        for (int from = 0; from < changed.size(); from += MovedMarks.MOST) {
+            mark(changed, from, Math.min(changed.size(), from + MovedMarks.MOST), periodAt(epoch.timeNs()));
         }
         state.renamedQuotes.afterEpoch();
         state.prices.afterEpoch(epoch, beforeNs);
@@ -192,6 +190,7 @@ public final class Ticks {
                 mark(changed.instrument(row), changed.price(row), changed.timeNs(row), period);
             }
         }
+        moved.tell(period);
     }
 
     private boolean isUsable(Marks marks, int row) {
@@ -207,20 +206,22 @@ public final class Ticks {
 
     private void mark(int id, long price, long timeNs, long period) {
         if (adjustments.has(id)) {
-            long before = adjustments.marketMark(id);
-            instruments.takeIfLatest(id, price, timeNs);
-            takeInItsEra(id, price, timeNs, adjustments::requote);
-            judge(id, before, period, timeNs);
+            // Doubts are raised in the order of the marks.
+            moved.tell(period);
+            markAdjusted(id, price, timeNs, period);
             return;
         }
         long before = instruments.latestPrice(id);
-        if (instruments.takeIfLatest(id, price, timeNs) && price != before) {
-            effects.mark(id, price);
-            instruments.anchors.quoted(id, price);
-            if (period != UNJUDGED) {
-                suspectMarks.moved(id, before, price, period, timeNs);
-            }
+        if (instruments.takeIfLatest(id, price, timeNs)) {
+            moved.addIfMoved(id, before, price, timeNs);
         }
+    }
+
+    private void markAdjusted(int id, long price, long timeNs, long period) {
+        long before = adjustments.marketMark(id);
+        instruments.takeIfLatest(id, price, timeNs);
+        takeInItsEra(id, price, timeNs, adjustments::requote);
+        judge(id, before, period, timeNs);
     }
 
     private void judge(int id, long before, long period, long timeNs) {
