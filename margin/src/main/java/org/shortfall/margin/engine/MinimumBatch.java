@@ -62,6 +62,12 @@ final class MinimumBatch {
                     + data[places[i] + StressedLegs.LEAST_HEADER]);
         }
         for (int i = 0; i < count; i++) {
+            long[] data = lists.dataOf(options[i]);
+            int first = places[i] + StressedLegs.LEAST_HEADER;
+            int legs = Math.min(StressedLegs.FETCHED, Quantities.endIn(data[places[i] + Quantities.HEAD]));
+            keep(data[first + legs / 2] + data[first + legs - 1]);
+        }
+        for (int i = 0; i < count; i++) {
             StressedNets family = index.families().findStressed(keys[i]);
             keep(family == null ? 0 : family.touchFields());
         }

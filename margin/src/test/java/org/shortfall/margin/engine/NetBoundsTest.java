@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -191,6 +192,81 @@ class NetBoundsTest {
         }
     }
 
+    /** An account's stock is lone, is joined by an option, is resized or has a fraction, between ticks that are round and ticks that are not. */
+    @ParameterizedTest
+    @CsvSource({"0.9, 1", "0.5, -2", "0.33333333, 1", "1, 1"})
+    void aStockThatIsAloneInItsClassCountsInItsGroup(String offset, int leverage) {
+        Terms grouped = STOCK.withRisk(RiskProfile.NONE.inGroup("G", price(offset)));
+        int stock = define(grouped.withRates(rates(ONE / 4, ONE / 10, ONE / 5, leverage)), 100 * ONE);
+        int hedge = define(grouped, 100 * ONE);
+        // The first of these makes a point in the middle the worst.
+        int bent = option(hedge, 100, ONE, 0, 0, -90 * ONE, 0, 0, 0, 0, -80 * ONE);
+        int option = option(stock, 100, ONE / 10, -ONE, ONE);
+        int first = accounts;
+        for (String shares : List.of("101", "-101", "307", "-307")) {
+            for (String other : List.of("203", "-203", "0")) {
+                int account = account(Method.PORTFOLIO);
+                hold(account, stock, shares);
+                hold(account, other.equals("0") ? bent : hedge, other.equals("0") ? "1" : other);
+            }
+        }
+        List<Runnable> changes = List.of(
+                () -> {},
+                () -> hold(first, option, "3"),
+                () -> hold(first, option, "0"),
+                () -> hold(first + 1, stock, "-55"),
+                () -> hold(first + 3, stock, "0"),
+                () -> hold(first + 4, stock, "7.5"));
+        for (Runnable change : changes) {
+            for (String mark : List.of(
+                    "100.01",
+                    "99.5",
+                    "99.50000007",
+                    "99.5000025",
+                    "99.500005",
+                    "99.52",
+                    "99",
+                    "400",
+                    "100",
+                    "101",
+                    "102")) {
+                tick(stock, price(mark));
+                tick(hedge, 500 * ONE - price(mark));
+            }
+            change.run();
+            check();
+        }
+    }
+
+    /** The option's mark stays as it is, so only its stock's moves can show that it has come to be under its floor, or over it. */
+    @ParameterizedTest
+    @CsvSource({"CALL, 0", "CALL, 0.5", "PUT, 0", "PUT, 0.5"})
+    void anOptionThatNeverTicksIsHeldAtItsFloor(Kind kind, String mark) {
+        int stock = define(STOCK, 100 * ONE);
+        int option = define(Fixtures.option(kind, stock, "100"), price(mark));
+        hold(account(Method.RULES), option, "3");
+        for (int step = 0; step < 400; step++) {
+            tick(stock, 100 * ONE + (long) (12 * ONE * StrictMath.sin(step / 30.0)));
+        }
+    }
+
+    /** One list has more long legs than are gathered at once, and they include nets that rest on their stock and nets that do not. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCheapOptionHasManyHolders(boolean isInGroup) {
+        int stock = define(isInGroup ? STOCK.withRisk(RiskProfile.NONE.inGroup("G", ONE / 2)) : STOCK, 2 * ONE);
+        int option = option(stock, 100, 0, 0, 0, 0, ONE / 100);
+        for (int size = 1; size <= 400; size++) {
+            int account = account(Method.PORTFOLIO);
+            hold(account, option, size % 5 == 0 ? "-1" : "1");
+            hold(account, stock, Integer.toString(size % 7 == 0 ? 0 : size));
+        }
+        for (String value : List.of("0.1", "0.3", "0.2", "0.5", "0.01")) {
+            tick(option, price(value));
+            tick(stock, 2 * ONE + price(value) / 10);
+        }
+    }
+
     /** Each gain's share is a whole number, or as little under one as it can be. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
@@ -330,6 +406,33 @@ class NetBoundsTest {
         book.setMarks(stocks, marks, stocks.length);
         plain.setMark(stocks[0], marks[0]);
         plain.setMark(stocks[1], marks[1]);
+        check();
+    }
+
+    /** An epoch's marks are set some hundreds at a time, and an option's may come before its stock's or after it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEpochHasMoreMarksThanAreSetTogether(boolean isReversed) {
+        int[] stocks =
+                IntStream.range(0, 600).map(_ -> define(STOCK, 100 * ONE)).toArray();
+        int[] calls = IntStream.of(stocks)
+                .map(stock -> define(Fixtures.option(Kind.CALL, stock, "105"), ONE))
+                .toArray();
+        for (int i = 0; i < stocks.length; i += 7) {
+            int account = account(Method.RULES);
+            hold(account, stocks[i], "100");
+            hold(account, calls[i], "-2");
+        }
+        int[] changed = IntStream.range(0, 2 * stocks.length)
+                .map(row -> stocks[0] + (isReversed ? 2 * stocks.length - 1 - row : row))
+                .toArray();
+        long[] marks = IntStream.of(changed)
+                .mapToLong(id -> id < calls[0] ? (100 + id % 30) * ONE : 9 * ONE)
+                .toArray();
+        while (!book.reprice(changed, marks, new int[0], new RiskVector[0], 20)) {
+            check(0);
+        }
+        IntStream.range(0, changed.length).forEach(row -> plain.setMark(changed[row], marks[row]));
         check();
     }
 
