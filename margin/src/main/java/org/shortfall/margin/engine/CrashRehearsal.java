@@ -31,6 +31,9 @@ public final class CrashRehearsal {
     private static final int ACCOUNTS = 400;
     private static final int CHAINS_HELD = 8;
     private static final int EPOCHS = 40;
+    /** The JVM starts to note which branches a method takes only after some hundreds of calls. */
+    private static final int CRASHES = 4;
+
     private static final int TODAY = 20_000;
     private static final long CENT = ONE / 100;
 
@@ -60,9 +63,9 @@ public final class CrashRehearsal {
         IntStream.range(0, UNDERLYINGS).forEach(this::listUnderlying);
         IntStream.range(UNDERLYINGS, INSTRUMENTS).forEach(this::listOption);
         IntStream.range(0, ACCOUNTS).forEach(this::openAccount);
-        for (int epoch = 0; epoch < EPOCHS; epoch++) {
+        for (int epoch = 0; epoch < CRASHES * EPOCHS; epoch++) {
             // The market falls for three quarters of the time, and then recovers.
-            applyEpoch(epoch < EPOCHS * 3 / 4 ? -0.008 : 0.02);
+            applyEpoch(epoch % EPOCHS < EPOCHS * 3 / 4 ? -0.008 : 0.024);
         }
     }
 
