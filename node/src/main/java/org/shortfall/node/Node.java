@@ -67,6 +67,11 @@ public final class Node implements AutoCloseable {
         return Access.of(cluster.adminToken(), hash -> running.grantOf(hash));
     }
 
+    /** Whether this node is in touch, and knows of no change to instruments since this position of its shard. */
+    public boolean vouchesForTerms(long copiedAt) {
+        return running.vouchesForTerms(copiedAt);
+    }
+
     /** The wall time that this node's shard agrees on, unless the node can't tell. */
     public OptionalLong agreedTimeNs() {
         return running.agreedTimeNs();

@@ -106,6 +106,10 @@ final class RunningReplica implements AutoCloseable {
         return replica.agreedClock().settledNs();
     }
 
+    boolean vouchesForTerms(long copiedAt) {
+        return replica.vouchesForTerms(copiedAt);
+    }
+
     Grant grantOf(String tokenHash) {
         return replica.grantOf(tokenHash);
     }

@@ -228,6 +228,15 @@ public final class Replica {
         return progress.grantOf(tokenHash, clock.monotonicNs());
     }
 
+    /**
+     * Whether a copy of the shard's catalogue as of this position has every change that this replica has applied. False
+     * if the replica is out of touch, and so can't say. Safe on any thread.
+     */
+    public boolean vouchesForTerms(long copiedAt) {
+        Ledger ledger = progress.readable();
+        return ledger != null && progress.isInTouch(clock.monotonicNs()) && !ledger.hasTermsNews(copiedAt);
+    }
+
     public Forks forks() {
         return forks;
     }
