@@ -101,17 +101,15 @@ final class Batcher {
         await(handler, index, account, number);
     }
 
-    void submit(TradeColumns rows, int row, boolean answer, Handler<Ack> handler, int index) {
+    void submit(TradeColumns rows, int row, int accountNumber, boolean answer, Handler<Ack> handler, int index) {
         wantAnswers(answer);
-        int number;
         try {
-            number = dictionary.accountNumber(rows.accounts[row]);
-            add(rows, row, number);
+            add(rows, row, accountNumber);
         } catch (InvalidInputException e) {
             handler.onFailure(index, ShortfallException.invalid(e));
             return;
         }
-        await(handler, index, rows.accounts[row], number);
+        await(handler, index, dictionary.name(NameSpace.ACCOUNT, accountNumber), accountNumber);
     }
 
     private void wantAnswers(boolean answer) {
@@ -224,7 +222,8 @@ final class Batcher {
         int source = ref(batch, NameSpace.SOURCE, rows.sources[row]);
         int account = accountRef(batch, accountNumber);
         int book = ref(batch, NameSpace.BOOK, rows.books[row]);
-        int instrument = ref(batch, NameSpace.INSTRUMENT, rows.instruments[row]);
+        int ref = dictionary.instrumentRef(rows.instruments, row);
+        int instrument = ref == Dictionary.FULL ? batch.addLiteral(rows.instruments.get(row)) : ref;
         long millionths = rows.millionths[row];
         long price = rows.prices[row];
         long timeNs = rows.timesNs[row];

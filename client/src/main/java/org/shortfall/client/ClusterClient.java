@@ -161,7 +161,8 @@ final class ClusterClient implements ShortfallClient {
     public CompletableFuture<FeedOutcome> publish(
             String feed, long sequence, boolean image, long watermarkNs, List<Tick> ticks) {
         RawFeedMessage message = new RawFeedMessage(
-                FeedMessage.whole(feed, sequence, image, watermarkNs, FeedMessage.Ticks.NONE), ticks);
+                FeedMessage.whole(feed, sequence, image, watermarkNs, FeedMessage.Ticks.NONE),
+                TickColumns.sealed(ticks));
         CompletableFuture<FeedOutcome> outcome = new CompletableFuture<>();
         inputs.admitAsOne(ticks.size(), Gathered.into(outcome), handler -> message.send(dispatcher.routers(), handler));
         return outcome;

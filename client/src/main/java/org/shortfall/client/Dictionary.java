@@ -8,6 +8,7 @@ import org.shortfall.model.OrderFill;
 import org.shortfall.model.Trade;
 import org.shortfall.model.Validator;
 import org.shortfall.protocol.NameSpace;
+import org.shortfall.protocol.Texts;
 import org.shortfall.protocol.wire.Wire;
 
 /**
@@ -19,6 +20,8 @@ final class Dictionary {
     static final int FULL = -1;
 
     private final NameNumbers[] tables = new NameNumbers[NameSpace.ALL.size()];
+
+    private final NumbersByBytes[] byBytes = new NumbersByBytes[tables.length];
 
     /** For each space, how many of its numbers are also references. */
     private final int[] refCounts = new int[tables.length];
@@ -34,6 +37,7 @@ final class Dictionary {
     Dictionary(int maxNames) {
         this.maxNames = maxNames;
         Arrays.setAll(tables, _ -> new NameNumbers());
+        Arrays.setAll(byBytes, _ -> new NumbersByBytes());
     }
 
     /** Whoever keeps instruments' references between calls must drop them when this changes. */
@@ -53,6 +57,7 @@ final class Dictionary {
                 chars -= tables[space].name(--refCounts[space]).length();
             }
             tables[space] = new NameNumbers();
+            byBytes[space] = new NumbersByBytes();
         }
     }
 
@@ -64,6 +69,29 @@ final class Dictionary {
             number = hasRoom(space, name) ? add(space, name) : number;
         }
         return refOf(space, number);
+    }
+
+    /** The same for an instrument in a column, whose names have been checked. */
+    int instrumentRef(Texts names, int row) {
+        NumbersByBytes known = byBytes[NameSpace.INSTRUMENT.index()];
+        int ref = known.find(names, row);
+        if (ref == NameNumbers.UNKNOWN) {
+            ref = ref(NameSpace.INSTRUMENT, names.get(row));
+            if (ref != FULL) {
+                known.put(names, row, ref);
+            }
+        }
+        return ref;
+    }
+
+    int accountNumber(Texts names, int row) {
+        NumbersByBytes known = byBytes[NameSpace.ACCOUNT.index()];
+        int number = known.find(names, row);
+        if (number == NameNumbers.UNKNOWN) {
+            number = accountNumber(names.get(row));
+            known.put(names, row, number);
+        }
+        return number;
     }
 
     /** Numbers an account even if there is no room for it as a reference. */
@@ -109,11 +137,8 @@ final class Dictionary {
     }
 
     /** The same, for at most {@link Window#MAX_RUN} names of a column. */
-    void expect(NameSpace space, String[] names, int from, int to) {
-        for (int row = from; row < to; row++) {
-            accountHashes[row - from] = names[row].hashCode();
-        }
-        tables[space.index()].fetchWithLetters(accountHashes, to - from);
+    void expect(NameSpace space, Texts names, int from, int to) {
+        byBytes[space.index()].fetch(names, from, to);
     }
 
     /** Only makes the look-ups for these accounts faster. */

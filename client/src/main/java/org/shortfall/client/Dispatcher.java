@@ -93,7 +93,7 @@ final class Dispatcher {
     }
 
     private Batcher batcherOf(String account) {
-        return batchers.get(context.cluster().shardOf(account) - 1);
+        return batchers.get(batchers.size() == 1 ? 0 : context.cluster().shardOf(account) - 1);
     }
 
     void add(Standing one) {
@@ -120,10 +120,12 @@ final class Dispatcher {
         context.dictionary().expect(NameSpace.INSTRUMENT, rows.instruments, from, to);
         ToIntFunction<String> shardOf = context.cluster()::shardOf;
         for (int row = from; row < to; row++) {
+            int number = context.dictionary().accountNumber(rows.accounts, row);
+            String account = context.dictionary().name(NameSpace.ACCOUNT, number);
             if (!rows.isExecution(row)) {
-                announceAny(settled.takeBefore(rows.sources[row], rows.sequences[row], rows.accounts[row], shardOf));
+                announceAny(settled.takeBefore(rows.sources[row], rows.sequences[row], account, shardOf));
             }
-            batcherOf(rows.accounts[row]).submit(rows, row, withAnswers, handler, row - from);
+            batcherOf(account).submit(rows, row, number, withAnswers, handler, row - from);
         }
         batchers.forEach(Batcher::endOfCaller);
     }

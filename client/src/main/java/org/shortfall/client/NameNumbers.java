@@ -57,15 +57,6 @@ final class NameNumbers {
         }
     }
 
-    /** The same for names that were read from bytes, which are compared letter by letter with those kept here. */
-    void fetchWithLetters(int[] hashes, int count) {
-        fetch(hashes, count);
-        for (int i = 0; i < count; i++) {
-            String name = names[Math.max(0, hashes[i] - 1)];
-            fetched += name == null ? 0 : name.length();
-        }
-    }
-
     private void grow() {
         long[] old = slots;
         slots = new long[2 * old.length];

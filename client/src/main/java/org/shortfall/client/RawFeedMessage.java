@@ -3,40 +3,18 @@ package org.shortfall.client;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.shortfall.model.Limits;
-import org.shortfall.model.Tick;
-import org.shortfall.model.Validator;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedOutcome;
 import org.shortfall.protocol.NameSpace;
 
 /** A message that its feed has numbered itself. It goes in parts to every shard's node at the home site. */
-final class RawFeedMessage {
-    private final FeedMessage header;
-    private final String[] instruments;
-    private final long[] prices;
-    private final long[] timesNs;
-
-    /** Runs on the caller's thread, which leaves the client's only the names to look up. */
-    RawFeedMessage(FeedMessage header, List<Tick> ticks) {
-        this.header = header;
-        Tick[] rows = ticks.toArray(Tick[]::new);
-        instruments = new String[rows.length];
-        prices = new long[rows.length];
-        timesNs = new long[rows.length];
-        for (int row = 0; row < rows.length; row++) {
-            instruments[row] = Validator.name(NameSpace.INSTRUMENT.label(), rows[row].instrument());
-            prices[row] = rows[row].price();
-            timesNs[row] = Limits.whole("a tick's time", rows[row].timeNs(), 0, Long.MAX_VALUE);
-        }
-    }
-
+record RawFeedMessage(FeedMessage header, TickColumns ticks) {
     /**
      * While some node answers, the outcome waits for no other. Otherwise one that is frozen or down would hold up a feed that waits
      * for each outcome, and turn the other shards stale.
      */
     void send(List<ShardRouter> routers, Handler<FeedOutcome> handler) {
-        int parts = Math.max(1, Math.ceilDiv(instruments.length, PublishCall.MAX_TICKS));
+        int parts = Math.max(1, Math.ceilDiv(ticks.size(), PublishCall.MAX_TICKS));
         FeedMessage[] messages = new FeedMessage[parts];
         Arrays.setAll(
                 messages,
@@ -63,19 +41,19 @@ final class RawFeedMessage {
 
     private FeedMessage part(int part, boolean last, Dictionary dictionary) {
         int from = part * PublishCall.MAX_TICKS;
-        int to = Math.min(instruments.length, from + PublishCall.MAX_TICKS);
+        int to = Math.min(ticks.size(), from + PublishCall.MAX_TICKS);
         int[] refs = new int[to - from];
         for (int row = from; row < to; row++) {
             if ((row - from) % Window.MAX_RUN == 0) {
-                dictionary.expect(NameSpace.INSTRUMENT, instruments, row, Math.min(to, row + Window.MAX_RUN));
+                dictionary.expect(NameSpace.INSTRUMENT, ticks.instruments, row, Math.min(to, row + Window.MAX_RUN));
             }
-            refs[row - from] = dictionary.ref(NameSpace.INSTRUMENT, instruments[row]);
+            refs[row - from] = dictionary.instrumentRef(ticks.instruments, row);
         }
         FeedMessage.Ticks columns = PublishCall.ticks(
                 refs,
-                row -> instruments[from + row],
-                Arrays.copyOfRange(prices, from, to),
-                Arrays.copyOfRange(timesNs, from, to));
+                row -> ticks.instruments.get(from + row),
+                Arrays.copyOfRange(ticks.prices, from, to),
+                Arrays.copyOfRange(ticks.timesNs, from, to));
         return new FeedMessage(
                 header.feed(), header.sequence(), header.image(), part, last, header.watermarkNs(), columns);
     }

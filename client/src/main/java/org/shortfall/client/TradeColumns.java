@@ -1,7 +1,5 @@
 package org.shortfall.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.time.LocalDate;
 import java.util.AbstractList;
 import java.util.Arrays;
@@ -16,7 +14,6 @@ import org.shortfall.model.Limits;
 import org.shortfall.model.OrderFill;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Side;
-import org.shortfall.model.Validator;
 import org.shortfall.protocol.Texts;
 
 /**
@@ -30,10 +27,10 @@ public final class TradeColumns extends AbstractList<Input> implements RandomAcc
 
     final Texts execIds;
     final Texts orders;
+    final Texts accounts;
+    final Texts instruments;
     String[] sources;
-    String[] accounts;
     String[] books;
-    String[] instruments;
 
     /** An execution's is its trade date, in days since 1970. */
     long[] sequences;
@@ -50,9 +47,9 @@ public final class TradeColumns extends AbstractList<Input> implements RandomAcc
         execIds = new Texts(capacity);
         orders = new Texts(capacity);
         sources = new String[capacity];
-        accounts = new String[capacity];
+        accounts = new Texts(capacity);
         books = new String[capacity];
-        instruments = new String[capacity];
+        instruments = new Texts(capacity);
         sequences = new long[capacity];
         sells = new boolean[capacity];
         millionths = new long[capacity];
@@ -64,9 +61,9 @@ public final class TradeColumns extends AbstractList<Input> implements RandomAcc
     public void addFill(
             String source,
             long sequence,
-            String account,
+            Utf8 account,
             String book,
-            String instrument,
+            Utf8 instrument,
             long quantity,
             long price,
             long timeNs) {
@@ -78,40 +75,36 @@ public final class TradeColumns extends AbstractList<Input> implements RandomAcc
      * Adds an {@link Execution}.
      *
      * @param tradeDay as {@link LocalDate#toEpochDay} gives it
-     * @param execId holds it in UTF-8, in {@code length} bytes from {@code from}
      * @param tradeSize in millionths, and never negative
      */
     public void addExecution(
             String source,
             long tradeDay,
-            byte[] execId,
-            int from,
-            int length,
-            String account,
+            Utf8 execId,
+            Utf8 account,
             Side side,
             String book,
-            String instrument,
+            Utf8 instrument,
             long tradeSize,
             long price,
             long timeNs) {
-        if (length > Limits.MAX_NAME_LENGTH || !Validator.isPlainName(execId, from, length)) {
-            Limits.name("exec_id", checked("exec_id", execId, from, length));
-        }
+        Utf8Names.check("exec_id", execId);
         long quantity = side.signed(Quantity.checkUnsigned(tradeSize));
         addRow(source, ExecutionId.requireTradeDay(tradeDay), account, book, instrument, quantity, price, timeNs);
         sells[size - 1] = side == Side.SELL;
-        execIds.add(execId, from, length);
+        Utf8Names.add(execIds, execId);
     }
 
     /** Makes the execution that was added last an {@link OrderFill}. */
-    public void setOrder(byte[] order, int from, int length) {
+    public void setOrder(Utf8 order) {
         if (sealed || size == 0 || !isExecution(size - 1)) {
             throw new IllegalStateException("no execution has just been added");
         }
-        if (length > OrderFill.MAX_ORDER_LENGTH || !Validator.isPlainName(order, from, length)) {
-            OrderFill.requireOrder(checked("order", order, from, length));
+        Utf8Names.check("order", order);
+        if (order.length() > OrderFill.MAX_ORDER_LENGTH) {
+            OrderFill.requireOrder(Utf8Names.decode("order", order));
         }
-        orders.replaceLast(order, from, length);
+        orders.replaceLast(order.bytes(), order.from(), order.length());
     }
 
     @Override
@@ -126,17 +119,17 @@ public final class TradeColumns extends AbstractList<Input> implements RandomAcc
             return new Fill(
                     sources[row],
                     sequences[row],
-                    accounts[row],
+                    accounts.get(row),
                     books[row],
-                    instruments[row],
+                    instruments.get(row),
                     quantity,
                     prices[row],
                     timesNs[row]);
         }
         ExecutionId id = new ExecutionId(
-                sources[row], LocalDate.ofEpochDay(sequences[row]), execIds.get(row), accounts[row], side(row));
+                sources[row], LocalDate.ofEpochDay(sequences[row]), execIds.get(row), accounts.get(row), side(row));
         Execution execution =
-                new Execution(id, books[row], instruments[row], quantity.abs(), prices[row], timesNs[row]);
+                new Execution(id, books[row], instruments.get(row), quantity.abs(), prices[row], timesNs[row]);
         return orders.length(row) == 0 ? execution : new OrderFill(execution, orders.get(row));
     }
 
@@ -155,9 +148,9 @@ public final class TradeColumns extends AbstractList<Input> implements RandomAcc
     private void addRow(
             String source,
             long sequence,
-            String account,
+            Utf8 account,
             String book,
-            String instrument,
+            Utf8 instrument,
             long quantity,
             long price,
             long timeNs) {
@@ -168,30 +161,21 @@ public final class TradeColumns extends AbstractList<Input> implements RandomAcc
             grow(2 * size);
         }
         sources[size] = Limits.name("source", source);
-        accounts[size] = Limits.name("account", account);
+        Utf8Names.check("account", account);
         books[size] = Limits.optionalName("book", book);
-        instruments[size] = Limits.name("instrument", instrument);
+        Utf8Names.check("instrument", instrument);
         prices[size] = Limits.price("price", price);
         sequences[size] = sequence;
         millionths[size] = quantity;
         timesNs[size++] = timeNs;
+        Utf8Names.add(accounts, account);
+        Utf8Names.add(instruments, instrument);
         orders.add(NO_TEXT, 0, 0);
-    }
-
-    private static String checked(String what, byte[] utf8, int from, int length) {
-        String text = new String(utf8, from, length, UTF_8);
-        byte[] again = text.getBytes(UTF_8);
-        if (!Arrays.equals(again, 0, again.length, utf8, from, from + length)) {
-            throw new InvalidInputException(what + " is not valid UTF-8");
-        }
-        return Validator.name(what, text);
     }
 
     private void grow(int capacity) {
         sources = Arrays.copyOf(sources, capacity);
-        accounts = Arrays.copyOf(accounts, capacity);
         books = Arrays.copyOf(books, capacity);
-        instruments = Arrays.copyOf(instruments, capacity);
         sequences = Arrays.copyOf(sequences, capacity);
         sells = Arrays.copyOf(sells, capacity);
         millionths = Arrays.copyOf(millionths, capacity);

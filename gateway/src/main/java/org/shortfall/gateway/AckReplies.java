@@ -27,9 +27,15 @@ final class AckReplies {
 
     private AckReplies() {}
 
+    /** It is called on the client's thread, so the body is left for another to make. */
     static HttpReply of(List<Ack> acks, Token after) {
-        ByteWriter out = new ByteWriter(USUAL_OTHER_BYTES + USUAL_ROW_BYTES * acks.size()).u8('{');
         int refused = firstRefused(acks);
+        HttpResponseStatus status = refused < 0 ? HttpResponseStatus.OK : HttpResponseStatus.UNPROCESSABLE_ENTITY;
+        return new HttpReply.Whole(status, HttpHeaderValues.APPLICATION_JSON, () -> encode(acks, refused, after));
+    }
+
+    private static byte[] encode(List<Ack> acks, int refused, Token after) {
+        ByteWriter out = new ByteWriter(USUAL_OTHER_BYTES + USUAL_ROW_BYTES * acks.size()).u8('{');
         if (refused >= 0) {
             put(
                     out,
@@ -45,9 +51,7 @@ final class AckReplies {
             token = token.merge(ack.token());
             put(row == 0 ? out : out.u8(','), result(ack));
         }
-        byte[] body = put(out, "],\"token\":", Json.encode(token)).u8('}').toArray();
-        HttpResponseStatus status = refused < 0 ? HttpResponseStatus.OK : HttpResponseStatus.UNPROCESSABLE_ENTITY;
-        return new HttpReply.Whole(status, HttpHeaderValues.APPLICATION_JSON, () -> body);
+        return put(out, "],\"token\":", Json.encode(token)).u8('}').toArray();
     }
 
     private static int firstRefused(List<Ack> acks) {

@@ -1,7 +1,6 @@
 package org.shortfall.gateway;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
@@ -15,19 +14,20 @@ import org.jspecify.annotations.Nullable;
 final class Exchange {
     static final int MAX_BODY_BYTES = 32 << 20;
 
-    /** What keeping one piece of a body costs beyond its bytes, so that tiny chunks can't get round the bounds. */
-    private static final int PIECE_OVERHEAD_BYTES = 64;
+    /** Reading this much takes about half a millisecond, and a hand-off to another thread on a busy node takes longer. */
+    private static final int QUICK_BODY_BYTES = 256 << 10;
 
     private final BodyRoom.Share room;
     private @Nullable HttpCall call;
     private @Nullable HttpFailure refusal;
-    private int bodyBytes;
+    private int mostBytes = MAX_BODY_BYTES;
 
     Exchange(HttpRequest head, HttpCaller caller, Router router, BodyRoom bodyRoom) {
         room = bodyRoom.new Share();
         try {
             call = router.admit(head, caller, room);
             requireSize(HttpUtil.getContentLength(head, 0L));
+            mostBytes = HttpUtil.getContentLength(head, MAX_BODY_BYTES);
         } catch (RuntimeException e) {
             refuse(HttpFailure.of(e));
         }
@@ -43,25 +43,24 @@ final class Exchange {
             return;
         }
         try {
-            bodyBytes += size;
-            requireSize(bodyBytes);
-            room.take(size + PIECE_OVERHEAD_BYTES);
-            call.append(ByteBufUtil.getBytes(piece));
+            requireSize((long) call.bodyBytes() + size);
+            call.append(piece, mostBytes);
         } catch (HttpFailure e) {
             refuse(e);
         }
     }
 
-    /** Calls back once, on the connection's thread if the route is quick and otherwise on a worker. */
+    /** Calls back once, on the connection's thread if the route is quick and the body short, and otherwise on a worker. */
     void answer(Executor connectionThread, Consumer<HttpReply> done) {
         HttpCall admitted = call;
         if (admitted == null) {
             done.accept(Objects.requireNonNull(refusal).reply());
             return;
         }
-        Executor executor = admitted.route.quick() ? connectionThread : Gateway.WORKERS;
+        boolean isQuick = admitted.route.quick() && admitted.bodyBytes() <= QUICK_BODY_BYTES;
+        Executor executor = isQuick ? connectionThread : Gateway.WORKERS;
         var _ = CompletableFuture.completedFuture(admitted)
-                .thenComposeAsync(HttpCall::answer, admitted.route.quick() ? Runnable::run : executor)
+                .thenComposeAsync(HttpCall::answer, isQuick ? Runnable::run : executor)
                 .thenApplyAsync(HttpReply::encodedNow, executor)
                 .whenComplete((reply, failure) -> done.accept(
                         failure == null ? reply : HttpFailure.of(failure).reply()));

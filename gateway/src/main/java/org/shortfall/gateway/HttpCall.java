@@ -1,9 +1,10 @@
 package org.shortfall.gateway;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.math.BigDecimal;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -22,6 +23,8 @@ import org.shortfall.model.Token;
 
 /** One admitted request. */
 final class HttpCall {
+    private static final int TAKEN_AT_ONCE_BYTES = 512 << 10;
+
     final HttpRoute route;
     final HttpCaller caller;
     final BodyRoom.Share room;
@@ -32,7 +35,8 @@ final class HttpCall {
     private final @Nullable Bearer bearer;
     private final Supplier<OptionalLong> agreedNs;
     private final Token emptyToken;
-    private final List<byte[]> body = new ArrayList<>(0);
+    private byte[] body = {};
+    private int bodyBytes;
 
     HttpCall(
             HttpRoute route,
@@ -68,20 +72,28 @@ final class HttpCall {
                 : bearer.whenAllowed(() -> route.endpoint().answer(this));
     }
 
-    void append(byte[] piece) {
-        body.add(piece);
+    int bodyBytes() {
+        return bodyBytes;
     }
 
-    /** Joins the pieces, and lets them go. */
-    byte[] body() {
-        if (body.size() != 1) {
-            ByteBuffer whole = ByteBuffer.allocate(
-                    body.stream().mapToInt(piece -> piece.length).sum());
-            body.forEach(whole::put);
-            body.clear();
-            body.add(whole.array());
+    /** A short body of a stated length is copied only once. A long one takes its room as it comes. */
+    void append(ByteBuf piece, int mostBytes) {
+        int size = bodyBytes + piece.readableBytes();
+        if (size > body.length) {
+            int least = headers.contains(HttpHeaderNames.CONTENT_LENGTH) ? TAKEN_AT_ONCE_BYTES : 0;
+            int capacity = Math.max(size, Math.min(mostBytes, Math.max(least, body.length + body.length / 2)));
+            room.take(capacity - body.length);
+            body = Arrays.copyOf(body, capacity);
         }
-        return body.getFirst();
+        piece.getBytes(piece.readerIndex(), body, bodyBytes, size - bodyBytes);
+        bodyBytes = size;
+    }
+
+    /** Only once, so that the call does not keep it alive while it waits for the cluster. */
+    byte[] takeBody() {
+        byte[] taken = body.length == bodyBytes ? body : Arrays.copyOf(body, bodyBytes);
+        body = new byte[0];
+        return taken;
     }
 
     @Nullable

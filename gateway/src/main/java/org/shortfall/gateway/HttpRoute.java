@@ -14,7 +14,7 @@ import org.shortfall.model.Role;
  * @param segments the path's, with {@code {name}} for one that is a parameter
  * @param role null if the call needs no token
  * @param parameters the query parameters that it takes
- * @param quick whether it runs on the connection's own thread; others get a virtual one
+ * @param quick whether it never blocks, so that a short call runs on the connection's own thread; others get a virtual one
  */
 record HttpRoute(
         HttpMethod method,

@@ -44,11 +44,11 @@ record InputEndpoints(
 
     List<HttpRoute> routes() {
         return List.of(
-                HttpRoute.post("/v1/prices", Role.PRICES, this::publish),
-                rows("/v1/fills", Role.FILLS, RowKind.FILLS),
+                HttpRoute.post("/v1/prices", Role.PRICES, this::publish).onConnectionThread(),
+                rows("/v1/fills", Role.FILLS, RowKind.FILLS).onConnectionThread(),
                 rows("/v1/busts", Role.FILLS, RowKind.BUSTS),
                 rows("/v1/corrections", Role.FILLS, RowKind.CORRECTIONS),
-                rows("/v1/executions", Role.FILLS, RowKind.EXECUTIONS),
+                rows("/v1/executions", Role.FILLS, RowKind.EXECUTIONS).onConnectionThread(),
                 rows("/v1/execution-busts", Role.FILLS, RowKind.EXECUTION_BUSTS),
                 rows("/v1/execution-corrections", Role.FILLS, RowKind.EXECUTION_CORRECTIONS),
                 rows("/v1/cash", Role.FILLS, RowKind.CASH),
@@ -81,9 +81,10 @@ record InputEndpoints(
         List<String> fields = kind.columns();
         ShortfallClient client = role == Role.ADMIN ? admin : anySite;
         return HttpRoute.post(path, role, call -> {
+            byte[] bytes = call.takeBody();
             TradeColumns plain = switch (kind) {
-                case FILLS -> plainRows(call).fills();
-                case EXECUTIONS -> plainRows(call).executions();
+                case FILLS -> plainRows(bytes, call).fills();
+                case EXECUTIONS -> plainRows(bytes, call).executions();
                 default -> null;
             };
             if (plain != null) {
@@ -91,7 +92,9 @@ record InputEndpoints(
             }
             Set<UnknownTime> unknownTimes = new LinkedHashSet<>();
             List<Input> inputs = JsonBody.read(
-                    call,
+                    bytes,
+                    call.room,
+                    call.agreedNs(),
                     body -> body.rows(fields, row -> {
                         Input input = kind.read(row);
                         row.unknownTime(input).ifPresent(unknownTimes::add);
@@ -152,18 +155,18 @@ record InputEndpoints(
                         .toCompletableFuture()
                         .thenComposeAsync(_ -> client.submitAll(inputs, call.caller), Gateway.WORKERS)
                 : client.submitAll(inputs, call.caller);
-        // Off the client's thread, since there may be very many.
-        return sent.thenApplyAsync(acks -> AckReplies.of(acks, after), Gateway.WORKERS);
+        return sent.thenApply(acks -> AckReplies.of(acks, after));
     }
 
-    private static PlainRows plainRows(HttpCall call) {
-        return new PlainRows(call.body(), call.room, call.agreedNs());
+    private static PlainRows plainRows(byte[] body, HttpCall call) {
+        return new PlainRows(body, call.room, call.agreedNs());
     }
 
     private CompletableFuture<HttpReply> publish(HttpCall call) {
         Token after = call.after();
-        FeedBody plain = plainRows(call).feedMessage();
-        FeedBody body = plain != null ? plain : JsonBody.read(call, FeedBody::read);
+        byte[] bytes = call.takeBody();
+        FeedBody plain = plainRows(bytes, call).feedMessage();
+        FeedBody body = plain != null ? plain : JsonBody.read(bytes, call.room, call.agreedNs(), FeedBody::read);
         JsonRow message = body.header();
         return ownSite.publish(
                         message.name("feed", Instrument.MAIN_FEED),

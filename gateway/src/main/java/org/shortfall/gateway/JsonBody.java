@@ -37,7 +37,7 @@ final class JsonBody {
     }
 
     static <T> T read(HttpCall call, Reading<T> reading) {
-        return read(call.body(), call.room, call.agreedNs(), reading);
+        return read(call.takeBody(), call.room, call.agreedNs(), reading);
     }
 
     static <T> T read(byte[] body, BodyRoom.Share room, OptionalLong agreedNs, Reading<T> reading) {

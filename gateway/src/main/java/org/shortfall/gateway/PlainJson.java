@@ -7,6 +7,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
+import org.shortfall.client.Utf8;
 
 /**
  * Finds the values in JSON as programs mostly write it, with no object for any. It throws {@link NotPlain} at an escape, a
@@ -30,7 +31,8 @@ final class PlainJson {
     private static final byte[] FALSE = bytesOf("false");
 
     /** One field of a kind of object, and where its value is in the object that was read last. */
-    static final class Field {
+    static final class Field implements Utf8 {
+        private final byte[] body;
         final String name;
         private final byte[] key;
         private final int bit;
@@ -41,10 +43,26 @@ final class PlainJson {
         int from;
         int length;
 
-        private Field(String name, int index) {
+        private Field(byte[] body, String name, int index) {
+            this.body = body;
             this.name = name;
             key = bytesOf('"' + name + '"');
             bit = 1 << index;
+        }
+
+        @Override
+        public byte[] bytes() {
+            return body;
+        }
+
+        @Override
+        public int from() {
+            return from;
+        }
+
+        @Override
+        public int length() {
+            return length;
         }
 
         /** Null and an empty string count as absent. */
@@ -54,13 +72,13 @@ final class PlainJson {
     }
 
     /** The fields that a kind of object may have. */
-    static final class Shape {
+    final class Shape {
         private final Field[] fields;
-        private final Field start = new Field("", 0);
+        private final Field start = new Field(bytes, "", 0);
 
         Shape(List<String> names) {
             fields = new Field[names.size()];
-            Arrays.setAll(fields, index -> new Field(names.get(index), index));
+            Arrays.setAll(fields, index -> new Field(bytes, names.get(index), index));
             start.next = fields[0];
         }
 

@@ -3,7 +3,6 @@ package org.shortfall.gateway;
 import static org.shortfall.gateway.PlainJson.require;
 
 import java.time.LocalDate;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,14 +11,13 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.client.TickColumns;
 import org.shortfall.client.TradeColumns;
 import org.shortfall.gateway.PlainJson.Field;
 import org.shortfall.gateway.PlainJson.Shape;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Side;
-import org.shortfall.model.Tick;
-import org.shortfall.model.Validator;
 import org.shortfall.model.rows.Directions;
 import org.shortfall.model.rows.RowKind;
 
@@ -51,7 +49,7 @@ final class PlainRows {
 
     @Nullable
     TradeColumns fills() {
-        Shape shape = new Shape(FILL_FIELDS);
+        Shape shape = json.new Shape(FILL_FIELDS);
         Field sequence = shape.field("sequence");
         TradeFields row = new TradeFields(shape);
         return trades(
@@ -59,9 +57,9 @@ final class PlainRows {
                 rows -> rows.addFill(
                         row.source.get(),
                         values.whole(sequence),
-                        values.name(row.account),
+                        row.account,
                         row.book(),
-                        values.name(row.instrument),
+                        row.instrument,
                         row.millionths(),
                         values.price(row.price),
                         values.timeNs(row.time)));
@@ -69,33 +67,30 @@ final class PlainRows {
 
     @Nullable
     TradeColumns executions() {
-        Shape shape = new Shape(EXECUTION_FIELDS);
+        Shape shape = json.new Shape(EXECUTION_FIELDS);
         Field execId = shape.field("exec_id");
         PlainValues.Repeated<Long> tradeDay = values.new Repeated<>(shape.field("trade_date"), this::tradeDay);
         TradeFields row = new TradeFields(shape);
-        return trades(shape, rows -> {
-            require(Validator.isPlainName(json.bytes, execId.from, execId.length));
-            rows.addExecution(
-                    row.source.get(),
-                    tradeDay.get(),
-                    json.bytes,
-                    execId.from,
-                    execId.length,
-                    values.name(row.account),
-                    row.side.get(),
-                    row.book(),
-                    values.name(row.instrument),
-                    Math.abs(row.millionths()),
-                    values.price(row.price),
-                    values.timeNs(row.time));
-        });
+        return trades(
+                shape,
+                rows -> rows.addExecution(
+                        row.source.get(),
+                        tradeDay.get(),
+                        execId,
+                        row.account,
+                        row.side.get(),
+                        row.book(),
+                        row.instrument,
+                        Math.abs(row.millionths()),
+                        values.price(row.price),
+                        values.timeNs(row.time)));
     }
 
     @Nullable
     FeedBody feedMessage() {
-        Shape shape = new Shape(FeedBody.FIELDS);
+        Shape shape = json.new Shape(FeedBody.FIELDS);
         Field nested = shape.field("ticks");
-        List<Tick> ticks = new ArrayList<>(Math.min(JsonBody.MAX_ROWS, json.bytes.length / SHORT_TICK_BYTES));
+        TickColumns ticks = new TickColumns(Math.min(JsonBody.MAX_ROWS, json.bytes.length / SHORT_TICK_BYTES));
         return orNull(() -> {
             json.object(shape, field -> field.equals(nested) && readTicks(ticks));
             Map<String, String> header = new HashMap<>();
@@ -108,12 +103,12 @@ final class PlainRows {
         });
     }
 
-    private boolean readTicks(List<Tick> ticks) {
-        Shape shape = new Shape(FeedBody.TICK_FIELDS);
+    private boolean readTicks(TickColumns ticks) {
+        Shape shape = json.new Shape(FeedBody.TICK_FIELDS);
         Field instrument = shape.field("instrument");
         Field price = shape.field("price");
         Field time = shape.field("time");
-        rows(shape, () -> ticks.add(new Tick(values.name(instrument), values.price(price), values.timeNs(time))));
+        rows(shape, () -> ticks.addTick(instrument, values.price(price), values.timeNs(time)));
         return true;
     }
 
@@ -171,7 +166,7 @@ final class PlainRows {
         final PlainValues.Repeated<String> source;
         final PlainValues.Repeated<Side> side;
         final Field account;
-        final Field book;
+        final PlainValues.Repeated<String> book;
         final Field instrument;
         final Field quantity;
         final Field price;
@@ -181,7 +176,7 @@ final class PlainRows {
             source = values.new Repeated<>(shape.field("source"), Function.identity());
             side = values.new Repeated<>(shape.field(Directions.COLUMN), PlainRows::side);
             account = shape.field("account");
-            book = shape.field("book");
+            book = values.new Repeated<>(shape.field("book"), Function.identity());
             instrument = shape.field("instrument");
             quantity = shape.field("quantity");
             price = shape.field("price");
@@ -189,7 +184,7 @@ final class PlainRows {
         }
 
         String book() {
-            return book.isGiven() ? values.name(book) : "";
+            return book.isGiven() ? book.get() : "";
         }
 
         /** A side with a minus is left to {@link Directions}, unless it is plainly one sale. */

@@ -42,13 +42,6 @@ final class PlainValues {
         return new String(bytes, field.from, field.length, ISO_8859_1);
     }
 
-    /** The same, with its hash taken here and not on the client's one thread. */
-    String name(Field field) {
-        String name = text(field);
-        var _ = name.hashCode();
-        return name;
-    }
-
     long whole(Field field) {
         long value = scaled(field, 0);
         return value == NOT_SHORT ? JsonRow.parseWhole(field.name, text(field)) : value;

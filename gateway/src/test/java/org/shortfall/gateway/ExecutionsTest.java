@@ -1,6 +1,5 @@
 package org.shortfall.gateway;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.shortfall.model.Decimals.ONE;
@@ -21,6 +20,7 @@ import org.shortfall.client.Ack;
 import org.shortfall.client.ClientOptions;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.client.TradeColumns;
+import org.shortfall.client.Utf8;
 import org.shortfall.model.Clock;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionBust;
@@ -62,17 +62,14 @@ class ExecutionsTest {
     }
 
     private static void add(TradeColumns rows, String execId, String account) {
-        byte[] id = execId.getBytes(UTF_8);
         rows.addExecution(
                 "venue",
                 TODAY.toEpochDay(),
-                id,
-                0,
-                id.length,
-                account,
+                Utf8.of(execId),
+                Utf8.of(account),
                 Side.SELL,
                 "",
-                "ACME",
+                Utf8.of("ACME"),
                 Quantity.ONE / 2,
                 9 * ONE,
                 Clock.SYSTEM.wallNs());
@@ -84,10 +81,18 @@ class ExecutionsTest {
         for (int row = 0; row < 3000; row++) {
             String account = "A" + row % ACCOUNTS;
             if (row % 100 < ACCOUNTS) {
-                rows.addFill("venue", row, account, "", "ACME", Quantity.ONE, 10 * ONE, Clock.SYSTEM.wallNs());
+                rows.addFill(
+                        "venue",
+                        row,
+                        Utf8.of(account),
+                        "",
+                        Utf8.of("ACME"),
+                        Quantity.ONE,
+                        10 * ONE,
+                        Clock.SYSTEM.wallNs());
             } else {
                 add(rows, (row % 7 == 0 ? "é" : "E") + row, account);
-                rows.setOrder(("O" + row / 30).getBytes(UTF_8), 0, 2);
+                rows.setOrder(Utf8.of("O" + row / 30));
             }
         }
         assertThat(client.submitAll(rows).join())

@@ -141,12 +141,12 @@ final class TextCodec {
 
     private void makeRoom(int rows, int middleBytes) {
         if (rows > tails.length) {
-            tails = new long[rows];
-            replaced = new long[rows];
-            growths = new long[rows];
+            tails = new long[2 * rows];
+            replaced = new long[2 * rows];
+            growths = new long[2 * rows];
         }
         if (middleBytes > middles.length) {
-            middles = new long[middleBytes];
+            middles = new long[2 * middleBytes];
         }
     }
 }

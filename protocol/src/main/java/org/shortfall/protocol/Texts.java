@@ -45,6 +45,16 @@ public final class Texts {
         return new String(bytes, starts[row], length(row), UTF_8);
     }
 
+    /** Eight of a text's bytes, counted in eights, with zeros for any past its end. */
+    public long word(int row, int index) {
+        int left = length(row) - index * Long.BYTES;
+        if (left <= 0) {
+            return 0;
+        }
+        long word = (long) Packing.LONG.get(bytes, starts[row] + index * Long.BYTES);
+        return word & (-1L >>> (Byte.SIZE * Math.max(0, Long.BYTES - left)));
+    }
+
     public void clear() {
         size = 0;
     }
@@ -74,8 +84,9 @@ public final class Texts {
             starts = Arrays.copyOf(starts, 2 * starts.length);
         }
         int at = starts[size];
-        if (length > bytes.length - at) {
-            bytes = Arrays.copyOf(bytes, Math.max(2 * (at + length), USUAL_BYTES * starts.length));
+        // The last word of a text may be read whole.
+        if (length > 0 && length + Long.BYTES > bytes.length - at) {
+            bytes = Arrays.copyOf(bytes, Math.max(2 * (at + length) + Long.BYTES, USUAL_BYTES * starts.length));
         }
         starts[++size] = at + length;
         return at;
