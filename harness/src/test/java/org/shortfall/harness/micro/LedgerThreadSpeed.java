@@ -203,7 +203,7 @@ public final class LedgerThreadSpeed {
         if (fill.account() % SHARDS == 0) {
             batch.addFill(
                     source.index(),
-                    fill.sequence(),
+                    fill.sequence() + 1,
                     fill.account() / SHARDS,
                     fill.book(),
                     fill.instrument(),

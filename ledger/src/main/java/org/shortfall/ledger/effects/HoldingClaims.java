@@ -12,7 +12,7 @@ public record HoldingClaims(List<Claim> claims) implements Effect {
     /** In place of an era, for a delivery that is dated after all of its option's splits. */
     public static final int PRESENT = -1;
 
-    /** @param era the split that the delivery is dated before, or {@link #PRESENT} */
+    /** One waiting delivery. Its era is the split that it is dated before, or {@link #PRESENT}. */
     public record Claim(long position, int option, int era, BigDecimal contracts) {}
 
     /**
