@@ -70,7 +70,8 @@ final class NodeCommand extends Subcommand {
     /** The gateways are clients of the cluster, so they start again with each slot table. */
     private boolean serve(Node node) throws InterruptedException {
         ClusterFolder folder = node.cluster();
-        try (FixGateway fix = FixGateway.start(folder, folder.config().node(name), node.access());
+        try (FixGateway fix =
+                        FixGateway.start(folder, folder.config().node(name), node.access(), node::vouchesForTerms);
                 Gateway http = Gateway.start(folder, folder.config().node(name), node.access(), node::agreedTimeNs)) {
             http.includeMetrics(fix.metrics());
             http.includeCertificateExpiry(node.certificateExpiry());

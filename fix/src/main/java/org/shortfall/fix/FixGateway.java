@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.client.ClientOptions;
@@ -42,6 +43,7 @@ public final class FixGateway implements AutoCloseable {
 
     private final ClusterFolder folder;
     private final NodeConfig node;
+    private final LongPredicate vouchesForTerms;
     private final List<FixSession> sessions;
     private final FixMetrics counts;
     private final List<DropCopy> dropCopies = new ArrayList<>();
@@ -52,7 +54,8 @@ public final class FixGateway implements AutoCloseable {
     private @Nullable ShortfallClient client;
     private @Nullable ClusterDirectory directory;
 
-    private FixGateway(ClusterFolder folder, NodeConfig node) {
+    private FixGateway(ClusterFolder folder, NodeConfig node, LongPredicate vouchesForTerms) {
+        this.vouchesForTerms = vouchesForTerms;
         this.folder = folder;
         this.node = node;
         sessions = folder.config().fixSessions().stream()
@@ -62,9 +65,14 @@ public final class FixGateway implements AutoCloseable {
         counts = new FixMetrics(sessions);
     }
 
-    /** Returns once the port listens. */
-    public static FixGateway start(ClusterFolder folder, NodeConfig node, Access access) {
-        FixGateway gateway = new FixGateway(folder, node);
+    /**
+     * Returns once the port listens.
+     *
+     * @param vouchesForTerms whether the node knows of no change to instruments since a position of its shard
+     */
+    public static FixGateway start(
+            ClusterFolder folder, NodeConfig node, Access access, LongPredicate vouchesForTerms) {
+        FixGateway gateway = new FixGateway(folder, node, vouchesForTerms);
         try {
             gateway.listen(access);
             for (FixSession session : gateway.sessions) {
@@ -121,7 +129,7 @@ public final class FixGateway implements AutoCloseable {
             throws ConfigError {
         if (client == null || directory == null) {
             client = ShortfallClient.open(ClientOptions.ofNode(folder, node));
-            directory = new ClusterDirectory(client);
+            directory = new ClusterDirectory(client, node.shard(), vouchesForTerms);
         }
         DropCopy dropCopy = new DropCopy(
                 session,

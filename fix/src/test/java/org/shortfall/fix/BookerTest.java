@@ -75,7 +75,10 @@ class BookerTest {
     }
 
     private void restart() {
-        booker = new Booker(SESSION, cluster.client, new ClusterDirectory(cluster.client));
+        booker = new Booker(
+                SESSION,
+                cluster.client,
+                new ClusterDirectory(cluster.client, 1, cluster.nodes.get("a1")::vouchesForTerms));
     }
 
     private String at(int day, String time) {

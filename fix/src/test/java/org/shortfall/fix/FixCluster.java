@@ -51,7 +51,7 @@ final class FixCluster implements AutoCloseable {
 
     void startGateway() {
         gateway = FixGateway.start(
-                folder, folder.config().node("a1"), nodes.get("a1").access());
+                folder, folder.config().node("a1"), nodes.get("a1").access(), nodes.get("a1")::vouchesForTerms);
     }
 
     /** Opens an account with no cash. */

@@ -1,10 +1,11 @@
 package org.shortfall.fix.reports;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.Supplier;
+import java.util.function.LongPredicate;
 import org.shortfall.client.Consistency;
 import org.shortfall.client.Seen;
 import org.shortfall.client.ShortfallClient;
@@ -15,12 +16,14 @@ import org.shortfall.protocol.service.Query;
 import org.shortfall.protocol.service.TermsNews;
 
 /**
- * A copy of the cluster's instruments, which a node's sessions share. It is never trusted for being recent: each batch
- * asks whether anything has changed, and is read while the answer is on its way. Safe on any thread.
+ * A copy of the cluster's instruments, which a node's sessions share. It is never trusted for being recent: each batch asks the node's own replica whether anything has changed, and only if that can't vouch for it is the cluster asked. Safe on any thread.
  */
 public final class ClusterDirectory {
     /** The whole is fetched again if names changed while it was read. A long run of changes must not hold up fills. */
     private static final int MOST_FETCHES = 3;
+
+    /** Each batch waits for an answer while the copy is another shard's. */
+    private static final long AWAY_NS = Duration.ofMinutes(1).toNanos();
 
     /** It has all that the shard had done before this position. */
     private record Copy(int shard, long position, ListedDirectory directory) {
@@ -30,32 +33,43 @@ public final class ClusterDirectory {
     }
 
     private final ShortfallClient client;
-    private volatile Copy copy = Copy.empty(1);
+    private final int ownShard;
+    private final LongPredicate ownReplicaVouches;
+    private volatile Copy copy;
+    private long turnedNs;
 
-    public ClusterDirectory(ShortfallClient client) {
+    public ClusterDirectory(ShortfallClient client, int ownShard, LongPredicate ownReplicaVouches) {
         this.client = client;
-    }
-
-    /** It may be out of date, or empty. */
-    Directory last() {
-        return copy.directory;
+        this.ownShard = ownShard;
+        this.ownReplicaVouches = ownReplicaVouches;
+        copy = Copy.empty(ownShard);
     }
 
     /**
-     * Asks now. The result waits for the answer, and gives the same object for as long as nothing changes. It throws
-     * {@link CompletionException} if the cluster can't be asked.
+     * The instruments as this node has them. It is the same object for as long as nothing changes.
+     *
+     * @throws CompletionException if the cluster had to be asked, and could not be
      */
-    Supplier<Directory> check(Consistency consistency) {
-        Copy asked = copy;
-        CompletableFuture<TermsNews> news = ask(asked, consistency);
-        return () -> {
-            try {
-                return List.of().equals(news.join().defined()) ? asked.directory : update(consistency);
-            } catch (CompletionException e) {
-                turnFrom(asked.shard);
-                throw e;
-            }
-        };
+    Directory present() {
+        Copy last = copy;
+        return last.shard == ownShard && ownReplicaVouches.test(last.position)
+                ? last.directory
+                : checked(Consistency.SESSION);
+    }
+
+    /** The same, as the leader has them. */
+    Directory confirmed() {
+        return checked(Consistency.CONFIRMED);
+    }
+
+    private Directory checked(Consistency consistency) {
+        Copy asked = copy.shard == ownShard ? copy : turnBackIfDue();
+        try {
+            return List.of().equals(ask(asked, consistency).join().defined()) ? asked.directory : update(consistency);
+        } catch (CompletionException e) {
+            turnFrom(asked.shard);
+            throw e;
+        }
     }
 
     private synchronized Directory update(Consistency consistency) {
@@ -88,6 +102,14 @@ public final class ClusterDirectory {
         int next = shard % client.cluster().shardCount() + 1;
         if (copy.shard == shard && next != shard) {
             copy = Copy.empty(next);
+            turnedNs = System.nanoTime();
         }
+    }
+
+    private synchronized Copy turnBackIfDue() {
+        if (copy.shard != ownShard && System.nanoTime() - turnedNs > AWAY_NS) {
+            copy = Copy.empty(ownShard);
+        }
+        return copy;
     }
 }

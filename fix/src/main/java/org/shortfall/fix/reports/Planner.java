@@ -2,8 +2,6 @@ package org.shortfall.fix.reports;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
-import org.shortfall.client.Consistency;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.model.Execution;
@@ -37,7 +35,7 @@ final class Planner {
         this.directory = directory;
         this.unsaved = unsaved;
         sightings = new Sightings(client, unsaved);
-        reader = new ReportReader(session, directory.last());
+        reader = new ReportReader(session, Directory.of(List.of()));
         spreads = new Spreads(sightings);
         targets = new Targets(sightings, spreads);
     }
@@ -53,22 +51,12 @@ final class Planner {
 
     /** The leader is asked only before a report is refused, or left to wait for its instrument. */
     private List<Meaning> translate(List<String> messages) {
-        Supplier<Directory> checked = directory.check(Consistency.SESSION);
-        List<Meaning> meanings = read(messages, directory.last());
-        meanings = reread(messages, meanings, checked.get());
-        for (Meaning meaning : meanings) {
-            if (meaning.isTentative()) {
-                return reread(
-                        messages,
-                        meanings,
-                        directory.check(Consistency.CONFIRMED).get());
-            }
+        List<Meaning> meanings = read(messages, directory.present());
+        if (meanings.stream().noneMatch(Meaning::isTentative)) {
+            return meanings;
         }
-        return meanings;
-    }
-
-    private List<Meaning> reread(List<String> messages, List<Meaning> meanings, Directory instruments) {
-        return reader.uses(instruments) ? meanings : read(messages, instruments);
+        Directory confirmed = directory.confirmed();
+        return reader.uses(confirmed) ? meanings : read(messages, confirmed);
     }
 
     private List<Meaning> read(List<String> messages, Directory instruments) {
