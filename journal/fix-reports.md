@@ -23,8 +23,7 @@ its terms into the journal, and the matching rules, which will change with each 
 the gateway matches, and journals plain executions. The cost is that a fill for an undefined instrument is not checked
 later, except for its currency, which is journaled beside it.
 
-The gateway keeps definitions for 10 s, never their absence, and rejects nothing on a kept one. A batch's missing names
-are fetched in one call. The whole list is fetched only for a contract that is not defined under its default name.
+[fix-speed.md](fix-speed.md) says how the gateway keeps its copy of the definitions current.
 
 Matching a future by its month of expiry was the first idea, and is wrong: crude oil for April expires in March. Names
 come first. It survived as a fallback for a while, and booked contracts of other months with no flag. It is now deleted, as is the reverse
@@ -47,7 +46,7 @@ and is shared by two sites' copies.
 The other form was at first passed over unread. That lost legs that no summary covered, and busts that named the summary. Each leg is
 now paired by its figures and saved as an alias of the booked one, and one with no pair flags its account. Pairing is in memory. Numbering equal
 legs in the cluster would outlast a restart, but costs a look-up for each earlier equal leg; it was not built. Any fill with an OrderID
-may be an unmarked leg, so each batch asks its own site whether those orders are booked from summaries.
+may be an unmarked leg, so the shard refuses one whose order is booked from summaries.
 
 Saving something for every order's first fill can double a drop copy's inputs, so at first a restarted node read the copy of the last report instead.
 That still doubled a leg if any other report had followed it, or once 50,000 later fills had pushed it out of memory. The first fill now gets an alias.
@@ -75,15 +74,3 @@ be older than the bust. Reports still on their way to the cluster count too.
 
 CME's pages on trade cancels say that ExecRefID holds only the last nine characters of the ExecID. Nothing here has been
 run against CME itself.
-
-## Speed
-
-`DropCopyBench`, four rounds of 100,000 plain fills, one run of each build, on a shared machine with a load average of
-about 47 on 32 cores. Fills saved each second, in the last three rounds:
-
-| | Metro site | Far site |
-|---|---|---|
-| With the dictionary | 81,000 to 90,000 | 75,000 to 86,000 |
-| From the text, with the new sessions | 123,000 to 145,000 | 62,000 to 82,000 |
-
-Under that load the two can't be told apart. Those runs were before the look-up of orders.
