@@ -48,8 +48,8 @@ final class TextCodec {
                 tail++;
             }
             tails[steps] = tail;
-            replaced[steps] = lengthBefore - head - tail;
-            growths[steps++] = length - lengthBefore;
+            replaced[steps] = (long) lengthBefore - head - tail;
+            growths[steps++] = (long) length - lengthBefore;
             for (int at = start + head; at < start + length - tail; at++) {
                 middles[middleBytes++] = bytes[at] & 0xFF;
             }
