@@ -1,6 +1,7 @@
 package org.shortfall.storage.identities;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The runs that index a log's first segments, as the ledger's thread sees them. It never changes. */
 final class Indexed {
@@ -9,9 +10,29 @@ final class Indexed {
 
     final Ceilings ceilings = new Ceilings();
 
-    Indexed(List<Cover> covers) {
+    final @Nullable SharedFilter shared;
+
+    /** How many of the covers the shared filter speaks for. */
+    final int sharing;
+
+    Indexed(List<Cover> covers, @Nullable SharedFilter shared) {
+        this.shared = shared;
+        sharing = shared == null
+                ? 0
+                : (int) covers.stream()
+                        .filter(cover -> cover.from() >= shared.from)
+                        .count();
         this.covers = List.copyOf(covers.reversed());
         covers.forEach(cover -> ceilings.addAll(cover.run().ceilings));
+    }
+
+    boolean mayBeInSmallRun(long hash) {
+        for (int run = 0; run < sharing; run++) {
+            if (covers.get(run).run().filter.mayHave(hash)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     int segments() {

@@ -17,6 +17,10 @@ final class Keeper {
     private final Map<KeyedLog, LogFiles> logs = new LinkedHashMap<>();
     private final List<Runnable> awaitingWhole = new ArrayList<>();
     private Runnable onMissing = () -> {};
+
+    /** The latest trade date whose new ids have needed its filters. */
+    private long newestProbed = Long.MIN_VALUE;
+
     private boolean stepQueued;
     private boolean retired;
 
@@ -51,6 +55,7 @@ final class Keeper {
     void loadFilters(KeyedLog log) {
         if (!retired) {
             Objects.requireNonNull(logs.get(log)).loadFilters();
+            newestProbed = Math.max(newestProbed, log.id);
         }
     }
 
@@ -125,7 +130,7 @@ final class Keeper {
             if (files.step()) {
                 queueStep();
             }
-            Indexed index = files.newIndex();
+            Indexed index = files.newIndex(log.id == newestProbed);
             if (index != null) {
                 store.publish(log, index, files.takeReplaced());
             }

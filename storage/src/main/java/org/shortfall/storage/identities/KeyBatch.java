@@ -79,7 +79,8 @@ public final class KeyBatch {
                 }
             }
         }
-        for (int run = 0; run < runs.covers.size() && count > 0; run++) {
+        probeSmallRuns(runs, count);
+        for (int run = runs.sharing; run < runs.covers.size() && count > 0; run++) {
             Filter filter = runs.covers.get(run).run().filter;
             filter.fetch(candidateHashes, count, firstWords);
             for (int i = 0; i < count; i++) {
@@ -98,6 +99,18 @@ public final class KeyBatch {
 
     public void put(KeyedLog log, int row, byte[] value, int length) {
         log.put(hashes[row], bytes, ends[row], ends[row + 1], value, length);
+    }
+
+    private void probeSmallRuns(Indexed runs, int count) {
+        if (runs.shared == null) {
+            return;
+        }
+        runs.shared.fetch(candidateHashes, count, firstWords);
+        for (int i = 0; i < count; i++) {
+            if (SharedFilter.mayHave(candidateHashes[i], firstWords[i]) && runs.mayBeInSmallRun(candidateHashes[i])) {
+                ruledOutIn[candidates[i]] = 0;
+            }
+        }
     }
 
     private void grow() {

@@ -47,6 +47,7 @@ final class LogFiles {
     private List<Cover> covers = List.of();
 
     private List<Cover> published = List.of();
+    private @Nullable SharedFilter shared;
     private int loadFiltersUntil = -1;
 
     LogFiles(long log, long segmentBytes, StoreFolder folder, long[] digests) {
@@ -126,18 +127,24 @@ final class LogFiles {
         return missing.isEmpty() && covers.stream().mapToInt(Cover::segments).sum() == segments.size();
     }
 
-    /** Null if it has not changed since the last call. */
+    /**
+     * Null if it has not changed since the last call.
+     *
+     * @param mayShare whether this log may have the memory for a {@link SharedFilter}
+     */
     @Nullable
-    Indexed newIndex() {
+    Indexed newIndex(boolean mayShare) {
         int unbroken = 0;
         for (int reached = 0; unbroken < covers.size() && covers.get(unbroken).from() == reached; unbroken++) {
             reached = covers.get(unbroken).to();
         }
-        if (covers.subList(0, unbroken).equals(published)) {
+        boolean shares = mayShare && segments.size() <= loadFiltersUntil;
+        if (covers.subList(0, unbroken).equals(published) && shares == (shared != null)) {
             return null;
         }
         published = covers.subList(0, unbroken);
-        return new Indexed(published);
+        shared = shares ? SharedFilter.of(published, shared, segmentBytes) : null;
+        return new Indexed(published, shared);
     }
 
     /** Runs that may be closed once the ledger has the latest {@link #newIndex}. */

@@ -1,6 +1,5 @@
 package org.shortfall.storage.identities;
 
-import java.nio.ByteBuffer;
 import java.util.List;
 import org.shortfall.storage.Disk;
 
@@ -9,7 +8,7 @@ final class Merge implements AutoCloseable {
     final List<Cover> inputs;
 
     private final RunWriter output;
-    private final Cursor[] cursors;
+    private final RunCursor[] cursors;
     private int unfinished;
 
     Merge(Disk disk, List<Cover> inputs, long[] digests, long segmentBytes) {
@@ -17,9 +16,9 @@ final class Merge implements AutoCloseable {
         long entries =
                 inputs.stream().mapToLong(input -> input.run().layout.entries()).sum();
         cursors = inputs.stream()
-                .map(input -> new Cursor(input, segmentBytes))
-                .filter(Cursor::next)
-                .toArray(Cursor[]::new);
+                .map(input -> new RunCursor(input, segmentBytes))
+                .filter(RunCursor::next)
+                .toArray(RunCursor[]::new);
         unfinished = cursors.length;
         output = new RunWriter(
                 disk, inputs.getFirst().run().name.log(), inputs.getFirst().from(), digests, entries);
@@ -42,8 +41,8 @@ final class Merge implements AutoCloseable {
                 least += (i - least) & (int) ((order - leastOrder) >> (Long.SIZE - 1));
                 leastOrder = Math.min(order, leastOrder);
             }
-            Cursor cursor = cursors[least];
-            output.add(leastOrder << 1, cursor.address);
+            RunCursor cursor = cursors[least];
+            output.add(cursor.hash(), cursor.address);
             if (!cursor.next()) {
                 System.arraycopy(cursors, least + 1, cursors, least, --unfinished - least);
             }
@@ -57,48 +56,5 @@ final class Merge implements AutoCloseable {
     @Override
     public void close() {
         output.close();
-    }
-
-    private static final class Cursor {
-        private final Cover cover;
-        private final long segmentBytes;
-        private final ByteBuffer blocks = ByteBuffer.allocate(RunLayout.BLOCKS_AT_ONCE * RunLayout.BLOCK_BYTES)
-                .limit(0);
-        private long unreadBlock;
-        private int at;
-
-        /** Half the hash, so that two can be compared by the sign of their difference. */
-        long order;
-
-        long address;
-
-        Cursor(Cover cover, long segmentBytes) {
-            this.cover = cover;
-            this.segmentBytes = segmentBytes;
-        }
-
-        boolean next() {
-            while (at < blocks.limit() || readMore()) {
-                address = at % RunLayout.BLOCK_BYTES == RunLayout.CHECKSUM_AT ? -1 : RunLayout.address(blocks, at);
-                if (address < 0) {
-                    at += RunLayout.BLOCK_BYTES - at % RunLayout.BLOCK_BYTES;
-                } else {
-                    order = RunLayout.hash(blocks, at) >>> 1;
-                    at += RunLayout.ENTRY_BYTES;
-                    if (cover.includes(address, segmentBytes)) {
-                        return true;
-                    }
-                }
-            }
-            return false;
-        }
-
-        private boolean readMore() {
-            int count = (int) Math.min(RunLayout.BLOCKS_AT_ONCE, cover.run().blocks - unreadBlock);
-            cover.run().read(unreadBlock, blocks.clear().limit(count * RunLayout.BLOCK_BYTES));
-            unreadBlock += count;
-            at = 0;
-            return count > 0;
-        }
     }
 }

@@ -157,6 +157,28 @@ class IdentityStoreTest {
     }
 
     @Test
+    void theSharedFilterMissesNoKeyAsRunsOutgrowIt() {
+        List<byte[]> keys = new ArrayList<>();
+        KeyBatch batch = new KeyBatch();
+        while (log.sizeBytes() < 600L * Page.BYTES) {
+            batch.clear();
+            for (int row = 0; row < 5000; row++) {
+                byte[] key = row % 50 == 0 && !keys.isEmpty() ? keys.get(random.nextInt(keys.size())) : newKey(false);
+                batch.add(LOG, key, key.length);
+            }
+            batch.readAhead(log);
+            for (int row = 0; row < 5000; row++) {
+                assertThat(batch.get(log, row) != null).isEqualTo(row % 50 == 0 && !keys.isEmpty());
+            }
+            settle();
+            Stream.generate(() -> newKey(false)).limit(600).peek(keys::add).forEach(key -> log.put(key, new byte[100]));
+            settle();
+        }
+        assertThat(log.indexed().shared.from).isGreaterThan(256);
+        assertThat(log.indexed().sharing).isPositive();
+    }
+
+    @Test
     void resentHistoryReadsTheIndexAboutOnceAPage() {
         List<byte[]> keys = Stream.generate(() -> newKey(false)).limit(20_000).toList();
         keys.forEach(key -> log.put(key, new byte[20]));
