@@ -2,12 +2,12 @@ package org.shortfall.ledger.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executor;
@@ -128,17 +128,17 @@ class KeptReportsTest {
     }
 
     private static void restore(Section from, Section into) {
-        items(from).forEach(item -> into.restore(new ByteReader(item.array())));
+        items(from).forEach(item -> into.restore(new ByteReader(HexFormat.of().parseHex(item))));
     }
 
-    private static List<ByteBuffer> items(Section section) {
+    private static List<String> items(Section section) {
         Items items = section.freeze();
-        List<ByteBuffer> written = new ArrayList<>();
+        List<String> written = new ArrayList<>();
         for (int index = 0; index < items.count(); index++) {
             ByteWriter out = new ByteWriter();
             items.writer().accept(out, index);
             if (out.size() > 0) {
-                written.add(ByteBuffer.wrap(out.toArray()));
+                written.add(HexFormat.of().formatHex(out.toArray()));
             }
         }
         return written;

@@ -20,7 +20,7 @@ final class Hashing {
     }
 
     static long of(byte[] bytes, int from, int to) {
-        long hash = to - from;
+        long hash = (long) to - from;
         for (int end = to; end > from; end -= Long.BYTES) {
             hash = mix(hash * 0x9E3779B97F4A7C15L, wordBefore(bytes, from, end));
         }

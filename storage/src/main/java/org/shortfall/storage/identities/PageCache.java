@@ -1,6 +1,5 @@
 package org.shortfall.storage.identities;
 
-import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.storage.DamagedFileException;
 import org.shortfall.storage.DiskFile;
@@ -9,7 +8,8 @@ import org.shortfall.storage.DiskFile;
 final class PageCache {
     private static final int PAGES = 64;
 
-    private record Cached(SegmentFile segment, int page, ByteBuffer bytes) {}
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Cached(SegmentFile segment, int page, byte[] bytes) {}
 
     private final StoreFolder folder;
     private final @Nullable Cached[] cached = new Cached[PAGES];
@@ -33,6 +33,6 @@ final class PageCache {
             }
             cached[slot] = found;
         }
-        return found.bytes.array();
+        return found.bytes;
     }
 }

@@ -75,8 +75,9 @@ public record SegmentFile(long log, int number, long digest) {
     }
 
     /** Reads a page into the start of a {@link #newPageBuffer}, and returns its checksum. */
-    int readPage(DiskFile file, int page, ByteBuffer into) {
-        file.read(Integer.BYTES + (long) page * STRIDE, into.clear());
+    int readPage(DiskFile file, int page, byte[] buffer) {
+        ByteBuffer into = ByteBuffer.wrap(buffer);
+        file.read(Integer.BYTES + (long) page * STRIDE, into);
         int checksum = Hashing.checksum(into.slice(0, Page.BYTES));
         if (into.hasRemaining() || into.getInt(Page.BYTES) != Hashing.placed(checksum, digest, page)) {
             throw damaged();
@@ -84,8 +85,8 @@ public record SegmentFile(long log, int number, long digest) {
         return checksum;
     }
 
-    static ByteBuffer newPageBuffer() {
-        return ByteBuffer.allocate(STRIDE);
+    static byte[] newPageBuffer() {
+        return new byte[STRIDE];
     }
 
     private HeapSegment readPages(DiskFile file) {
@@ -93,10 +94,10 @@ public record SegmentFile(long log, int number, long digest) {
         file.read(0, format);
         int pages = (int) Math.min(file.size() / STRIDE, IdentityStore.SEGMENT_PAGES);
         HeapSegment segment = new HeapSegment(number, pages, pages * Page.BYTES, 0);
-        ByteBuffer buffer = newPageBuffer();
+        byte[] buffer = newPageBuffer();
         for (int page = 0; page < pages; page++) {
             segment.checksums[page] = readPage(file, page, buffer);
-            buffer.get(0, segment.bytes, page * Page.BYTES, Page.BYTES);
+            System.arraycopy(buffer, 0, segment.bytes, page * Page.BYTES, Page.BYTES);
         }
         if (format.getInt(0) != FORMAT || segment.digest() != digest) {
             throw damaged();

@@ -297,10 +297,8 @@ class IdentityStoreTest {
 
     private void requireAll() {
         settle();
-        // In their order too, so that each is first sought just past the last, where an outdated record may lie.
+        // In their order, so that each is first sought just past the last, where an outdated record may lie.
         journal.forEach(put -> assertThat(Arrays.equals(log.get(put.key), model.get(ByteBuffer.wrap(put.key))))
                 .isTrue());
-        model.forEach((key, value) ->
-                assertThat(Arrays.equals(log.get(key.array()), value)).isTrue());
     }
 }
