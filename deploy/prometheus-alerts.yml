@@ -107,6 +107,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificates of {{ $labels.instance }} expire within 90 days. Run `shortfall renew-certificates`."
+      - alert: ShortfallLacksTextIdentities
+        expr: shortfall_missing_report_segments > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks files of text identities that no peer has supplied. Copy them in from a backup or the archive."
       - alert: ShortfallClockWrong
         expr: abs(shortfall_clock_error_seconds) > 0.01
         for: 1m
