@@ -94,7 +94,7 @@ final class RunningReplica implements AutoCloseable {
                 members.stream().map(NodeConfig::name).toList(),
                 Settings.of(config.memberNumber(node), priorities),
                 Long.getLong("shortfall.snapshotEveryBytes", ReplicaSettings.SNAPSHOT_EVERY_BYTES),
-                sizing.workers() * ReplicaSettings.WINDOW_BYTES_PER_WORKER,
+                sizing.windowBytes(),
                 config.feedClockErrorNs());
     }
 

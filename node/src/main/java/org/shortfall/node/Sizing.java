@@ -4,13 +4,14 @@ import java.util.BitSet;
 import java.util.List;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.NodeConfig;
+import org.shortfall.replica.ReplicaSettings;
 
 /**
- * How many threads a node gives to the stages that can have several.
+ * How many threads a node gives to the stages that can have several, and how many inputs it admits ahead of them.
  *
  * @param workersCores the core that each worker keeps to, or none if the system is to place them
  */
-record Sizing(int workers, int clientLoops, List<Integer> workersCores) {
+record Sizing(int workers, int clientLoops, long windowBytes, List<Integer> workersCores) {
     private static final int MOST_WORKERS = 8;
 
     /** Nodes on one host share its cores. The JVM's {@code ActiveProcessorCount} gives a node fewer, and then no worker keeps to one. */
@@ -20,7 +21,8 @@ record Sizing(int workers, int clientLoops, List<Integer> workersCores) {
                 .count();
         long cores = Runtime.getRuntime().availableProcessors() / neighbours;
         int workers = Math.clamp(cores * 7 / 8, 1, MOST_WORKERS);
-        return new Sizing(workers, Math.clamp(cores / 4, 1, 4), coresFor(workers, cores, Cores.allowed()));
+        long windowBytes = Math.clamp(cores, 1, MOST_WORKERS + 2) * ReplicaSettings.WINDOW_BYTES_PER_CORE;
+        return new Sizing(workers, Math.clamp(cores / 4, 1, 4), windowBytes, coresFor(workers, cores, Cores.allowed()));
     }
 
     /**

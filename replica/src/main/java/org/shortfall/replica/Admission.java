@@ -120,9 +120,10 @@ final class Admission {
         return roomBytes;
     }
 
-    /** It widens slowly after a lag, or a narrow link would be filled again before its follower could say so. */
+    /** It widens slowly, from one window after a lag and from two in a new overload, or a narrow link would fill before its follower could say so. */
     private long windowOf(Follower follower) {
-        double windows = 1 + (double) (follower.heardAtNs - follower.laggedAtNs) / Timing.PATIENCE_NS;
+        long keptUpNs = Math.min(follower.heardAtNs - follower.laggedAtNs, Timing.PATIENCE_NS + nowNs - noneWaitedAtNs);
+        double windows = 1 + (double) keptUpNs / Timing.PATIENCE_NS;
         return (long) (Math.min(windows, WINDOWS_ON_THE_WAY) * windowBytes);
     }
 

@@ -20,8 +20,8 @@ public record ReplicaSettings(
         long feedClockErrorNs) {
     public static final long SNAPSHOT_EVERY_BYTES = 128L << 20;
 
-    /** About 8,000 fills, which take a worker 16 ms or so. Seven such shares hold most bursts of the benchmark whole. */
-    public static final long WINDOW_BYTES_PER_WORKER = 80 << 10;
+    /** About 6,000 fills. Eight such shares hold most bursts of the benchmark whole, and twice as much made overloads stale. */
+    public static final long WINDOW_BYTES_PER_CORE = 64 << 10;
 
     int self() {
         return sequencer.self();

@@ -45,10 +45,15 @@ class AdmissionTest {
     }
 
     @Test
-    void oneThatKeepsUpMayHaveFourWindowsOnTheWay() {
+    void oneThatKeepsUpMayHaveTwoAndThenFourWindowsOnTheWay() {
         admission.onProposed(1, 4 * WINDOW - 1, 0);
-        admission.onProgress(1, BURST_NS);
-        admission.onPace(2, new Pace(0, 0, 0), BURST_NS);
+        admission.onPace(2, new Pace(0, 0, 0), 0);
+        admission.onProgress(1, 0);
+        assertThat(admission.roomBytes(BACKLOG)).isEqualTo(1 - 2 * WINDOW);
+
+        admission.onProposed(2, 4 * WINDOW - 1, 3 * PATIENCE_NS);
+        admission.onProgress(2, 3 * PATIENCE_NS);
+        admission.onPace(2, new Pace(1, 0, 0), 3 * PATIENCE_NS);
         assertThat(admission.roomBytes(LIVE)).isEqualTo(1);
     }
 

@@ -134,7 +134,7 @@ final class Machine implements Environment {
                 NAMES,
                 fullSize ? Settings.of(site, sequencer.priorities()) : sequencer,
                 snapshotEveryBytes,
-                ReplicaSettings.WINDOW_BYTES_PER_WORKER,
+                ReplicaSettings.WINDOW_BYTES_PER_CORE,
                 Limits.DEFAULT_FEED_CLOCK_ERROR_NS);
     }
 

@@ -86,8 +86,10 @@ final class Venue {
         int book = Trader.ref(fills, names, NameSpace.BOOK, "");
         int instrument = Trader.ref(fills, names, NameSpace.INSTRUMENT, Firm.TALLY);
         for (int row = 0; row < ROWS; row += 2) {
-            long quantity = random.nextLong(1, 1_000_000);
-            long price = random.nextLong(1, 1000 * Decimals.ONE);
+            // A fill takes ten bytes, as a real one does. Its price is near the mark, since raising doubts would take
+            // most of a test's time.
+            long quantity = random.nextLong(1, 1_000_000_000);
+            long price = Decimals.ONE + random.nextLong(Decimals.ONE);
             for (int side = 0; side < 2; side++) {
                 long timeNs = Timeline.START_WALL_NS + timeline.nowNs() - ageNs - random.nextLong(MS);
                 long signed = side == 0 ? quantity : -quantity;
