@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -27,9 +28,12 @@ public record Results(
         Map<String, Long> clockOffsetsNs,
         @Nullable FinalCheck verdict) {
     public static final int VERSION = 3;
+    /** It has no clock offsets. */
+    private static final int OLDEST_VERSION = 2;
 
     public Results {
-        Limits.whole("the version of a result file", version, VERSION, VERSION);
+        Limits.whole("the version of a result file", version, OLDEST_VERSION, VERSION);
+        clockOffsetsNs = Objects.requireNonNullElse(clockOffsetsNs, Map.of());
     }
 
     public static Results of(
