@@ -7,7 +7,6 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import io.prometheus.metrics.model.registry.Collector;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -72,6 +71,7 @@ public final class Gateway implements AutoCloseable {
     private Gateway(ClusterFolder folder, NodeConfig node, Access access, Supplier<OptionalLong> agreedNs) {
         ClusterConfig cluster = folder.config();
         tls = cluster.tls() ? Tls.forGateway(folder, node) : null;
+        metrics.includeCertificateExpiry(Tls.expiry(folder, node));
         ClientOptions options = ClientOptions.ofNode(folder, node).failingWhenFull();
         ownSite = ShortfallClient.open(options.pinnedToSiteFor(node.shard()).withTimeout(READ_TIMEOUT));
         streams = ShortfallClient.open(options.pinnedToSiteFor(node.shard()).withTimeout(READ_TIMEOUT));
@@ -116,10 +116,6 @@ public final class Gateway implements AutoCloseable {
         ownSite.close();
         streams.close();
         loops.forEach(NetworkLoop::close);
-    }
-
-    public void includeCertificateExpiry(Instant expiry) {
-        metrics.includeCertificateExpiry(expiry);
     }
 
     /** Serves these too at {@code /metrics}. */

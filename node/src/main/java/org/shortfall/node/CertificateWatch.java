@@ -16,10 +16,6 @@ final class CertificateWatch {
         nextWarning = expiry.minus(NOTICE);
     }
 
-    Instant expiry() {
-        return expiry;
-    }
-
     Optional<String> warningAt(Instant now) {
         if (now.isBefore(nextWarning)) {
             return Optional.empty();

@@ -38,7 +38,7 @@ public final class Node implements AutoCloseable {
         this.cluster = cluster;
         this.config = config;
         this.running = startReplica();
-        certificates = new CertificateWatch(cluster.config().tls() ? Tls.expiry(cluster, config) : Instant.MAX);
+        certificates = new CertificateWatch(Tls.expiry(cluster, config));
         LOG.info("{} runs Shortfall {}", config.name(), Build.VERSION);
     }
 
@@ -75,11 +75,6 @@ public final class Node implements AutoCloseable {
     /** The wall time that this node's shard agrees on, unless the node can't tell. */
     public OptionalLong agreedTimeNs() {
         return running.agreedTimeNs();
-    }
-
-    /** When the certificates that this node started with expire. Without TLS that is {@link Instant#MAX}. */
-    public Instant certificateExpiry() {
-        return certificates.expiry();
     }
 
     /** Why this process has no room for these inputs, if it has none. */

@@ -88,8 +88,11 @@ public final class Tls {
         return ofTheJdk(client(folder));
     }
 
-    /** When the first of the node's certificate and its authority's expires, in a cluster that uses TLS. */
+    /** When the first of the node's certificate and its authority's expires. Without TLS that is {@link Instant#MAX}. */
     public static Instant expiry(ClusterFolder folder, NodeConfig node) {
+        if (!folder.config().tls()) {
+            return Instant.MAX;
+        }
         return Collections.min(List.of(
                 certificate(folder.certificate(node)).getNotAfter().toInstant(),
                 certificate(folder.caCertificate()).getNotAfter().toInstant()));
