@@ -21,6 +21,7 @@ import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.harness.bench.BookLoader;
 import org.shortfall.harness.bench.Running;
+import org.shortfall.harness.gateways.Gateways;
 import org.shortfall.harness.history.clients.Scene;
 import org.shortfall.harness.history.faults.Fault;
 import org.shortfall.harness.history.faults.Nemesis;
@@ -58,7 +59,8 @@ public record LocalCheck(
     /** Copies the nodes' logs to {@code logs}, if it is given. */
     public CheckReport run(LocalCluster.Options clusterOptions, @Nullable Path logs) throws IOException {
         progress.accept("Starting " + ClusterConfig.REPLICAS * clusterOptions.shards() + " nodes");
-        try (LocalCluster cluster = LocalCluster.start(clusterOptions)) {
+        try (LocalCluster cluster =
+                LocalCluster.start(clusterOptions, route() == FillRoute.FIX ? Gateways.FIX_SESSIONS : List.of())) {
             try {
                 return run(cluster);
             } finally {
@@ -69,14 +71,20 @@ public record LocalCheck(
         }
     }
 
+    /** Four seeds in a row send the benchmark's fills by each route. */
+    private FillRoute route() {
+        return FillRoute.values()[Math.floorMod(options.seed(), FillRoute.values().length)];
+    }
+
     private CheckReport run(LocalCluster cluster) throws IOException {
+        progress.accept("Beside the checker's own: " + route().description());
         ClusterFolder folder = cluster.folder();
         Workload workload = new Workload(load);
         new BookLoader(folder, folder.config().sites().getFirst().name(), workload).load();
         Schedule schedule = new Schedule(options.seed(), Day.PEAK, true, 0, options.seconds(), List.of(load.peak()));
         try (Checker checker = Checker.start(folder, options, progress)) {
             Violations findings = checker.scene().findings();
-            Running background = Running.everySite(folder, workload, schedule, FillRoute.NUMBERED, null);
+            Running background = Running.everySite(folder, workload, schedule, route(), null);
             SplittableRandom random = new SplittableRandom(options.seed());
             Nemesis nemesis = new Nemesis(cluster, checker.scene(), checker::awaitServing, random.split());
             try {

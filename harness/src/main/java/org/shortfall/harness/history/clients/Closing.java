@@ -34,7 +34,7 @@ record Closing(Scene scene, Map<String, ShortfallClient> patientClients) {
                 .map(judge::onSent)
                 .toList();
         List<Ack> acks = client.submitAll(sendings.stream()
-                        .map(sending -> scene.book().toFill(sending.fill()))
+                        .map(sending -> scene.book().toTrade(sending.fill()))
                         .toList())
                 .join();
         String where = scene.where("sent again at the end");

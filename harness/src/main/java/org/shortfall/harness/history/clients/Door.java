@@ -5,9 +5,9 @@ import java.util.Optional;
 import org.shortfall.client.Ack;
 import org.shortfall.client.Seen;
 import org.shortfall.model.Answer;
-import org.shortfall.model.Fill;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Token;
+import org.shortfall.model.Trade;
 
 /** A way into the cluster. Each call returns empty if it was refused or its outcome is unknown. */
 interface Door {
@@ -22,7 +22,7 @@ interface Door {
     Optional<String> site();
 
     /** Each acknowledgement's token covers {@code after}. */
-    Optional<List<Ack>> submit(List<Fill> fills, Token after);
+    Optional<List<Ack>> submit(List<Trade> fills, Token after);
 
     Optional<Seen<Answer>> read(String account, Order order, Token after);
 

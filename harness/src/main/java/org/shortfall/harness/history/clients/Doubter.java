@@ -10,6 +10,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.shortfall.client.Ack;
 import org.shortfall.client.Consistency;
 import org.shortfall.client.Seen;
@@ -18,6 +21,7 @@ import org.shortfall.harness.history.judge.DoubtJudge;
 import org.shortfall.harness.history.judge.DoubtJudge.Phase;
 import org.shortfall.harness.history.judge.Promise;
 import org.shortfall.harness.history.judge.StagedDoubt;
+import org.shortfall.model.Account;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Input;
 import org.shortfall.model.Outcome;
@@ -156,7 +160,7 @@ final class Doubter implements Runnable {
             judge.onSent(doubt, phase);
             staging.isSent = true;
         }
-        List<Ack> acks = scene.await(client.submitAll(inputs), doubt).orElse(null);
+        List<Ack> acks = scene.await(submitInOrder(client, inputs), doubt).orElse(null);
         if (acks == null) {
             return false;
         }
@@ -178,6 +182,22 @@ final class Doubter implements Runnable {
             staging.next = phase == Phase.BEFORE ? Phase.OPEN : Phase.ENDED;
         }
         return true;
+    }
+
+    /** An account's terms can fail as unavailable while the inputs behind them are saved, and those would wait in suspense. */
+    private static CompletableFuture<List<Ack>> submitInOrder(ShortfallClient client, List<Input> inputs) {
+        int opened = 1
+                + IntStream.range(0, inputs.size())
+                        .filter(at -> inputs.get(at) instanceof Account)
+                        .max()
+                        .orElse(-1);
+        if (opened == 0) {
+            return client.submitAll(inputs);
+        }
+        return client.submitAll(inputs.subList(0, opened))
+                .thenComposeAsync(first -> client.submitAll(inputs.subList(opened, inputs.size()))
+                        .thenApply(rest ->
+                                Stream.concat(first.stream(), rest.stream()).toList()));
     }
 
     /** As an operator would before a dismissal. */

@@ -6,6 +6,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.shortfall.client.Ack;
@@ -17,6 +18,7 @@ import org.shortfall.model.Answer;
 import org.shortfall.model.Fill;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Token;
+import org.shortfall.model.Trade;
 import org.shortfall.transport.Tls;
 
 /** Plain HTTP to one node, which answers for every shard. */
@@ -37,11 +39,25 @@ record HttpDoor(Scene scene, NodeConfig node, HttpClient http, String apiToken) 
         return Optional.of(node.site());
     }
 
+    /** Each kind of identity has its own path, so a mixed batch takes several calls. */
     @Override
-    public Optional<List<Ack>> submit(List<Fill> fills, Token after) {
-        return send(post("/v1/fills?after=" + after, HttpJson.fills(fills)))
-                .flatMap(this::body)
-                .map(HttpJson::acks);
+    public Optional<List<Ack>> submit(List<Trade> fills, Token after) {
+        List<Ack> acks = new ArrayList<>();
+        while (acks.size() < fills.size()) {
+            Trade first = fills.get(acks.size());
+            List<Trade> alike = fills.stream()
+                    .skip(acks.size())
+                    .takeWhile(first.getClass()::isInstance)
+                    .toList();
+            String path = first instanceof Fill ? "/v1/fills" : "/v1/executions";
+            Optional<JsonNode> reply =
+                    send(post(path + "?after=" + after, HttpJson.trades(alike))).flatMap(this::body);
+            if (reply.isEmpty()) {
+                return Optional.empty();
+            }
+            acks.addAll(HttpJson.acks(reply.get()));
+        }
+        return Optional.of(acks);
     }
 
     @Override

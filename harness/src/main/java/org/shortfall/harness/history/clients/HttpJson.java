@@ -5,12 +5,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.shortfall.client.Ack;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Decimals;
+import org.shortfall.model.Execution;
 import org.shortfall.model.Fill;
 import org.shortfall.model.Margin;
 import org.shortfall.model.Outcome;
@@ -19,6 +21,7 @@ import org.shortfall.model.Tag;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Times;
 import org.shortfall.model.Token;
+import org.shortfall.model.Trade;
 
 /** The HTTP API's bodies, read and written as a user would, with none of the gateway's code. */
 final class HttpJson {
@@ -34,18 +37,29 @@ final class HttpJson {
         }
     }
 
-    static String fills(List<Fill> fills) {
-        return write(fills.stream()
-                .map(fill -> Map.of(
-                        "source", fill.source(),
-                        "sequence", fill.sequence(),
-                        "account", fill.account(),
-                        "book", fill.book(),
-                        "instrument", fill.instrument(),
-                        "quantity", fill.quantity(),
-                        "price", Decimals.format(fill.price()),
-                        "time", Times.toInstant(fill.timeNs()).toString()))
-                .toList());
+    static String trades(List<Trade> trades) {
+        return write(trades.stream().map(HttpJson::row).toList());
+    }
+
+    private static Map<String, Object> row(Trade trade) {
+        Map<String, Object> row = new HashMap<>(Map.of(
+                "account", trade.account(),
+                "book", trade.book(),
+                "instrument", trade.instrument(),
+                "quantity", trade.quantity(),
+                "price", Decimals.format(trade.price()),
+                "time", Times.toInstant(trade.timeNs()).toString()));
+        row.putAll(
+                switch (trade) {
+                    case Fill fill -> Map.of("source", fill.source(), "sequence", fill.sequence());
+                    case Execution execution ->
+                        Map.of(
+                                "source", execution.id().source(),
+                                "trade_date", execution.id().tradeDate().toString(),
+                                "exec_id", execution.id().execId(),
+                                "side", "buy");
+                });
+        return row;
     }
 
     static String feedMessage(String feed, long sequence, boolean image, long watermarkNs, List<Tick> ticks) {

@@ -7,9 +7,9 @@ import org.shortfall.client.Consistency;
 import org.shortfall.client.Seen;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.model.Answer;
-import org.shortfall.model.Fill;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Token;
+import org.shortfall.model.Trade;
 import org.shortfall.protocol.FeedOutcome;
 
 /**
@@ -33,7 +33,7 @@ record JavaDoor(Scene scene, String home, ShortfallClient client, boolean roams)
     }
 
     @Override
-    public Optional<List<Ack>> submit(List<Fill> fills, Token after) {
+    public Optional<List<Ack>> submit(List<Trade> fills, Token after) {
         return scene.await(
                 fills.size() == 1
                         ? client.submitAndRead(fills.getFirst()).thenApply(List::of)

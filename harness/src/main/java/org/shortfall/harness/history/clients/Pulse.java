@@ -58,7 +58,7 @@ final class Pulse implements Runnable {
 
     private void submit(Probe probe, long startNs) {
         Judge.Sending sending = scene.judge().onSent(new ProbeFill(probe, 0, false));
-        then(door.client().submit(scene.book().toFill(sending.fill())), ack -> {
+        then(door.client().submit(scene.book().toTrade(sending.fill())), ack -> {
             scene.availability().onAcknowledged(door.home(), probe.shard(), startNs, scene.nowNs());
             scene.minority().onMajorityReached(door.home(), startNs, scene.nowNs());
             scene.judge().onAcknowledged(sending, ack, scene.where(door));

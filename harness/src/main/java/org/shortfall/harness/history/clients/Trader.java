@@ -89,7 +89,7 @@ final class Trader implements Runnable {
         long startNs = scene.nowNs();
         // A reply's token covers the request's, which would hide one that goes back.
         Token after = random.nextBoolean() ? token : firstToken;
-        List<Ack> acks = door.submit(fills.stream().map(scene.book()::toFill).toList(), after)
+        List<Ack> acks = door.submit(fills.stream().map(scene.book()::toTrade).toList(), after)
                 .orElse(null);
         if (acks == null) {
             return false;

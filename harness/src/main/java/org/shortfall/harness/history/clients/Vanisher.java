@@ -20,7 +20,7 @@ record Vanisher(Scene scene, FillPlan plan, SplittableRandom random) implements 
             var _ = client.subscribe(_ -> {});
             for (int i = 0; i < FILLS; i++) {
                 Judge.Sending sending = scene.judge().onSent(plan.next(random));
-                var _ = client.submit(scene.book().toFill(sending.fill()))
+                var _ = client.submit(scene.book().toTrade(sending.fill()))
                         .thenAccept(ack -> scene.judge().onAcknowledged(sending, ack, scene.where("vanishing client")));
                 scene.sleep(random.nextLong(15 * MS));
             }

@@ -3,6 +3,8 @@ package org.shortfall.harness.history.faults;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -47,6 +49,20 @@ record Disks(ClusterFolder folder, Path backups, SplittableRandom random) {
         damageNewest(node, "snapshot-[^.]+", this::flipBit);
     }
 
+    void flipIndexBit(NodeConfig node) throws IOException {
+        List<Path> files = new ArrayList<>(indexFiles(node));
+        Collections.shuffle(files, random);
+        damageFirstWritten(files, this::flipBit);
+    }
+
+    void loseIndexFiles(NodeConfig node) throws IOException {
+        for (Path file : indexFiles(node)) {
+            if (random.nextBoolean()) {
+                Files.delete(file);
+            }
+        }
+    }
+
     /** Padding is zeros, and a flip there would prove nothing. */
     private void flipBit(byte[] bytes, int written) {
         int at = random.nextInt(written);
@@ -56,14 +72,18 @@ record Disks(ClusterFolder folder, Path backups, SplittableRandom random) {
         bytes[at] = (byte) (bytes[at] ^ (1 << random.nextInt(Byte.SIZE)));
     }
 
-    /** The damage is given a file's bytes, and how many come before its trailing zeros. */
     private void damageNewest(NodeConfig node, String names, BiConsumer<byte[], Integer> damage) throws IOException {
-        List<Path> newestFirst = files(folder.dataFolder(node)).stream()
+        List<Path> newestFirst = files(folder.dataFolder(node), 1).stream()
                 .filter(file -> file.getFileName().toString().matches(names))
                 .sorted(Comparator.comparingLong((Path file) -> file.toFile().lastModified())
                         .reversed())
                 .toList();
-        for (Path file : newestFirst) {
+        damageFirstWritten(newestFirst, damage);
+    }
+
+    /** The damage is given a file's bytes, and how many come before its trailing zeros. */
+    private static void damageFirstWritten(List<Path> files, BiConsumer<byte[], Integer> damage) throws IOException {
+        for (Path file : files) {
             byte[] bytes = Files.readAllBytes(file);
             int written = bytes.length;
             while (written > 0 && bytes[written - 1] == 0) {
@@ -79,19 +99,27 @@ record Disks(ClusterFolder folder, Path backups, SplittableRandom random) {
 
     private static void replaceFiles(Path from, Path to) throws IOException {
         deleteFiles(to);
-        for (Path file : files(from)) {
-            Files.copy(file, to.resolve(file.getFileName()));
+        for (Path file : files(from, Integer.MAX_VALUE)) {
+            Path copy = to.resolve(from.relativize(file));
+            Files.createDirectories(copy.getParent());
+            Files.copy(file, copy);
         }
     }
 
     private static void deleteFiles(Path folder) throws IOException {
-        for (Path file : files(folder)) {
-            Files.delete(file);
+        try (Stream<Path> entries = Files.walk(folder)) {
+            for (Path entry : entries.skip(1).toList().reversed()) {
+                Files.delete(entry);
+            }
         }
     }
 
-    private static List<Path> files(Path folder) throws IOException {
-        try (Stream<Path> entries = Files.list(folder)) {
+    private List<Path> indexFiles(NodeConfig node) throws IOException {
+        return files(folder.dataFolder(node).resolve("fill-index"), 1);
+    }
+
+    private static List<Path> files(Path folder, int depth) throws IOException {
+        try (Stream<Path> entries = Files.walk(folder, depth)) {
             return entries.filter(Files::isRegularFile).toList();
         }
     }

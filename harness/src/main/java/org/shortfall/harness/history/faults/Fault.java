@@ -28,5 +28,9 @@ public enum Fault {
     TORN_TAIL,
     JOURNAL_BIT,
     SNAPSHOT_BIT,
+    /** A bit flips in a file of the fill index, which holds the text identities too. */
+    INDEX_BIT,
+    /** Some of the fill index's files are gone. */
+    INDEX_LOST,
     ROLLING_RESTART
 }

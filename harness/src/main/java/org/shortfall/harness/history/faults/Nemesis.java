@@ -79,6 +79,8 @@ public final class Nemesis {
             case TORN_TAIL -> whileDown(victim, () -> disks.tearTail(node));
             case JOURNAL_BIT -> whileDown(victim, () -> disks.flipJournalBit(node));
             case SNAPSHOT_BIT -> whileDown(victim, () -> disks.flipSnapshotBit(node));
+            case INDEX_BIT -> whileDown(victim, () -> disks.flipIndexBit(node));
+            case INDEX_LOST -> whileDown(victim, () -> disks.loseIndexFiles(node));
             case ROLLING_RESTART -> sites.forEach(this::restartGracefully);
         }
         return site;

@@ -108,7 +108,7 @@ final class AccountHistory {
         if (!fill.altered()) {
             return outcome == Outcome.SAVED || outcome == Outcome.DUPLICATE;
         }
-        boolean mayHaveForgottenContent = position - untouchedAt > Identities.LEAST_REACH;
+        boolean mayHaveForgottenContent = !probe.hasTextIds() && position - untouchedAt > Identities.LEAST_REACH;
         return outcome == Outcome.CONFLICT || (outcome == Outcome.DUPLICATE && mayHaveForgottenContent);
     }
 }

@@ -10,7 +10,18 @@ package org.shortfall.harness.history.judge;
 public record Probe(int number, String name, int shard, int share, boolean swings) {
     public static final int FILLS = 24;
 
+    static final int SOURCES = 5;
+
+    private static final int NUMBERED_SOURCES = 3;
     private static final long AMPLE_CASH = 10_000_000_000_000L;
+
+    int source() {
+        return number % SOURCES;
+    }
+
+    boolean hasTextIds() {
+        return source() >= NUMBERED_SOURCES;
+    }
 
     long cash() {
         return swings ? -TickScript.FLOOR - TickScript.SWING : AMPLE_CASH;

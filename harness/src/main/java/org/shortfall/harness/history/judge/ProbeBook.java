@@ -1,6 +1,8 @@
 package org.shortfall.harness.history.judge;
 
 import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -12,17 +14,20 @@ import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.model.Account;
 import org.shortfall.model.CutOff;
 import org.shortfall.model.Decimals;
+import org.shortfall.model.Execution;
+import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Fill;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Method;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Rates;
+import org.shortfall.model.Side;
+import org.shortfall.model.Times;
+import org.shortfall.model.Trade;
 
 /** The checker's own accounts, instruments and sources, which share nothing with other traffic. */
 public final class ProbeBook {
-    private static final int SOURCES = 3;
-
     private final TickScript market;
     private final ClusterConfig cluster;
     private final List<Probe> all = new ArrayList<>();
@@ -79,17 +84,21 @@ public final class ProbeBook {
         return Optional.ofNullable(byName.get(account));
     }
 
-    public Fill toFill(ProbeFill fill) {
+    public Trade toTrade(ProbeFill fill) {
         Probe probe = fill.probe();
-        return new Fill(
-                market.prefix() + "source-" + probe.number() % SOURCES,
-                (long) (probe.number() / SOURCES) * Probe.FILLS + fill.number(),
-                probe.name(),
-                "book-" + fill.number() % 2,
-                tally(),
-                Probe.quantity(fill.altered() ? Probe.FILLS : fill.number()),
-                Decimals.ONE,
-                market.wallNs(0));
+        String source = market.prefix() + "source-" + probe.source();
+        long sequence = (long) (probe.number() / Probe.SOURCES) * Probe.FILLS + fill.number();
+        String book = "book-" + fill.number() % 2;
+        long quantity = Probe.quantity(fill.altered() ? Probe.FILLS : fill.number());
+        long timeNs = market.wallNs(0);
+        if (!probe.hasTextIds()) {
+            return new Fill(source, sequence, probe.name(), book, tally(), quantity, Decimals.ONE, timeNs);
+        }
+        // The last source gives every account the same ExecIDs. Long ones soon go from a shard's heap to its disk.
+        String execId = "%0120d".formatted(probe.source() == Probe.SOURCES - 1 ? fill.number() : sequence);
+        LocalDate date = LocalDate.ofInstant(Times.toInstant(timeNs), ZoneOffset.UTC);
+        ExecutionId id = new ExecutionId(source, date, execId, probe.name(), Side.BUY);
+        return new Execution(id, book, tally(), quantity, Decimals.ONE, timeNs);
     }
 
     /** Each list must be saved before the next is sent. */

@@ -95,13 +95,15 @@ public final class StagedDoubt {
         return parties.stream().filter(Party::isSubject).toList();
     }
 
-    /** Inputs that raise no doubt, in order. */
+    /** Inputs that raise no doubt, in order, with every account before any holding. */
     public List<Input> opening() {
         List<Input> inputs = new ArrayList<>(List.of(terms(name, Instrument.MANUAL_FEED)));
         for (Party party : parties) {
             // An outage can hold the opening up until after the time that its fills are given.
             inputs.add(CutOff.ofOpening(party.account, timeNs - 1));
             inputs.add(new Account(party.account, Method.RULES, AMPLE_CASH));
+        }
+        for (Party party : parties) {
             inputs.add(new OpeningPosition(party.account, "", name, Quantity.of(1), PRICE));
             if (script.doubtsInstrument && !party.isSubject) {
                 inputs.add(new OpeningPosition(party.account, "hedge", name, Quantity.of(-1), PRICE));
