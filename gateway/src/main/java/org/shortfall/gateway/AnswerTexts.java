@@ -19,6 +19,7 @@ final class AnswerTexts {
     /** A quote inside a string is escaped, so no name can hold this. */
     private static final String BEFORE_AGE = ",\"price_age_ms\":";
 
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     private record Text(byte[] json, int ageFrom, int ageTo) {
         static Text of(Answer answer) {
             byte[] json = Json.encode(answer);

@@ -83,7 +83,7 @@ final class FieldTable {
         int at = start;
         for (; at <= bytes.length - Long.BYTES; at += Long.BYTES) {
             long zeroAtSeparator = (long) WORDS.get(bytes, at) ^ (SOH * EACH_BYTE);
-            long found = (zeroAtSeparator - EACH_BYTE) & ~zeroAtSeparator & (0x80 * EACH_BYTE);
+            long found = (zeroAtSeparator - EACH_BYTE) & ~zeroAtSeparator & (EACH_BYTE << 7);
             if (found != 0) {
                 return at + Long.numberOfTrailingZeros(found) / Byte.SIZE;
             }
