@@ -25,7 +25,7 @@ final class PlainJson {
 
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long ONES = 0x0101010101010101L;
-    private static final long SIGNS = 0x80 * ONES;
+    private static final long SIGNS = 0x8080808080808080L;
     private static final byte[] NULL = bytesOf("null");
     private static final byte[] TRUE = bytesOf("true");
     private static final byte[] FALSE = bytesOf("false");

@@ -4,6 +4,7 @@ import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -29,7 +30,10 @@ import org.shortfall.model.Account;
 import org.shortfall.model.Fill;
 import org.shortfall.model.Input;
 import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.Quantity;
+import org.shortfall.model.Side;
 import org.shortfall.model.Tag;
+import org.shortfall.model.Times;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.Activation;
 import org.shortfall.protocol.Epoch;
@@ -37,6 +41,7 @@ import org.shortfall.protocol.Marks;
 import org.shortfall.protocol.Mentions;
 import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Records;
+import org.shortfall.storage.FileDisk;
 import org.shortfall.storage.identities.IdentityStore;
 
 /**
@@ -53,6 +58,14 @@ public final class LedgerThreadSpeed {
     private static final int WORKERS = Integer.getInteger("workers", 7);
     private static final int PHASE_S = Integer.getInteger("seconds", 6);
     private static final Version VERSION = Version.valueOf(System.getProperty("version", Version.CURRENT.name()));
+
+    /** Numbered, text, or orders: text, with each fill an order of its own. */
+    private static final String IDS = System.getProperty("ids", "numbered");
+
+    private static final Postings.Type TYPE = IDS.equals("numbered") ? Postings.Type.FILLS : Postings.Type.EXECUTIONS;
+
+    /** An empty folder for text identities. Without one, the ledger's thread writes their files itself. */
+    private static final String FOLDER = System.getProperty("folder", "");
 
     /** Release 0.3.0 learned of its workers' progress by asking them after each entry. */
     private static final boolean ASKS_FOR_PROGRESS = Boolean.getBoolean("ask");
@@ -102,7 +115,13 @@ public final class LedgerThreadSpeed {
             ledgerThread,
             Stream.generate(() -> thread("book")).limit(WORKERS).toList(),
             new LedgerListener() {},
-            IdentityStore.temporary());
+            FOLDER.isEmpty()
+                    ? IdentityStore.temporary()
+                    : new IdentityStore(
+                            FileDisk.open(Path.of(FOLDER)),
+                            IdentityStore.SEGMENT_PAGES,
+                            ledgerThread,
+                            thread("index")));
     private long requests;
     private long entriesMade;
 
@@ -168,9 +187,8 @@ public final class LedgerThreadSpeed {
     /** Each site also has its copy of another site's source, so one fill in 21 is a repeat. */
     private Entry nextEntry() {
         long endNs = ++entriesMade * ENTRY_NS;
-        List<Postings> bySite = Stream.generate(() -> new Postings(Postings.Type.FILLS, 0))
-                .limit(Source.SITES)
-                .toList();
+        List<Postings> bySite =
+                Stream.generate(() -> new Postings(TYPE, 0)).limit(Source.SITES).toList();
         for (Source source : Source.all()) {
             int nextSite = (source.site() + 1) % Source.SITES;
             FillStream fills = sources.get(source.index());
@@ -200,7 +218,21 @@ public final class LedgerThreadSpeed {
     }
 
     private void add(Source source, FillStream fill, Postings batch) {
-        if (fill.account() % SHARDS == 0) {
+        if (fill.account() % SHARDS == 0 && TYPE == Postings.Type.EXECUTIONS) {
+            batch.addExecution(
+                    source.index(),
+                    ConflatedTicks.NOON_NS / Times.NS_PER_DAY,
+                    fill.account() / SHARDS,
+                    fill.quantity() < 0 ? Side.SELL : Side.BUY,
+                    fill.book(),
+                    fill.instrument(),
+                    fill.quantity() * Quantity.ONE,
+                    fill.priceCents() * WorkloadInstruments.CENT,
+                    ConflatedTicks.NOON_NS + fill.timeNs());
+            String execId = "X" + (1_000_000_000_000_000_000L + fill.sequence());
+            batch.executions().execIds().add(execId);
+            batch.executions().orders().add(IDS.equals("orders") ? "O" + execId : "");
+        } else if (fill.account() % SHARDS == 0) {
             batch.addFill(
                     source.index(),
                     fill.sequence() + 1,

@@ -13,8 +13,12 @@ public final class AwaitedExecIds {
         byHash.addAndGet(hash(utf8, 0, utf8.length), change);
     }
 
+    public boolean isEmpty() {
+        return byHash.isEmpty();
+    }
+
     public boolean mayInclude(byte[] utf8, int from, int length) {
-        return !byHash.isEmpty() && byHash.containsKey(hash(utf8, from, length));
+        return !isEmpty() && byHash.containsKey(hash(utf8, from, length));
     }
 
     private static long hash(byte[] utf8, int from, int length) {

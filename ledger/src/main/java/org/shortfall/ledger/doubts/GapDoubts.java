@@ -35,6 +35,10 @@ public final class GapDoubts implements Section {
         return Collections.unmodifiableCollection(open.values());
     }
 
+    public boolean isEmpty() {
+        return open.isEmpty();
+    }
+
     public boolean isOpen(StoredReason reason) {
         return open.containsKey(reason);
     }

@@ -56,8 +56,11 @@ record Gaps(Sections state) {
 
     /** Follows each execution that is saved. */
     void afterSaved(String source, int account) {
-        if (state.doubts.ofGaps.join(source, account)) {
+        if (!state.doubts.ofGaps.isEmpty() && state.doubts.ofGaps.join(source, account)) {
             state.doubts.ownDoubtsChanged(account);
+        }
+        if (state.doubts.onAccounts.awaitedExecIds().isEmpty()) {
+            return;
         }
         for (AccountDoubts.Open gap : state.doubts.onAccounts.awaiting(Awaited.gapsOf(source))) {
             state.doubts.raise(account, gap.stored());
