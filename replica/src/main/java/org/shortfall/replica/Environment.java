@@ -40,6 +40,6 @@ public interface Environment {
     /** Records an operator's override durably, before it takes effect. */
     void audit(String event);
 
-    /** The other two replicas agree on a state that this one does not have. Its folder is condemned: restart it. */
+    /** Restart the replica. Its state differs from the other two and its folder is condemned, or it has deleted a damaged file. */
     void rebuild(String reason);
 }

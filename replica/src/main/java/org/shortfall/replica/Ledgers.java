@@ -2,6 +2,7 @@ package org.shortfall.replica;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ final class Ledgers {
     private final Stages stages;
     private final DataFolder folder;
     private final FillIndex index;
+    private final DamageGuard guard;
     private final PriceDesk desk;
     private final LateTickDoubts lateTicks;
     private final Answers answers;
@@ -37,6 +39,7 @@ final class Ledgers {
             Stages stages,
             DataFolder folder,
             FillIndex index,
+            DamageGuard guard,
             PriceDesk desk,
             LateTickDoubts lateTicks,
             Answers answers,
@@ -46,6 +49,7 @@ final class Ledgers {
         this.stages = stages;
         this.folder = folder;
         this.index = index;
+        this.guard = guard;
         this.desk = desk;
         this.lateTicks = lateTicks;
         this.answers = answers;
@@ -59,9 +63,10 @@ final class Ledgers {
         newest = connections;
         lateTicks.dropLedger();
         stages.applyThread().execute(() -> stream.interrupt("this node is loading a snapshot"));
-        IdentityStore newStore = index.newStore(segmentPages, stages.applyThread());
+        Executor applyThread = guard.forLedger(stages.applyThread());
+        IdentityStore newStore = index.newStore(segmentPages, applyThread, guard::forStore);
         store = newStore;
-        Ledger ledger = new Ledger(shard, stages.applyThread(), stages.workers(), connections, newStore);
+        Ledger ledger = new Ledger(shard, applyThread, stages.workers(), connections, newStore);
         ledger.setSkipMarkers(folder.skipMarkers());
         Runnable announce = () -> index.whenWhole(newStore, () -> {
             ledger.passOriginalsTo(index);

@@ -145,8 +145,17 @@ public final class Replica {
         warmUp = new WarmUp(desk.freshness(), progress, agreed);
         index = new FillIndex(
                 folder.fillIndex(), stages.index(), new IndexLinks(self, stages, environment, progress), boot);
-        Ledgers ledgers =
-                new Ledgers(settings.shard(), stages, folder, index, desk, lateTicks, answers, stream, warmUp);
+        Ledgers ledgers = new Ledgers(
+                settings.shard(),
+                stages,
+                folder,
+                index,
+                new DamageGuard(stages.sequencer(), environment),
+                desk,
+                lateTicks,
+                answers,
+                stream,
+                warmUp);
         taker = new SnapshotTaker(folder, writer, index, stages, settings.snapshotEveryBytes(), this::onSnapshotTaken);
         applier = new Applier(sequencer, submissions, taker, ledgers, desk, progress, environment.heap());
         hashes = new StateHashes(self);

@@ -73,7 +73,6 @@ class TextIdentitiesTest {
     void damagedFilesAreFetchedOrMadeAgain() {
         Scenario.play(played -> {
             DropCopy venue = start(played);
-            played.b.diskMayFail = true;
             played.restart(played.b, () -> {
                 for (String name : List.of(
                         files(played.b, "reports").getFirst(),
@@ -81,9 +80,11 @@ class TextIdentitiesTest {
                     played.b.disk.flipBit(name, Byte.SIZE * (played.b.disk.sizeOf(name) - 10));
                 }
             });
+            played.simulation.await("the damage to be found", () -> played.b.rebuilds > 0);
             played.run(3000);
             played.simulation.awaitServing();
             venue.check();
+            assertThat(played.b.disk.exists("diverged")).isFalse();
         });
     }
 

@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.identity.Lookup;
 import org.shortfall.ledger.identity.OriginalBlock;
@@ -51,8 +52,8 @@ public final class FillIndex implements OriginalSink {
     }
 
     /** The store for a new ledger, which replaces the last. */
-    public IdentityStore newStore(int segmentPages, Executor ledgerThread) {
-        IdentityStore store = new IdentityStore(disk, segmentPages, ledgerThread, executor);
+    public IdentityStore newStore(int segmentPages, Executor ledgerThread, UnaryOperator<Executor> guard) {
+        IdentityStore store = new IdentityStore(disk, segmentPages, ledgerThread, guard.apply(executor));
         executor.execute(() -> Objects.requireNonNull(parts).reports.begin(store));
         store.whenMissing(() -> runAndReview(_ -> {}));
         return store;

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.shortfall.storage.DamagedFileException;
 
 /** A store's background half: works on its logs' files, and hands their indexes to the ledger's thread. For one executor. */
 final class Keeper {
@@ -121,18 +122,28 @@ final class Keeper {
         }
     }
 
+    private void step(KeyedLog log, LogFiles files) {
+        if (files.step()) {
+            queueStep();
+        }
+        Indexed index = files.newIndex(log.id == newestProbed);
+        if (index != null) {
+            store.publish(log, index, files.takeReplaced());
+        }
+    }
+
     private void step() {
         stepQueued = false;
         if (retired) {
             return;
         }
         logs.forEach((log, files) -> {
-            if (files.step()) {
-                queueStep();
-            }
-            Indexed index = files.newIndex(log.id == newestProbed);
-            if (index != null) {
-                store.publish(log, index, files.takeReplaced());
+            try {
+                step(log, files);
+            } catch (DamagedFileException e) {
+                // A merge that went on would pass the damage off as sound.
+                retire();
+                throw e;
             }
         });
         if (missingCount() > 0) {

@@ -110,6 +110,6 @@ final class Run implements AutoCloseable {
 
     private StorageException damaged() {
         folder.delete(name.toString());
-        return new DamagedFileException(name + " in the fill index is damaged, and is made again at the next start");
+        return new DamagedFileException(name + " in the fill index is damaged");
     }
 }

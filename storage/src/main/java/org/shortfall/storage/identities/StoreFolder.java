@@ -12,6 +12,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.storage.DamagedFileException;
 import org.shortfall.storage.Disk;
 import org.shortfall.storage.DiskFile;
 import org.shortfall.storage.StorageException;
@@ -64,7 +65,7 @@ final class StoreFolder {
     }
 
     static StorageException lacks(String name) {
-        return new StorageException("The fill index lacks " + name + ", which holds text identities");
+        return new DamagedFileException("the fill index lacks " + name + ", which holds text identities");
     }
 
     void delete(String name) {
