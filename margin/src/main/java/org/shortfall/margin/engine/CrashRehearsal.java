@@ -1,4 +1,6 @@
 package org.shortfall.margin.engine;
+import org.shortfall.margin.rules.Lot;
+import java.math.BigDecimal;
 
 import static org.shortfall.model.Decimals.ONE;
 
@@ -66,6 +68,11 @@ public final class CrashRehearsal {
         for (int epoch = 0; epoch < CRASHES * EPOCHS; epoch++) {
             // The market falls for three quarters of the time, and then recovers.
             applyEpoch(epoch % EPOCHS < EPOCHS * 3 / 4 ? -0.008 : 0.024);
+closeLastLot(epoch % ACCOUNTS);
+            if (epoch % 4 == 0) {
+                // Every strategy is paired again, as fills would have it be, and so comes to rest once more.
+                book.setDate(TODAY + epoch);
+            }
         }
     }
 
@@ -82,7 +89,7 @@ public final class CrashRehearsal {
         long price = listings.get(underlying).mark();
         long strike = CENT * Math.round(price * (0.91 + 0.06 * (id % SERIES / 2)) / CENT);
         Terms terms = terms(id % 2 == 0 ? Kind.CALL : Kind.PUT, 100, underlying, strike, 0)
-                .withExpiryDay(TODAY + (random.nextInt(8) == 0 ? 600 : 90));
+                .withExpiryDay(TODAY + (random.nextInt(8) == 0 ? 900 : 200));
         list(terms, quote(terms));
     }
 
@@ -115,9 +122,12 @@ public final class CrashRehearsal {
     /** As in a real book, a few chains have most of the holders. */
     private void openAccount(int account) {
         book.defineAccount(account, account % 2 == 0 ? Method.PORTFOLIO : Method.RULES);
-        for (int chain = 0; chain < CHAINS_HELD; chain++) {
+        openCoveredPut(account, random.nextInt(UNDERLYINGS));
+openCoveredPut(account, random.nextInt(UNDERLYINGS));
+for (int chain = 0; chain < CHAINS_HELD; chain++) {
             int underlying = (int) Math.pow(UNDERLYINGS, random.nextDouble());
             long contracts = 1 + random.nextInt(5);
+            
             if (random.nextInt(3) > 0) {
                 open(account, underlying, 100 * contracts);
             }
@@ -127,8 +137,20 @@ public final class CrashRehearsal {
         }
     }
 
+    /** It rests until its stock falls through the strike. */
+    private void openCoveredPut(int account, int underlying) {
+        book.open(account, 0, underlying, -100 * Quantity.ONE);
+        book.open(account, 0, UNDERLYINGS + SERIES * underlying + 1 + 2 * random.nextInt(SERIES / 2), -Quantity.ONE);
+    }
+
     private void open(int account, int instrument, long size) {
         book.open(account, 0, instrument, (random.nextBoolean() ? size : -size) * Quantity.ONE);
+    }
+
+    /** A real book's lists have free slots. */
+    private void closeLastLot(int account) {
+        Lot lot = book.holdings(account).lots().getLast();
+        book.setQuantity(account, lot.book(), lot.instrument(), BigDecimal.ZERO);
     }
 
     /** Options tick less often than their underlyings, and a few hardly ever, so that some fall under their floors. */
