@@ -104,13 +104,13 @@ public final class AnchorTable {
     }
 
     /** Reads what {@link #quoted} will, to bring it into the cache. */
-    public long touchBand(int id) {
+    public long prefetchBand(int id) {
         return id >= 0 && id < roughBands.length / 2 ? Float.floatToRawIntBits(roughBands[2 * id]) : 0;
     }
 
     /** The same for anchoring an option. */
-    public long touchAnchor(int id) {
-        return rows.get(id, LOW) + rows.get(id, BOUNCE) + touchBand(id);
+    public long prefetchAnchor(int id) {
+        return rows.get(id, LOW) + rows.get(id, BOUNCE) + prefetchBand(id);
     }
 
     /** A long is rounded to compare it with a float, so the rough ends are moved in by a step to be safe. */

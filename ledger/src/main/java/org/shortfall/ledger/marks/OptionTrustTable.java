@@ -65,7 +65,7 @@ public final class OptionTrustTable implements Section {
     }
 
     /** Reads both ends of a row, to bring it into the cache. */
-    public long touch(int id) {
+    public long prefetch(int id) {
         long[] page = rows.pageToRead(id);
         return page[rows.start(id) + PERIOD] + page[rows.start(id) + LAST_DELIVERED];
     }

@@ -38,7 +38,7 @@ public final class TrustTable implements Section {
     }
 
     /** Reads what {@link #isOrdinary} will, to bring it into the cache. */
-    public long touch(int id) {
+    public long prefetch(int id) {
         long[] page = rows.pageToRead(id);
         return page[rows.start(id) + PERIOD] + page[rows.start(id) + TOLERANCE];
     }

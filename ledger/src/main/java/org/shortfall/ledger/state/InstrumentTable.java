@@ -433,7 +433,7 @@ public final class InstrumentTable implements Section {
             sum += get(ids[i]).openingPrice()
                     + (get(ids[i]).standIn() == null ? 0 : 1)
                     + ticks.price(ids[i])
-                    + anchors.touchAnchor(ids[i]);
+                    + anchors.prefetchAnchor(ids[i]);
         }
         for (int i = from; i < to; i++) {
             Terms terms = get(ids[i]).terms();

@@ -53,7 +53,7 @@ final class MovedMarks {
 
     private void tellAnchors(AnchorTable anchors) {
         for (int i = 0; i < count; i++) {
-            keep(anchors.touchBand(ids[i]));
+            keep(anchors.prefetchBand(ids[i]));
         }
         int outside = 0;
         for (int i = 0; i < count; i++) {
@@ -61,7 +61,7 @@ final class MovedMarks {
             outside += anchors.isWellInside(ids[i], marks[i]) ? 0 : 1;
         }
         for (int i = 0; i < outside; i++) {
-            keep(anchors.touchAnchor(ids[chosen[i]]));
+            keep(anchors.prefetchAnchor(ids[chosen[i]]));
         }
         for (int i = 0; i < outside; i++) {
             anchors.quoted(ids[chosen[i]], marks[chosen[i]]);
@@ -76,7 +76,7 @@ final class MovedMarks {
         }
         TrustTable table = suspects.table;
         for (int i = 0; i < judged; i++) {
-            keep(table.touch(ids[chosen[i]]));
+            keep(table.prefetch(ids[chosen[i]]));
         }
         for (int i = 0; i < judged; i++) {
             int row = chosen[i];

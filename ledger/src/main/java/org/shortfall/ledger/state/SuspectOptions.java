@@ -55,7 +55,7 @@ final class SuspectOptions {
     void fetch(int[] ids, int from, int to) {
         long sum = 0;
         for (int i = from; i < to; i++) {
-            sum += trust.touch(ids[i]) + touch(ids[i]);
+            sum += trust.prefetch(ids[i]) + prefetch(ids[i]);
         }
         fetched = sum;
     }
@@ -97,7 +97,7 @@ final class SuspectOptions {
     }
 
     /** Reads what {@link #surelyAdmits} will need. */
-    int touch(int id) {
+    int prefetch(int id) {
         return id >= 0 && id < rough.length / 2 ? Float.floatToRawIntBits(rough[2 * id]) : 0;
     }
 

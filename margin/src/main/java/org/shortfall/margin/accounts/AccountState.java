@@ -49,8 +49,8 @@ public final class AccountState {
         return currency == Terms.USD ? usd : foreign.computeIfAbsent(currency, _ -> new Balance());
     }
 
-    public long touch() {
-        return usd.touch() + lots.pairCount();
+    public long prefetch() {
+        return usd.prefetch() + lots.pairCount();
     }
 
     /** The currencies whose balance is not zero, in order. */

@@ -71,7 +71,7 @@ public final class Balance {
         part = other.part;
     }
 
-    long touch() {
+    long prefetch() {
         return narrow;
     }
 

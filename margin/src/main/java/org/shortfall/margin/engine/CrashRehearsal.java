@@ -1,14 +1,14 @@
 package org.shortfall.margin.engine;
-import org.shortfall.margin.rules.Lot;
-import java.math.BigDecimal;
 
 import static org.shortfall.model.Decimals.ONE;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.shortfall.margin.rules.Anchor;
+import org.shortfall.margin.rules.Lot;
 import org.shortfall.margin.rules.MarkedTerms;
 import org.shortfall.margin.rules.Market;
 import org.shortfall.margin.rules.RiskProfile;
@@ -68,7 +68,7 @@ public final class CrashRehearsal {
         for (int epoch = 0; epoch < CRASHES * EPOCHS; epoch++) {
             // The market falls for three quarters of the time, and then recovers.
             applyEpoch(epoch % EPOCHS < EPOCHS * 3 / 4 ? -0.008 : 0.024);
-closeLastLot(epoch % ACCOUNTS);
+            closeLastLot(epoch % ACCOUNTS);
             if (epoch % 4 == 0) {
                 // Every strategy is paired again, as fills would have it be, and so comes to rest once more.
                 book.setDate(TODAY + epoch);
@@ -123,11 +123,11 @@ closeLastLot(epoch % ACCOUNTS);
     private void openAccount(int account) {
         book.defineAccount(account, account % 2 == 0 ? Method.PORTFOLIO : Method.RULES);
         openCoveredPut(account, random.nextInt(UNDERLYINGS));
-openCoveredPut(account, random.nextInt(UNDERLYINGS));
-for (int chain = 0; chain < CHAINS_HELD; chain++) {
+        openCoveredPut(account, random.nextInt(UNDERLYINGS));
+        for (int chain = 0; chain < CHAINS_HELD; chain++) {
             int underlying = (int) Math.pow(UNDERLYINGS, random.nextDouble());
             long contracts = 1 + random.nextInt(5);
-            
+
             if (random.nextInt(3) > 0) {
                 open(account, underlying, 100 * contracts);
             }

@@ -106,7 +106,7 @@ final class GroupedStocks {
             others += isInUse & ~isLone;
             lone += isInUse & isLone;
         }
-        keep(nets.touch(sorted, 0, others));
+        keep(nets.prefetch(sorted, 0, others));
         PendingSteps steps = group.pendingSteps();
         for (int i = TOGETHER; i < lone; i++) {
             int side = (int) (sorted[i] >> 63) & PendingSteps.WIDTH;
@@ -118,7 +118,7 @@ final class GroupedStocks {
     private void addOthers(int stock, int count, long[] changes, boolean mayBeLone) {
         long[] legs = room.sortedLegs;
         for (int i = 0; i < count; i++) {
-            keep(group.touch(nets.netInGroup(CLASS_WIDTH * netIn(legs[i])), true));
+            keep(group.prefetch(nets.netInGroup(CLASS_WIDTH * netIn(legs[i])), true));
         }
         for (int i = 0; i < count; i++) {
             int net = netIn(legs[i]);
@@ -192,7 +192,7 @@ final class GroupedStocks {
     }
 
     /** Reads what {@link #add} starts from. */
-    long touch() {
+    long prefetch() {
         return loneIn.length == 0 ? 0 : (long) loneIn[0] + loneIn[loneIn.length - 1];
     }
 }

@@ -69,7 +69,7 @@ final class MinimumBatch {
         }
         for (int i = 0; i < count; i++) {
             StressedNets family = index.families().findStressed(keys[i]);
-            keep(family == null ? 0 : family.touchFields());
+            keep(family == null ? 0 : family.prefetchFields());
         }
     }
 
@@ -100,10 +100,10 @@ final class MinimumBatch {
         int count = gathered;
         gathered = 0;
         for (int i = 0; i < count; i++) {
-            keep(families.stressedNets(legKeys[i]).touch(nets[i], false));
+            keep(families.stressedNets(legKeys[i]).prefetch(nets[i], false));
         }
         for (int i = 0; i < count; i++) {
-            keep(families.stressedNets(legKeys[i]).touchInGroup(nets[i]));
+            keep(families.stressedNets(legKeys[i]).prefetchInGroup(nets[i]));
         }
         for (int i = 0; i < count; i++) {
             families.stressedNets(legKeys[i]).addToMinimum(nets[i], amounts[i]);

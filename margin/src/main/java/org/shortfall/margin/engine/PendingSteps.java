@@ -42,7 +42,7 @@ final class PendingSteps {
     void addTo(StressedNets group) {
         for (int word = 0; word < nets.length; word++) {
             for (long bits = nets[word]; bits != 0; bits &= bits - 1) {
-                ReadAhead.keep(group.touch(word * Long.SIZE + Long.numberOfTrailingZeros(bits), true));
+                ReadAhead.keep(group.prefetch(word * Long.SIZE + Long.numberOfTrailingZeros(bits), true));
             }
             for (long bits = nets[word]; bits != 0; bits &= bits - 1) {
                 addTo(group, word * Long.SIZE + Long.numberOfTrailingZeros(bits));
