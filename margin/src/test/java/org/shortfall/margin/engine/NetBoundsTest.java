@@ -201,7 +201,7 @@ class NetBoundsTest {
         int hedge = define(grouped, 100 * ONE);
         // The first of these makes a point in the middle the worst.
         int bent = option(hedge, 100, ONE, 0, 0, -90 * ONE, 0, 0, 0, 0, -80 * ONE);
-        int option = option(stock, 100, ONE / 10, -ONE, ONE);
+        int option = option(stock, 100, ONE / 10, 30 * ONE, ONE, 0, 0, 0, 0, 0, 0, 0, -60 * ONE);
         int first = accounts;
         for (String shares : List.of("101", "-101", "307", "-307")) {
             for (String other : List.of("203", "-203", "0")) {
@@ -217,19 +217,12 @@ class NetBoundsTest {
                 () -> hold(first + 1, stock, "-55"),
                 () -> hold(first + 3, stock, "0"),
                 () -> hold(first + 4, stock, "7.5"));
+        // These are in cents; uneven from point to point; even, but rounded by the offset; and far enough apart to
+        // change the reach.
+        String marks =
+                "100.01 99.5 99.50000007 99.5000025 99.5000075 99.5000125 99.5000175 99.52 99 400 100 101 120 5 100 101 102";
         for (Runnable change : changes) {
-            for (String mark : List.of(
-                    "100.01",
-                    "99.5",
-                    "99.50000007",
-                    "99.5000025",
-                    "99.500005",
-                    "99.52",
-                    "99",
-                    "400",
-                    "100",
-                    "101",
-                    "102")) {
+            for (String mark : marks.split(" ", -1)) {
                 tick(stock, price(mark));
                 tick(hedge, 500 * ONE - price(mark));
             }
@@ -240,7 +233,7 @@ class NetBoundsTest {
 
     /** The option's mark stays as it is, so only its stock's moves can show that it has come to be under its floor, or over it. */
     @ParameterizedTest
-    @CsvSource({"CALL, 0", "CALL, 0.5", "PUT, 0", "PUT, 0.5"})
+    @CsvSource({"CALL, -0.9", "CALL, 0", "CALL, 0.5", "PUT, 0", "PUT, 0.5"})
     void anOptionThatNeverTicksIsHeldAtItsFloor(Kind kind, String mark) {
         int stock = define(STOCK, 100 * ONE);
         int option = define(Fixtures.option(kind, stock, "100"), price(mark));
@@ -248,6 +241,17 @@ class NetBoundsTest {
         for (int step = 0; step < 400; step++) {
             tick(stock, 100 * ONE + (long) (12 * ONE * StrictMath.sin(step / 30.0)));
         }
+    }
+
+    @Test
+    void aStrategyThatRestsIsRememberedWhileItsNeighboursChange() {
+        int stock = define(STOCK, 100 * ONE);
+        hold(stock, "-100 S, -1 P90/30 @15", 1);
+        hold(stock, "-100 S, -1 P50/30 @1", 1);
+        for (int shares = 101; shares < 200; shares++) {
+            hold(accounts - 1, stock, "-" + shares);
+        }
+        tick(stock, 80 * ONE);
     }
 
     /** One list has more long legs than are gathered at once, and they include nets that rest on their stock and nets that do not. */
