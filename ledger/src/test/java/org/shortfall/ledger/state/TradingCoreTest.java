@@ -171,7 +171,7 @@ class TradingCoreTest {
 
         private Input other() {
             String stock = pick(INSTRUMENTS.subList(0, 2));
-            return switch (random.nextInt(13)) {
+            return switch (random.nextInt(16)) {
                 case 0 ->
                     new Split(
                             "agent",
@@ -194,7 +194,8 @@ class TradingCoreTest {
                             timeNs(),
                             nowNs);
                 case 5 -> new Expiry(pick(INSTRUMENTS), 0);
-                case 6 -> new SymbolChange(stock, pick(List.of(stock.equals("X") ? "Y" : "X", "Z")));
+                case 6, 13, 14 -> new SymbolChange(stock, pick(List.of(stock.equals("X") ? "Y" : "X", "Z")), timeNs());
+                case 15 -> Instrument.stock(stock, 100 * ONE);
                 case 7 -> random.nextBoolean() ? Instrument.index("Z", 100 * ONE) : Instrument.stock("Z", 100 * ONE);
                 case 8 -> Inputs.account("C", -5);
                 case 9 -> new PriceOverride(stock, 10 * ONE, "ann", "bad print", nowNs);
