@@ -37,7 +37,7 @@ final class FixCounterparty implements FillGateway {
     private final FixSymbols symbols;
     private final Consumer<String> onWrong;
     private final Outbox outbox = new Outbox();
-    private final FixHistory history = new FixHistory();
+    private final FixHistory history;
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
     private volatile boolean closing;
 
@@ -47,11 +47,18 @@ final class FixCounterparty implements FillGateway {
     /** Both ends are included. */
     private record Wanted(int first, int last) {}
 
-    FixCounterparty(String sender, String password, Dialler dialler, FixSymbols symbols, Consumer<String> onWrong) {
+    FixCounterparty(
+            String sender,
+            String password,
+            Dialler dialler,
+            FixSymbols symbols,
+            FixHistory history,
+            Consumer<String> onWrong) {
         this.sender = sender;
         this.password = password;
         this.dialler = dialler;
         this.symbols = symbols;
+        this.history = history;
         this.onWrong = onWrong;
     }
 

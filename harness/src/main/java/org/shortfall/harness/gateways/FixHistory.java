@@ -11,7 +11,13 @@ import org.shortfall.harness.gateways.Outbox.Parcel;
 /** The reports that a session has sent and may be asked for again: those that are unsaved, and the latest that are saved. */
 final class FixHistory {
     /** A node that has crashed asks from the number on its disk, which trails what it had confirmed by less than this. */
-    private static final long KEPT_NS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long BRIEFLY_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** A session that returns to a node is asked for the last report that it sent there, and is flagged unless it has that. */
+    private static final long LONG_NS = TimeUnit.MINUTES.toNanos(30);
+
+    /** Up to this scale there is memory to keep reports for long. */
+    private static final double SMALL_SCALE = 0.01;
 
     /** Reports with consecutive numbers. */
     record Sent(int first, Parcel parcel) {
@@ -24,6 +30,11 @@ final class FixHistory {
 
     private final Deque<Saved> saved = new ArrayDeque<>();
     private final Deque<Sent> unsaved = new ArrayDeque<>();
+    private final long keptNs;
+
+    FixHistory(double scale) {
+        keptNs = scale <= SMALL_SCALE ? LONG_NS : BRIEFLY_NS;
+    }
 
     synchronized void add(Sent sent) {
         unsaved.add(sent);
@@ -36,7 +47,7 @@ final class FixHistory {
             saved.add(new Saved(unsaved.element(), nowNs));
             parcels.add(unsaved.remove().parcel);
         }
-        while (!parcels.isEmpty() && nowNs - saved.element().atNs > KEPT_NS) {
+        while (!parcels.isEmpty() && nowNs - saved.element().atNs > keptNs) {
             saved.remove();
         }
         return parcels;

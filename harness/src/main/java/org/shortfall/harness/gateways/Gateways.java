@@ -99,6 +99,7 @@ public final class Gateways {
                         folder.adminToken(),
                         new Dialler(ownNodesFirst(), NodeConfig::fixPort, tls),
                         new FixSymbols(workload.instruments(), !termsChange),
+                        new FixHistory(workload.shape().scale()),
                         onWrong)
                 .start();
     }
