@@ -13,11 +13,22 @@ public final class OriginalBlock {
     private static final int WIDTH = 3;
 
     private final long first;
-    private final long[] cells = new long[WIDTH * ROWS];
+    private final long[] cells;
 
     /** The first ordinal is a multiple of {@link #ROWS}. */
     public OriginalBlock(long first) {
+        this(first, new long[WIDTH * ROWS]);
+    }
+
+    private OriginalBlock(long first, long[] cells) {
         this.first = first;
+        this.cells = cells;
+    }
+
+    /** Returns a copy in the memory of a block that is of no more use. */
+    OriginalBlock copyOver(OriginalBlock spent) {
+        System.arraycopy(cells, 0, spent.cells, 0, cells.length);
+        return new OriginalBlock(first, spent.cells);
     }
 
     public Span span() {

@@ -37,6 +37,16 @@ public final class OriginalTable {
         older = new int[capacity];
     }
 
+    /**
+     * A table for {@link #addCopyOf}, which takes all of its memory now. Were it to keep the blocks that it is given, each would
+     * live long enough to be copied in a pause of the collector.
+     */
+    public static OriginalTable ofCopies(int capacity) {
+        OriginalTable table = new OriginalTable(capacity);
+        Arrays.setAll(table.blocks, _ -> new OriginalBlock(0));
+        return table;
+    }
+
     public Span span() {
         return new Span(from, to);
     }
@@ -47,7 +57,6 @@ public final class OriginalTable {
 
     /** Empties the table. Its next original will have this ordinal, which starts a block. */
     public void restartAt(long ordinal) {
-        Arrays.fill(blocks, null);
         from = ordinal;
         to = ordinal;
         linkedTo = ordinal;
@@ -63,8 +72,8 @@ public final class OriginalTable {
     }
 
     /** Adds the full block that comes next, to a table with room for it. */
-    public void add(OriginalBlock block) {
-        blocks[slot(to)] = block;
+    public void addCopyOf(OriginalBlock block) {
+        blocks[slot(to)] = block.copyOver(blockOf(to));
         to += OriginalBlock.ROWS;
     }
 
@@ -99,7 +108,7 @@ public final class OriginalTable {
     }
 
     private @Nullable OriginalBlock open(OriginalBlock block) {
-        OriginalBlock dropped = blocks[slot(to)];
+        OriginalBlock dropped = isFull() ? blocks[slot(to)] : null;
         blocks[slot(to)] = block;
         if (dropped != null) {
             from += OriginalBlock.ROWS;

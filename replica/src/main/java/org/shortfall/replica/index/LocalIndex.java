@@ -54,13 +54,13 @@ public final class LocalIndex implements OriginalSink {
             files.deleteIf(file -> file.to() > block.span().from());
         }
         if (newest == null) {
-            newest = new OriginalTable(ORIGINALS_PER_FILE);
+            newest = OriginalTable.ofCopies(ORIGINALS_PER_FILE);
         }
         if (newest.isFull() || newest.span().to() != block.span().from()) {
             save();
             newest.restartAt(block.span().from());
         }
-        newest.add(block);
+        newest.addCopyOf(block);
     }
 
     /** Makes all durable. A file that is not full is replaced by a longer one next time, so that files stay few. */
