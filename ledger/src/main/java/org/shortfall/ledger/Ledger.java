@@ -385,6 +385,25 @@ public final class Ledger {
         });
     }
 
+    /** Has every worker get ready to value its accounts, which after a restore takes seconds. It changes no result. */
+    public void prepare(Runnable done) {
+        prepare(workers.all());
+        whenApplied(_ -> done.run());
+    }
+
+    /**
+     * The same for one worker, which has the compiler optimize that code. Workers that all run it before then take twice as
+     * long, as they also contend for its counters.
+     */
+    public void prepareFirstWorker() {
+        prepare(workers.all().subList(0, 1));
+    }
+
+    private void prepare(List<Worker> chosen) {
+        applyThread.execute(() ->
+                chosen.forEach(worker -> worker.submit(workers.reached(), workers.reached(), true, Book::prepare)));
+    }
+
     /** Every account, at the position reached by the calls before this one. */
     public void census(Consumer<Census> done) {
         list(Book::valueEveryone, Findings.Order.BY_ID, done);

@@ -49,6 +49,11 @@ final class Applier {
          */
         boolean willLast;
 
+        /** The workers value their accounts as the replay ends, since until then a fill costs them far less. */
+        boolean preparing;
+
+        volatile boolean prepared;
+
         Run(Ledger ledger, LedgerQueue queue) {
             this.ledger = ledger;
             this.queue = queue;
@@ -111,14 +116,17 @@ final class Applier {
         }
         if (!current.willLast && sequencer.commitIndex() >= sequencer.caughtUpIndex()) {
             current.willLast = true;
-            // An account's first valuation is dear, and the workers have little else to do during the replay.
-            current.ledger.shortfalls(_ -> {});
+            current.ledger.prepareFirstWorker();
         }
         Entry entry;
         while (!current.queue.isFull(current.catchingUp && current.willLast)
                 && !ledgers.awaitsDisk()
                 && (entry = sequencer.nextCommitted()) != null) {
             give(entry, current);
+        }
+        if (current.willLast && !current.preparing && current.queue.givenIndex() >= sequencer.commitIndex()) {
+            current.preparing = true;
+            current.ledger.prepare(() -> current.prepared = true);
         }
         choosePace(current, nowNs);
         progress.setReadable(
@@ -154,7 +162,7 @@ final class Applier {
     private void choosePace(Run current, long nowNs) {
         long behindEntries = sequencer.commitIndex() - current.queue.appliedIndex();
         boolean catchUp = current.catchingUp
-                ? current.queue.givenIndex() < sequencer.caughtUpIndex() || behindEntries > CATCH_UP_BEYOND_ENTRIES / 2
+                ? !current.prepared || current.queue.givenIndex() < sequencer.caughtUpIndex() || behindEntries > CATCH_UP_BEYOND_ENTRIES / 2
                 : behindEntries > CATCH_UP_BEYOND_ENTRIES && progress.isLeftBehind(nowNs);
         if (catchUp != current.catchingUp) {
             current.catchingUp = catchUp;
