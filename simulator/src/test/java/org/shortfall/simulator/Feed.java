@@ -104,13 +104,21 @@ final class Feed {
         FeedMessage message =
                 FeedMessage.whole(Firm.feed(number), sequence, image, timeNs, columns(ticks, image && number == 0));
         line.freeAtNs = Math.max(line.freeAtNs, timeline.nowNs() + line.lagNs + timeline.between(0, 2 * MS));
-        if (line.lagNs > 0) {
-            longestLagNs = Math.max(recentLagNs(), line.lagNs);
-            laggedUntilNs = Math.max(laggedUntilNs, line.freeAtNs);
+        long lagNs = line.lagNs;
+        long dueNs = line.freeAtNs;
+        noteLag(lagNs, dueNs);
+        timeline.at(dueNs, () -> machine.call(service -> {
+            // A message that waits for a paused node is as late as one that a line delayed.
+            noteLag(lagNs + timeline.nowNs() - dueNs, timeline.nowNs());
+            service.publish(message, outcome -> noteOutcome(line, ticks, outcome));
+        }));
+    }
+
+    private void noteLag(long lagNs, long untilNs) {
+        if (lagNs > 0) {
+            longestLagNs = Math.max(recentLagNs(), lagNs);
+            laggedUntilNs = Math.max(laggedUntilNs, untilNs);
         }
-        timeline.at(
-                line.freeAtNs,
-                () -> machine.call(service -> service.publish(message, outcome -> noteOutcome(line, ticks, outcome))));
     }
 
     private boolean isKeptBack(Line line, Published tick) {
