@@ -93,6 +93,9 @@ final class RunningReplica implements AutoCloseable {
                 node.site(),
                 members.stream().map(NodeConfig::name).toList(),
                 Settings.of(config.memberNumber(node), priorities),
+                // Tests and `check` lower this at all three nodes, to meet many snapshots in a short run. Leave it
+                // otherwise:
+                // at half, twice as many seconds had longer waits, and starts were no quicker (journal/stalls.md).
                 Long.getLong("shortfall.snapshotEveryBytes", ReplicaSettings.SNAPSHOT_EVERY_BYTES),
                 sizing.windowBytes(),
                 config.feedClockErrorNs());

@@ -162,7 +162,9 @@ final class Applier {
     private void choosePace(Run current, long nowNs) {
         long behindEntries = sequencer.commitIndex() - current.queue.appliedIndex();
         boolean catchUp = current.catchingUp
-                ? !current.prepared || current.queue.givenIndex() < sequencer.caughtUpIndex() || behindEntries > CATCH_UP_BEYOND_ENTRIES / 2
+                ? !current.prepared
+                        || current.queue.givenIndex() < sequencer.caughtUpIndex()
+                        || behindEntries > CATCH_UP_BEYOND_ENTRIES / 2
                 : behindEntries > CATCH_UP_BEYOND_ENTRIES && progress.isLeftBehind(nowNs);
         if (catchUp != current.catchingUp) {
             current.catchingUp = catchUp;

@@ -107,11 +107,13 @@ final class Feed {
         long lagNs = line.lagNs;
         long dueNs = line.freeAtNs;
         noteLag(lagNs, dueNs);
-        timeline.at(dueNs, () -> machine.call(service -> {
-            // A message that waits for a paused node is as late as one that a line delayed.
-            noteLag(lagNs + timeline.nowNs() - dueNs, timeline.nowNs());
-            service.publish(message, outcome -> noteOutcome(line, ticks, outcome));
-        }));
+        timeline.at(
+                dueNs,
+                () -> machine.call(service -> {
+                    // A message that waits for a paused node is as late as one that a line delayed.
+                    noteLag(lagNs + timeline.nowNs() - dueNs, timeline.nowNs());
+                    service.publish(message, outcome -> noteOutcome(line, ticks, outcome));
+                }));
     }
 
     private void noteLag(long lagNs, long untilNs) {
