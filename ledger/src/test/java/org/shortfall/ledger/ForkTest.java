@@ -92,6 +92,18 @@ class ForkTest {
         assertThat(parent.read("A")).isNull();
     }
 
+    @Test
+    void theTradingCoreStopsBookingForAnAccountThatHasMoved() {
+        Rig parent = new Rig(1, 1);
+        parent.apply(Inputs.stock("ACME", 2), Inputs.account("A", 0));
+        parent.apply(Inputs.fills(List.of(Inputs.fill(1, "A", "ACME", 1, 2), Inputs.fill(2, "A", "ACME", 1, 2))));
+        Rig child = fork(parent);
+
+        Body late = Inputs.fills(List.of(Inputs.fill(3, "A", "ACME", 1, 2)));
+        assertThat(parent.apply(late).outcomes()).containsExactly(Outcome.REFUSED);
+        assertThat(child.apply(late).outcomes()).containsExactly(Outcome.SAVED);
+    }
+
     private static Rig fork(Rig parent) {
         Rig.Saved saved = new Rig.Saved();
         parent.ledger.apply(Rig.bytes(FORK));
