@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
@@ -68,6 +69,37 @@ class StoredAccountTest {
         book.addCash(1, 9, BigDecimal.TEN.negate());
 
         assertThat(book.write(1)).isEqualTo(book.write(0));
+    }
+
+    @Test
+    void accountsThatAreReadAndPreparedTogetherHaveTheirValuesAndHolders() {
+        Random random = new Random(2);
+        Book restored = new Book();
+        for (int instrument = 0; instrument < INSTRUMENTS; instrument++) {
+            book.setMark(instrument, 1000L * instrument);
+            restored.defineInstrument(instrument, Fixtures.STOCK, 1000L * instrument);
+        }
+        for (int account = 0; account < 50; account++) {
+            book.defineAccount(account, account % 2 == 0 ? Method.RULES : Method.PORTFOLIO);
+            book.value(account);
+            for (int fill = 0; fill < 10 * account; fill++) {
+                book.fill(account, random.nextInt(3), random.nextInt(INSTRUMENTS), shares(random.nextInt(-2, 3)), 7);
+            }
+            book.setQuantity(account, 1, account, BigDecimal.TWO.pow(20 + account));
+            restored.read(account, ByteBuffer.wrap(book.write(account)));
+        }
+
+        restored.prepare();
+
+        for (int account = 0; account < 50; account++) {
+            assertThat(restored.isQuickToValue(account)).isTrue();
+            assertThat(restored.value(account)).isEqualTo(book.value(account));
+        }
+        BitSet all = new BitSet();
+        all.set(0, INSTRUMENTS);
+        List<Book.Holder> holders = new ArrayList<>();
+        book.holders(all).forEach(holders::add);
+        assertThat(restored.holders(all)).isNotEmpty().containsExactlyElementsOf(holders);
     }
 
     @Test
