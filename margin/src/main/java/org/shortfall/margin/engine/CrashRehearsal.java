@@ -87,7 +87,7 @@ public final class CrashRehearsal {
     private void listOption(int id) {
         int underlying = (id - UNDERLYINGS) / SERIES;
         long price = listings.get(underlying).mark();
-        long strike = CENT * Math.round(price * (0.91 + 0.06 * (id % SERIES / 2)) / CENT);
+        long strike = CENT * Math.round(price * (0.91 + 0.06 * Math.floorDiv(id % SERIES, 2)) / CENT);
         Terms terms = terms(id % 2 == 0 ? Kind.CALL : Kind.PUT, 100, underlying, strike, 0)
                 .withExpiryDay(TODAY + (random.nextInt(8) == 0 ? 900 : 200));
         list(terms, quote(terms));
@@ -126,7 +126,7 @@ public final class CrashRehearsal {
         openCoveredPut(account, random.nextInt(UNDERLYINGS));
         for (int chain = 0; chain < CHAINS_HELD; chain++) {
             int underlying = (int) Math.pow(UNDERLYINGS, random.nextDouble());
-            long contracts = 1 + random.nextInt(5);
+            long contracts = random.nextLong(1, 6);
 
             if (random.nextInt(3) > 0) {
                 open(account, underlying, 100 * contracts);
