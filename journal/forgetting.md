@@ -12,11 +12,15 @@ instrument's id, in the ledger, in each book and in the price desk. So dropping 
 | Undefine the id everywhere | The desk's backlog, feed assignments and the books all assume that a defined id stays so |
 | Redefine the id as a nameless stub, and later as a new instrument | Chosen. Books and desk already know how to redefine |
 
-Only the last was built. Its month is in [docs/limits.md](../docs/limits.md#what-is-given-back). I first read it as level from the tenth day, but a longer run showed
+Only the last was built. I first read its month as level from the tenth day, but a longer run showed
 a steady 3.5 MiB a day at the node that took the calls. Heap dumps put three quarters of that in the client's dictionary and the connections' copies of it, which kept
 every name up to two million. Heartbeats now carry the names' generation, and a client numbers its instruments afresh when that has risen and it has no call
 in flight. That alone left 0.8 MiB a day, in buffers that have limits. A daily reset would have needed no change to the protocol, but a constant.
 A feed's publisher still keeps every instrument, as its handles are its slots.
+
+That 0.8 MiB was no leak. `MonthIT` first showed 28 MB in 31 days: 14 of it the journal that a node keeps behind its snapshot, which so little traffic takes
+months to fill, and most of the rest one more day's ids at rest, and the stream's history with a reason worded for each account. With three million fills
+first and fewer contracts and accounts, the three nodes went from 168, 170 and 167 MB to 167, 172 and 169.
 
 ## When
 

@@ -81,3 +81,30 @@ That is about 8%, and barely above the noise. Three million fills a second would
 - Cold code: the first list of shortfalls took 15 to 33 ms on each book thread, and the first snapshot 12 ms on the apply thread.
 - G1's mixed collections after a bulk load took 34 to 63 ms each on the shared machine.
 - A follower's `prices` thread merges its unconfirmed marks in tasks of 4 to 8 ms when the leader's epochs are late.
+
+## What a snapshot still costs
+
+At the peak a snapshot is 102 MB, comes every 22 s and takes 2 to 5 s. It costs about one core for a second: 0.6 to 0.8 s to encode lots, 0.2 in the
+workers to freeze and value accounts, and 0.2 in the ledger's thread. Freezing that thread's sections takes about 2 ms at once.
+
+Waits are each second's p99 from fill to answer in ms, as the median over seconds, on three sites of 8-core virtual machines. The first three kinds of snapshot took
+turns within one run, three or four of each.
+
+| Seconds with | A | B | C |
+|---|---|---|---|
+| A snapshot | 61 | 71 | 128 |
+| One encoded at the lowest priority | 59 | 72 | 116 |
+| That, and never written to disk | 59 | 83 | 128 |
+| No snapshot | 51 | 52 | 115 |
+
+I expected the encoding to take workers' cores, or the file's syncs to delay the journal's. Neither shows. What is left is the work in the workers and the ledger's
+thread, which I did not measure apart. So fills still notice a snapshot, by 10 to 20 ms.
+
+| Option | Result |
+|---|---|
+| Write only what changed | Not built. Between two snapshots 92% of accounts changed, with 98.5% of the accounts' bytes and 84% of the file. A list of the lots that changed is the journal |
+| Replicas take turns | Not built. A site's answers wait for its own node, and the shared part, the disks, costs nothing. Hashes would need a snapshot's work at a common entry all the same |
+| Every 64 MiB | Snapshots touched 22 seconds of 52 at A, where they had touched 7. Starts in that run took 15 to 24 s, against 12 to 18, on slower hosts |
+| Every 256 MiB | Not run. It would add 128 MiB to a heap that is [already tight](garbage.md#a-tight-heap), and up to 5 s to a start |
+| Sort lots with their places, and write varints with no branch | Kept. It allocates 100 MB less, and takes the same time within the noise |
+| Write accounts among the other parts | Kept. Up to 70 MB no longer waits in the heap. Its effect on waits and on loading was not measured apart |
