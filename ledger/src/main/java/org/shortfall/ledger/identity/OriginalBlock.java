@@ -1,5 +1,6 @@
 package org.shortfall.ledger.identity;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import org.shortfall.protocol.Original;
 
 /** Originals with consecutive ordinals. A row is written once. */
@@ -14,6 +15,7 @@ public final class OriginalBlock {
 
     private final long first;
     private final long[] cells;
+    private final AtomicInteger holders = new AtomicInteger();
 
     /** The first ordinal is a multiple of {@link #ROWS}. */
     public OriginalBlock(long first) {
@@ -29,6 +31,25 @@ public final class OriginalBlock {
     OriginalBlock copyOver(OriginalBlock spent) {
         System.arraycopy(cells, 0, spent.cells, 0, cells.length);
         return new OriginalBlock(first, spent.cells);
+    }
+
+    /** Keeps its memory from being used again until {@link #release}. */
+    void hold() {
+        holders.incrementAndGet();
+    }
+
+    /** Any thread may call it, once for each hold, and must not read the block afterwards. */
+    public void release() {
+        holders.decrementAndGet();
+    }
+
+    boolean isHeld() {
+        return holders.get() != 0;
+    }
+
+    /** Returns a block for later originals, in this one's memory. */
+    OriginalBlock reuseFor(long newFirst) {
+        return new OriginalBlock(newFirst, cells);
     }
 
     public Span span() {

@@ -5,6 +5,6 @@ public interface OriginalSink {
     /** The shard may ask about these, and will never again ask about older ones. */
     void require(Span span);
 
-    /** A full block, which nobody changes any more. */
+    /** A full block, which nobody changes until the sink {@linkplain OriginalBlock#release releases} it. */
     void add(OriginalBlock block);
 }

@@ -1,8 +1,10 @@
 package org.shortfall.ledger.identity;
 
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.protocol.Original;
@@ -17,6 +19,11 @@ public final class OriginalTable {
     private static final int SHARING_BITS = 2;
 
     private static final int NEIGHBOUR_BITS = 12;
+
+    private static final int MOST_SPARES = 32;
+
+    /** Dropped blocks, oldest first. New ones in their place would live long enough to be copied in a pause of the collector. */
+    private final Queue<OriginalBlock> spares = new ArrayDeque<>();
 
     private final @Nullable OriginalBlock[] blocks;
     private final int mask;
@@ -62,10 +69,10 @@ public final class OriginalTable {
         linkedTo = ordinal;
     }
 
-    /** Returns the block that had to make room, if any. */
+    /** Returns the block that had to make room, if any. It is overwritten by later calls, unless it is held. */
     @Nullable
     OriginalBlock add(int source, long sequence, int fingerprint, long timeNs) {
-        OriginalBlock dropped = row(to) == 0 ? open(new OriginalBlock(to)) : null;
+        OriginalBlock dropped = row(to) == 0 ? open(emptyBlock()) : null;
         blockOf(to).set(row(to), source, sequence, fingerprint, timeNs);
         to++;
         return dropped;
@@ -107,11 +114,21 @@ public final class OriginalTable {
                 .toList();
     }
 
+    private OriginalBlock emptyBlock() {
+        if (!spares.isEmpty() && !spares.element().isHeld()) {
+            return spares.remove().reuseFor(to);
+        } else if (spares.size() == MOST_SPARES) {
+            spares.remove();
+        }
+        return new OriginalBlock(to);
+    }
+
     private @Nullable OriginalBlock open(OriginalBlock block) {
         OriginalBlock dropped = isFull() ? blocks[slot(to)] : null;
         blocks[slot(to)] = block;
         if (dropped != null) {
             from += OriginalBlock.ROWS;
+            spares.add(dropped);
         }
         return dropped;
     }

@@ -32,6 +32,7 @@ final class Originals implements Section {
         reach.add(count++, source, sequence);
         OriginalBlock dropped = table.add(source, sequence, fingerprint, timeNs);
         if (dropped != null && sink != null) {
+            dropped.hold();
             sink.add(dropped);
             sink.require(indexed());
         }
@@ -59,14 +60,19 @@ final class Originals implements Section {
     public Items freeze() {
         long frozenCount = count;
         List<OriginalBlock> blocks = table.blocks();
-        return Items.of(blocks, (block, out) -> {
-            long first = block.span().from();
-            out.varint(first);
-            OriginalCursor cursor = new OriginalCursor();
-            for (int row = 0; row < Math.min(OriginalBlock.ROWS, frozenCount - first); row++) {
-                cursor.write(block, row, out);
-            }
-        });
+        blocks.forEach(OriginalBlock::hold);
+        return new Items(
+                blocks.size(),
+                (out, index) -> {
+                    OriginalBlock block = blocks.get(index);
+                    long first = block.span().from();
+                    out.varint(first);
+                    OriginalCursor cursor = new OriginalCursor();
+                    for (int row = 0; row < Math.min(OriginalBlock.ROWS, frozenCount - first); row++) {
+                        cursor.write(block, row, out);
+                    }
+                },
+                () -> blocks.forEach(OriginalBlock::release));
     }
 
     @Override

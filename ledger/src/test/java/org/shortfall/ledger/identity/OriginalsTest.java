@@ -75,6 +75,19 @@ class OriginalsTest {
     }
 
     @Test
+    void aSnapshotIsWholeThoughLaterOriginalsReuseTheMemoryOfDroppedOnes() {
+        Originals originals = new Originals(GENERATION);
+        add(originals, Numbering.CONSECUTIVE, 0, 2L * Originals.IN_MEMORY);
+        Items atOnce = originals.freeze();
+        List<byte[]> expected = bytes(atOnce);
+        atOnce.release().run();
+        Items late = originals.freeze();
+
+        add(originals, Numbering.CONSECUTIVE, 2L * Originals.IN_MEMORY, 4L * Originals.IN_MEMORY);
+        assertThat(bytes(late)).containsExactlyElementsOf(expected);
+    }
+
+    @Test
     void aNumberAboveAllThatWereForgottenWasNeverSavedHere() {
         Originals originals = new Originals(GENERATION);
         add(originals, Numbering.CONSECUTIVE, 0, 12L * GENERATION);

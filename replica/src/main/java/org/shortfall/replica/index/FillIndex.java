@@ -98,7 +98,10 @@ public final class FillIndex implements OriginalSink {
             executor.execute(() -> {
                 waitingBlocks.decrementAndGet();
                 Objects.requireNonNull(parts).local.add(block);
+                block.release();
             });
+        } else {
+            block.release();
         }
     }
 
