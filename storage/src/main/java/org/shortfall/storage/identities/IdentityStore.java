@@ -25,6 +25,7 @@ public final class IdentityStore implements AutoCloseable {
     final PageCache pages;
     final Queue<HeapSegment> spares = new ArrayDeque<>();
 
+    private final StoreFolder folder;
     private final int segmentPages;
     private final Executor ledgerThread;
     private final Executor background;
@@ -42,6 +43,7 @@ public final class IdentityStore implements AutoCloseable {
 
     private IdentityStore(
             StoreFolder folder, int segmentPages, Executor ledgerThread, Executor background, Runnable afterClose) {
+        this.folder = folder;
         this.segmentPages = segmentPages;
         this.ledgerThread = ledgerThread;
         this.background = background;
@@ -184,6 +186,10 @@ public final class IdentityStore implements AutoCloseable {
                 background.execute(() -> replaced.forEach(Run::close));
             }
         });
+    }
+
+    boolean has(SegmentFile segment) {
+        return folder.has(segment.name());
     }
 
     long[] addressesOf(Run run, long hash) {

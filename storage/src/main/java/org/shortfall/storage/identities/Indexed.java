@@ -5,7 +5,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The runs that index a log's first segments, as the ledger's thread sees them. It never changes. */
 final class Indexed {
-    /** Newest first. */
+    /**
+     * The newest cover, if its run reaches past the log's end, as when the journal is replayed. That run has each new key
+     * already, so its ceilings and its filter would rule none out.
+     */
+    final @Nullable Cover ahead;
+
+    /** The others, newest first. */
     final List<Cover> covers;
 
     final Ceilings ceilings = new Ceilings();
@@ -15,7 +21,8 @@ final class Indexed {
     /** How many of the covers the shared filter speaks for. */
     final int sharing;
 
-    Indexed(List<Cover> covers, @Nullable SharedFilter shared) {
+    Indexed(List<Cover> covers, @Nullable Cover ahead, @Nullable SharedFilter shared) {
+        this.ahead = ahead;
         this.shared = shared;
         sharing = shared == null
                 ? 0
@@ -36,6 +43,8 @@ final class Indexed {
     }
 
     int segments() {
-        return covers.isEmpty() ? 0 : covers.getFirst().to();
+        return ahead != null
+                ? ahead.to()
+                : covers.isEmpty() ? 0 : covers.getFirst().to();
     }
 }

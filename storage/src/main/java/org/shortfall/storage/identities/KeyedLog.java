@@ -39,6 +39,8 @@ public final class KeyedLog {
     private boolean dropped;
     private long probes;
     private long lastFound = NOWHERE;
+    private long lastToCome = NOWHERE;
+    private @Nullable Run comingIn;
 
     KeyedLog(IdentityStore store, long id, int segmentPages, long[] digests) {
         this.store = store;
@@ -85,7 +87,13 @@ public final class KeyedLog {
     byte @Nullable [] get(long hash, byte[] key, int from, int to, @Nullable Indexed ruledOut) {
         byte[] value = recent.get(hash, key, from, to);
         Indexed runs = indexed;
-        return value != null || runs == null || runs.equals(ruledOut) ? value : search(runs, hash, key, from, to);
+        if (value != null || runs == null) {
+            return value;
+        }
+        if (runs.ahead != null && !isStillToCome(runs.ahead, hash, key, from, to)) {
+            value = search(runs.ahead, hash, key, from, to);
+        }
+        return value != null || runs.equals(ruledOut) ? value : search(runs, hash, key, from, to);
     }
 
     void put(long hash, byte[] key, int from, int to, byte[] value, int valueLength) {
@@ -125,13 +133,47 @@ public final class KeyedLog {
             return null;
         }
         for (Cover cover : runs.covers) {
-            long address = cover.run().filter.mayHave(hash) ? find(cover, hash, key, from, to) : NOWHERE;
-            if (address != NOWHERE) {
-                lastFound = address;
-                return Page.value(pageAt(address), offsetOf(address));
+            byte[] value = search(cover, hash, key, from, to);
+            if (value != null) {
+                return value;
             }
         }
         return null;
+    }
+
+    private byte @Nullable [] search(Cover cover, long hash, byte[] key, int from, int to) {
+        long address = cover.run().filter.mayHave(hash) ? find(cover, hash, key, from, to) : NOWHERE;
+        if (address == NOWHERE) {
+            return null;
+        }
+        lastFound = address;
+        return Page.value(pageAt(address), offsetOf(address));
+    }
+
+    /**
+     * True only if the run's one record of the key lies past the cover. A replay adds the records that the run's later segments
+     * have already, so each is found just past the last, with no read of the index.
+     */
+    private boolean isStillToCome(Cover cover, long hash, byte[] key, int from, int to) {
+        Run run = cover.run();
+        if (!run.equals(comingIn) || lastToCome < cover.to() * segmentBytes || run.filter.mayHaveTwice(hash)) {
+            return false;
+        }
+        int offset = Page.find(
+                store.pages.read(segmentOf(run, lastToCome), pageOf(lastToCome)), offsetOf(lastToCome), key, from, to);
+        if (offset >= 0) {
+            lastToCome += offset - offsetOf(lastToCome);
+        }
+        return offset >= 0;
+    }
+
+    private SegmentFile segmentOf(Run run, long address) {
+        int number = (int) (address / segmentBytes);
+        return new SegmentFile(id, number, run.digests[number - run.name.from()]);
+    }
+
+    private int pageOf(long address) {
+        return (int) (address % segmentBytes / Page.BYTES);
     }
 
     private long find(Cover cover, long hash, byte[] key, int from, int to) {
@@ -145,6 +187,10 @@ public final class KeyedLog {
             lastFound = NOWHERE;
         }
         for (long address : store.addressesOf(cover.run(), hash)) {
+            if (address >= cover.to() * segmentBytes) {
+                lastToCome = store.has(segmentOf(cover.run(), address)) ? address : NOWHERE;
+                comingIn = cover.run();
+            }
             if (cover.includes(address, segmentBytes)
                     && Page.hasKey(pageAt(address), offsetOf(address), key, from, to)) {
                 return address;
@@ -159,7 +205,6 @@ public final class KeyedLog {
 
     private byte[] pageAt(long address) {
         int number = (int) (address / segmentBytes);
-        return store.pages.read(
-                new SegmentFile(id, number, digests[number]), (int) (address % segmentBytes / Page.BYTES));
+        return store.pages.read(new SegmentFile(id, number, digests[number]), pageOf(address));
     }
 }

@@ -143,8 +143,11 @@ final class LogFiles {
             return null;
         }
         published = covers.subList(0, unbroken);
-        shared = shares ? SharedFilter.of(published, shared, segmentBytes) : null;
-        return new Indexed(published, shared);
+        boolean isAhead = unbroken > 0
+                && published.getLast().run().name.to() > published.getLast().to();
+        List<Cover> behind = covers.subList(0, isAhead ? unbroken - 1 : unbroken);
+        shared = shares ? SharedFilter.of(behind, shared, segmentBytes) : null;
+        return new Indexed(behind, isAhead ? published.getLast() : null, shared);
     }
 
     /** Runs that may be closed once the ledger has the latest {@link #newIndex}. */

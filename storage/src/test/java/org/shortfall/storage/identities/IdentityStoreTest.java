@@ -179,6 +179,25 @@ class IdentityStoreTest {
     }
 
     @Test
+    void aReplayOfWhatARunAlreadyHasReadsItAboutOnceAPage() {
+        fill(10, true);
+        List<byte[]> keys = Stream.generate(() -> newKey(true)).limit(40_000).toList();
+        for (byte[] key : keys) {
+            log.put(key, new byte[20]);
+            settle();
+        }
+        restart();
+        assertThat(log.indexed().ahead).isNotNull();
+        for (byte[] key : keys) {
+            assertThat(log.get(key)).isNull();
+            log.put(key, new byte[20]);
+            settle();
+        }
+        assertThat(store.blocksRead()).isLessThan(200);
+        assertThat(keys).allMatch(key -> log.get(key) != null);
+    }
+
+    @Test
     void resentHistoryReadsTheIndexAboutOnceAPage() {
         List<byte[]> keys = Stream.generate(() -> newKey(false)).limit(20_000).toList();
         keys.forEach(key -> log.put(key, new byte[20]));
@@ -264,9 +283,18 @@ class IdentityStoreTest {
 
     private void restart() {
         assertThat(restore()).isTrue();
-        journal.subList(snapshotAt, journal.size()).forEach(put -> log.put(put.key, put.value));
         model.clear();
-        journal.forEach(put -> model.put(ByteBuffer.wrap(put.key), put.value));
+        for (int at = 0; at < journal.size(); at++) {
+            Put put = journal.get(at);
+            byte[] before = model.put(ByteBuffer.wrap(put.key), put.value);
+            if (at >= snapshotAt) {
+                assertThat(log.get(put.key)).isEqualTo(before);
+                log.put(put.key, put.value);
+                if (at % 500 == 0) {
+                    settle();
+                }
+            }
+        }
     }
 
     private AtomicBoolean restore() {
