@@ -15,10 +15,10 @@ final class EpochPacer {
     static final long LONGEST_NS = Timing.ROUND_NS;
 
     /**
-     * A round is three times as long as the busiest thread's work on it, which leaves the rest of its time for fills. But a
-     * tick may wait a whole round, so past this length twice the work is enough.
+     * A round is four times as long as the busiest thread's work on it, so most of a gain in that work stays as slack. But a
+     * tick may wait a whole round, so past this length twice the work is enough. journal/overload.md has the trials.
      */
-    private static final long BRISK_NS = 3 * LONGEST_NS / 5;
+    private static final long BRISK_NS = LONGEST_NS / 2;
 
     private static final int MOST_UNSWEPT = 4;
 
@@ -108,7 +108,7 @@ final class EpochPacer {
      */
     private long plannedNs(long nowNs) {
         long overdueNs = uncommittedCutsNs.isEmpty() ? 0 : nowNs - uncommittedCutsNs.getFirst() - LONGEST_NS;
-        long ownNs = Math.clamp(Math.clamp(BRISK_NS, 2 * roundWorkNs, 3 * roundWorkNs), SHORTEST_NS, LONGEST_NS);
+        long ownNs = Math.clamp(Math.clamp(BRISK_NS, 2 * roundWorkNs, 4 * roundWorkNs), SHORTEST_NS, LONGEST_NS);
         return Math.max(Math.clamp(leastRoundNs, ownNs, 2 * LONGEST_NS), overdueNs / 2);
     }
 }

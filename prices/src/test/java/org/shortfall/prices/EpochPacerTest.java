@@ -17,8 +17,8 @@ class EpochPacerTest {
     private long longestToSweepNs;
 
     @ParameterizedTest
-    @CsvSource({"1, 5", "3, 9", "10, 30", "14, 30", "20, 40", "30, 50"})
-    void aRoundIsTwoOrThreeTimesItsWorkWithinBounds(long workMs, long roundMs) {
+    @CsvSource({"1, 5", "3, 12", "7, 25", "12, 25", "20, 40", "30, 50"})
+    void aRoundIsTwoToFourTimesItsWorkWithinBounds(long workMs, long roundMs) {
         run(workMs, 0, 3);
         assertThat(pacer.intervalNs()).isCloseTo(roundMs * MS, within(MS));
     }
@@ -26,7 +26,7 @@ class EpochPacerTest {
     @Test
     void waitingBehindFillsLengthensNoRound() {
         run(4, 100, 3);
-        assertThat(pacer.intervalNs()).isCloseTo(12 * MS, within(MS));
+        assertThat(pacer.intervalNs()).isCloseTo(16 * MS, within(MS));
     }
 
     @Test
