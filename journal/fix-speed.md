@@ -27,10 +27,24 @@ varied by a factor of two between rounds, so these are the best of the last thre
 | No contracts kept | 10.0 | 98,000 |
 | The same, and patterns compiled each time | 12.9 | 74,000 |
 | No contracts kept, and no index by root (an earlier build, whose options share one expiry) | 82 or more | 12,000 |
+| Release 0.3.0, for which this book is a worst case | 1,080 | 890 |
 | The gateway looks up each order and sends its alias | 17.9, and 24 in the ledger | 24,000 |
 
 Splitting by words and leaving the fingerprint until it is compared took the socket's thread from 5.1 µs to 3.9, on one machine. The ring of plain
 fills and the window of reports were not timed apart.
+
+## Three sites
+
+`bench --via fix` does not yet carry the peak on 8-core virtual machines. Every run had a node that lost over 5% of its CPU to its host, and ran for 30 s after 20 of warm-up.
+
+| Run | Fills a second | Fill to answer at the leader's site, p99 | Wrong |
+|---|---|---|---|
+| Numbered, at the peak | 400,000 | 64 ms | 0 |
+| FIX, at the peak; the last of three | 218,000 | The queue grew throughout | Not checked |
+| FIX, `--fills 150000`, on the same machines | 153,000 | 220 ms; 4.9 s at the slowest node | 0 |
+
+The reading threads mostly waited for room in their window. On the slower machines the ledger's thread ran or waited for a core nine tenths of the time, and each of these fills gives
+it two identities to keep. The engine's thread, which answers the benchmark's TestRequests, took up to 0.2 of a core; that was not looked into.
 
 ## Never an old meaning
 
@@ -41,7 +55,7 @@ Definitions were kept for 10 s, so a report just after a change could be read wi
 | Ask the leader for each batch | Exact, and adds 35 ms to every fill at the far site. Not built |
 | Journal the position of the terms with each batch, for the shard to refuse | Exact, with no wait. It needs replicated state, and positions differ between shards. Not built |
 | Ask the node's own replica by a query, while the batch is read | Built first. On a busy node the thread spent a tenth of its time in waits of over 10 ms |
-| Read the replica's memory | Chosen. The query remains for a replica that is out of touch |
+| Read the replica's memory | Chosen. The query remains for a replica that is out of touch, or behind what the gateway has seen. A test failed without the second |
 
 So a report has every change that its node has applied. It can still miss one that is committed and on its way to that node, for at most 250 ms.
 Before a report is rejected or left in suspense, the leader is asked.

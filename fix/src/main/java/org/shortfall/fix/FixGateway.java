@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.client.ClientOptions;
@@ -43,7 +42,7 @@ public final class FixGateway implements AutoCloseable {
 
     private final ClusterFolder folder;
     private final NodeConfig node;
-    private final LongPredicate vouchesForTerms;
+    private final ClusterDirectory.OwnReplica replica;
     private final List<FixSession> sessions;
     private final FixMetrics counts;
     private final List<DropCopy> dropCopies = new ArrayList<>();
@@ -54,8 +53,8 @@ public final class FixGateway implements AutoCloseable {
     private @Nullable ShortfallClient client;
     private @Nullable ClusterDirectory directory;
 
-    private FixGateway(ClusterFolder folder, NodeConfig node, LongPredicate vouchesForTerms) {
-        this.vouchesForTerms = vouchesForTerms;
+    private FixGateway(ClusterFolder folder, NodeConfig node, ClusterDirectory.OwnReplica replica) {
+        this.replica = replica;
         this.folder = folder;
         this.node = node;
         sessions = folder.config().fixSessions().stream()
@@ -65,14 +64,10 @@ public final class FixGateway implements AutoCloseable {
         counts = new FixMetrics(sessions);
     }
 
-    /**
-     * Returns once the port listens.
-     *
-     * @param vouchesForTerms whether the node knows of no change to instruments since a position of its shard
-     */
+    /** Returns once the port listens. */
     public static FixGateway start(
-            ClusterFolder folder, NodeConfig node, Access access, LongPredicate vouchesForTerms) {
-        FixGateway gateway = new FixGateway(folder, node, vouchesForTerms);
+            ClusterFolder folder, NodeConfig node, Access access, ClusterDirectory.OwnReplica replica) {
+        FixGateway gateway = new FixGateway(folder, node, replica);
         try {
             gateway.listen(access);
             for (FixSession session : gateway.sessions) {
@@ -129,7 +124,7 @@ public final class FixGateway implements AutoCloseable {
             throws ConfigError {
         if (client == null || directory == null) {
             client = ShortfallClient.open(ClientOptions.ofNode(folder, node));
-            directory = new ClusterDirectory(client, node.shard(), vouchesForTerms);
+            directory = new ClusterDirectory(client, node.shard(), replica);
         }
         DropCopy dropCopy = new DropCopy(
                 session,

@@ -109,8 +109,8 @@ final class RunningReplica implements AutoCloseable {
         return replica.agreedClock().settledNs();
     }
 
-    boolean vouchesForTerms(long copiedAt) {
-        return replica.vouchesForTerms(copiedAt);
+    boolean vouchesForTerms(long copiedAt, long seen) {
+        return replica.vouchesForTerms(copiedAt, seen);
     }
 
     Grant grantOf(String tokenHash) {

@@ -239,11 +239,14 @@ public final class Replica {
 
     /**
      * Whether a copy of the shard's catalogue as of this position has every change that this replica has applied. False
-     * if the replica is out of touch, and so can't say. Safe on any thread.
+     * if the replica is out of touch or behind what the caller has seen, and so can't say. Safe on any thread.
      */
-    public boolean vouchesForTerms(long copiedAt) {
+    public boolean vouchesForTerms(long copiedAt, long seen) {
         Ledger ledger = progress.readable();
-        return ledger != null && progress.isInTouch(clock.monotonicNs()) && !ledger.hasTermsNews(copiedAt);
+        return ledger != null
+                && progress.isInTouch(clock.monotonicNs())
+                && ledger.applied().position() >= seen
+                && !ledger.hasTermsNews(copiedAt);
     }
 
     public Forks forks() {

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.LongPredicate;
 import org.shortfall.client.Consistency;
 import org.shortfall.client.Seen;
 import org.shortfall.client.ShortfallClient;
@@ -25,6 +24,12 @@ public final class ClusterDirectory {
     /** Each batch waits for an answer while the copy is another shard's. */
     private static final long AWAY_NS = Duration.ofMinutes(1).toNanos();
 
+    /** The replica in this process. */
+    public interface OwnReplica {
+        /** Whether it has reached position {@code seen}, and knows of no change to instruments since {@code copiedAt}. */
+        boolean vouchesForTerms(long copiedAt, long seen);
+    }
+
     /** It has all that the shard had done before this position. */
     private record Copy(int shard, long position, ListedDirectory directory) {
         static Copy empty(int shard) {
@@ -34,14 +39,14 @@ public final class ClusterDirectory {
 
     private final ShortfallClient client;
     private final int ownShard;
-    private final LongPredicate ownReplicaVouches;
+    private final OwnReplica ownReplica;
     private volatile Copy copy;
     private long turnedNs;
 
-    public ClusterDirectory(ShortfallClient client, int ownShard, LongPredicate ownReplicaVouches) {
+    public ClusterDirectory(ShortfallClient client, int ownShard, OwnReplica ownReplica) {
         this.client = client;
         this.ownShard = ownShard;
-        this.ownReplicaVouches = ownReplicaVouches;
+        this.ownReplica = ownReplica;
         copy = Copy.empty(ownShard);
     }
 
@@ -52,7 +57,9 @@ public final class ClusterDirectory {
      */
     Directory present() {
         Copy last = copy;
-        return last.shard == ownShard && ownReplicaVouches.test(last.position)
+        return last.shard == ownShard
+                        && ownReplica.vouchesForTerms(
+                                last.position, client.token().position(ownShard))
                 ? last.directory
                 : checked(Consistency.SESSION);
     }
