@@ -50,7 +50,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} can't keep up with its leader, and slows its shard's fills. Look at its processors and its link."
+          summary: "{{ $labels.instance }} can't keep up with its leader, so its answers may turn stale. Look at its processors and its link."
       - alert: ShortfallPricesStale
         expr: shortfall_feed_age_seconds > 0.25 and on (job, instance) shortfall_instruments > 0
         for: 10s

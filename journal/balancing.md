@@ -81,6 +81,15 @@ Settings took turns of 4 s within a run, with the same bursts. Figures are the l
 In ten earlier runs, keeping to cores lowered the fills' p99 in eight. A lower priority for the workers, real-time priority for the others and spinning were all worse or no better. So were a lower priority for snapshots, the
 index and the compiler (52 against 45), and keeping those to the one free core (47).
 
+Fewer workers, with the node's other threads kept off their cores, shortened an epoch by a fifth. But those threads then queued behind each other, or behind a core that the host had taken:
+
+| Fill to answer p99 at the leader's site, ms | The others go anywhere | They keep to the spare cores |
+|---|---|---|
+| Five workers | 172 | 52 |
+| Six workers, in two runs | 78; 47 | 274; 74 |
+
+So it is not done. Six workers that share their cores could not be told from seven.
+
 ## Not built
 
 - More books than threads, with threads taking whichever has work. An epoch has a large cost for each book: 39 ms of CPU in one book, and 65 in seven.

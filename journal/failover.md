@@ -92,6 +92,19 @@ lost a message, which this simulation does not send twice as the transport does.
 A leader's proof of being current now names the log's end when its heartbeat left, not when the answer came. With a metro
 site dark, that confirms a read in one far round trip instead of two.
 
+## Elections with no fault
+
+At scale 1 a shard reached term 11 while its book loaded, and leaders changed now and then at the peak. I had expected busy hosts, and thought of a longer timeout. But each millisecond of that is one more of gap, so
+I looked at every silence of the sequencer's thread, beside the collector's log, and took its stack whenever it had worked for 15 ms without a tick.
+
+| Cause | Silence, ms | Mend |
+|---|---|---|
+| The heap grew inside a pause, and its new pages were touched there | 90 to 780 | The collector's options keep a loading book within the first heap. A heap that a lasting overload outgrows still pauses for 110 to 255 |
+| A read of every account had waited for its gate, and then looked up its names on the sequencer's thread | 30 to 103 | A large read that has waited goes to the `queries` thread |
+
+Before those mends, all four runs at the default heap changed leader three times or more. After both, none of four at the peak did while it was measured. One of the runs in between changed leader two seconds after all three nodes had started,
+with no long pause or task in its logs, and one on a host that took over half of the leader's CPU.
+
 ## The first failover
 
 On real machines at peak, two runs of twelve losses each had stale answers only in their first loss: 11 at the far site, and 1,075

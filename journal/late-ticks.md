@@ -155,7 +155,8 @@ The loop is weaker, and not gone: under overload a follower still gave 2 to 12% 
 
 Flags could still take a quarter of a lagging worker. Ticks grow old at a desk when the ledger's queue is full, which by my estimate is when the workers are 100 ms behind, and
 answers are then close to stale whatever is flagged. So while an epoch has waited that long for the workers, a site flags no tick for growing old, and only 64 in 250 ms for coming late, against 4,096.
-The rest age their feed, so no age is understated. A test pins that count. What it gains in the workers' time, and costs in stale answers, has not been measured on three sites.
+The rest age their feed, so no age is understated. A test pins that count. What it gains in the workers' time, and costs in stale answers, has not been measured by itself. With it, a far node that was confined to four cores at the peak
+gave 1.2 to 1.4% stale answers and kept up, and the other sites gave almost none ([overload.md](overload.md#a-slow-follower)).
 
 ## What remains
 

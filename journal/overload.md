@@ -21,7 +21,7 @@ The third design, described below, had a window that followed the ledger's best 
 slowest fills still spent most of their wait outside the journal: 63 ms of about 110 in one trace, with the workers half idle. A rate that is measured between bursts says
 little about a burst. And a follower that had lost one of its eight cores held its whole shard to 325,000 fills a second, with waits of 30 s.
 
-The window is now 80 KiB for each worker, about 7,400 fills. I had rejected a fixed size unbuilt, since a slow machine takes longer over it. But a slow machine also has fewer workers.
+The window is now 64 KiB for each core, about 6,000 fills. Most runs below had 70. I had rejected a fixed size unbuilt, since a slow machine takes longer over it. But a slow machine also has fewer cores.
 These are p99s of fill to answer in ms, at `--scale 1` on 8-core virtual machines at three sites. Settings took turns of 4 to 8 s within a run, with the same bursts.
 
 | | Adaptive | Fixed |
@@ -39,8 +39,11 @@ The first version missed three of `FlowControlTest`'s bounds, and mending it fou
 | Live fills waited 51 ms behind a backlog that filled the window | A backlog gets half. Giving it what live fills had not lately used failed: their first burst found the window full |
 | Live fills waited for a follower only because a backlog was waiting | Only live inputs that wait make an overload |
 | When fills became five times dearer, the far follower had 5.5 windows on the way before it could say so | Followers always report, and one that keeps up may have four |
-| A narrow link was filled again whenever its lag dipped | A follower gains those windows back one in 125 ms |
+| A narrow link was filled again whenever its lag dipped | A follower gains those windows back one in 125 ms, and starts an overload with two |
 | The leader's own workers fell behind on epochs. Only the followers' lag had hidden that | No epoch is cut while four are unswept |
+
+Passing on the tests' one seed proved little: with 80 KiB, on eight seeds, live fills missed their bound in seven and the narrow link was stale in three. With 64 KiB and those mends neither failed.
+On two of the eight, live fills still waited 73 and 85 ms as a node returned, against a bound of 70. I did not find why.
 
 ## A slow follower
 
@@ -62,6 +65,30 @@ most instruments don't tick in every round, so two merged epochs may cost little
 
 Never waiting is wrong too: in an overload a follower is always a little slower or faster, and a window that ignored them left 20 to 34% of answers stale. So followers count once live inputs have waited for 50 ms
 without a break. With 84 ms, a follower of half the speed gave stale answers in the simulator.
+
+## Rounds
+
+A round was three times the slowest worker's time on an epoch, or past 30 ms twice. With epochs of 9 to 11 ms, turns of 4 s gave a tick a median of 30 ms with rounds of 20, and 39 with rounds of 30. The shorter
+cost 0.2 cores. With epochs of 16 ms, rounds of one and a half times the work gained 2 ms for ticks, cost fills 6, and took 0.6 cores. The p99s of such turns were mostly noise.
+
+So a round is four times its work up to 25 ms, and twice beyond. An epoch that falls from 12 ms to 6 then frees a quarter of the workers' time, and only further gains shorten the round.
+
+## On three sites
+
+One run each at `--scale 1`, from c1858206 to 594eaf75, with a trace switched on. Hosts took up to 6% of a node's CPU, clocks were up to 37 ms apart, and final states were not checked. Waits are p99s in ms.
+
+| Run | Result |
+|---|---|
+| The far follower on eight, six and four cores, 20 s each | The leader's site, by spans of 5 s: 74 to 90; 59 to 163; 47 to 87. The follower's own answers were 0.6 to 4% stale on four |
+| 1.5 million fills a second, steady | 626,000 a second, and 0.7% stale: 0.06% at A and 2% at C. The leader changed twice, as the growing heap paused it |
+| `--day auction` | 2,750 at the busiest site, and 0.6% stale. It drained at about 620,000 a second |
+| `--day crash` | A tick's p99 was 395, of which about 200 in the workers and 120 waiting for them before the cut |
+| `--day patchy`; `--day doubts` | 0.34% stale, nearly all at C in one span of 3 s; 0.15%, nearly all at B in one of 2 s |
+| The leader's node and its clients stopped, leaving 200,000 fills a second | The longest gap was 137. Then 83 to 93 at the new leader's site, with wider windows or without waiting for the follower. The usual window gave 67 to 98 in four turns, and 408 in the failover's |
+| The other metro node and its clients stopped for 90 s, on slower machines, leaving 340,000 | 105 to 310 by spans of 5 s, and 508 in the first. As it returned with its backlog: 590 with 2.8% stale, then 330 and 274 |
+
+So a slow follower no longer costs the others anything, but these runs miss the aims for staleness, and for the auction and the crash. An overload's rate is held down by a backlog's half window too, and the whole one
+doubled a tick's p99. The sequencer took 0.3 cores, the clients' threads 0.3 to 0.4 and the prices 0.15. Under half of the sequencer's is Java, so fewer packets are the only large gain left there, and halving the sends saved 0.1 to 0.3 cores with no gain in the waits.
 
 ## The leader's adaptive window
 

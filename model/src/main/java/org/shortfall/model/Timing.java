@@ -21,7 +21,7 @@ public final class Timing {
     /** Three beats in a row are never all lost, so this much silence means that their sender has stopped. */
     public static final long SILENCE_NS = 3 * BEAT_NS;
 
-    /** The inputs that the leader's ledger may have waiting, as the time that they take. An epoch waits behind them. */
+    /** About how long a healthy node's workers take over half of a window of inputs. An epoch waits behind them. */
     public static final long QUEUE_NS = share(16);
 
     /** A follower may lag by the leader's own queue, and by more than as much again for a pause or an epoch. */
@@ -67,14 +67,16 @@ public final class Timing {
         require(2 * QUEUE_NS < LAG_NS, "a follower that is as fast as its leader must not slow it");
         require(2 * BEAT_NS <= QUEUE_NS, "a follower must report its lag more often than a queue can fill");
         require(IN_FLIGHT_NS + FRESH_NS < BACKLOG_AGE_NS, "fills that a failover held up must still count as live");
-        require(LEFT_BEHIND_NS < STUCK_NS, "inputs must outlast the wait for a follower that has stopped");
+        require(
+                BURST_NS + PATIENCE_NS < FRESH_NS,
+                "a follower that has stopped must hold no fill up for longer than prices stay fresh");
         require(PROBATION_NS > 2 * LONGEST_ROUND_TRIP_NS, "a link must have time to reconnect before it is used");
     }
 
     private Timing() {}
 
-    /** The longest commit that the leader's window allows for. A slower one means that a link or a disk is queueing. */
-    public static long commitNs(long farRoundTripNs) {
+    /** A commit that is slower than this means that a link or a disk is queueing. */
+    private static long commitNs(long farRoundTripNs) {
         return Math.max(ROUND_NS, farRoundTripNs + QUEUE_NS);
     }
 
