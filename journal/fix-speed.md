@@ -35,16 +35,17 @@ fills and the window of reports were not timed apart.
 
 ## Three sites
 
-`bench --via fix` does not yet carry the peak on 8-core virtual machines. Every run had a node that lost over 5% of its CPU to its host, and ran for 30 s after 20 of warm-up.
+`bench --via fix` does not yet carry the peak on 8-core virtual machines. Every run but the last had a node that lost over 5% of its CPU to its host. Each ran for 30 s after 20 of warm-up.
 
 | Run | Fills a second | Fill to answer at the leader's site, p99 | Wrong |
 |---|---|---|---|
 | Numbered, at the peak | 400,000 | 64 ms | 0 |
 | FIX, at the peak; the last of three | 218,000 | The queue grew throughout | Not checked |
 | FIX, `--fills 150000`, on the same machines | 153,000 | 220 ms; 4.9 s at the slowest node | 0 |
+| Numbered, `--fills 150000`, on the same machines | 150,000 | 36 ms | 0 |
 
-The reading threads mostly waited for room in their window. On the slower machines the ledger's thread ran or waited for a core nine tenths of the time, and each of these fills gives
-it two identities to keep. The engine's thread, which answers the benchmark's TestRequests, took up to 0.2 of a core; that was not looked into.
+At the peak, the reading threads mostly waited for room in their window. On the slower machines the ledger's thread ran or waited for a core nine tenths of the time, and each of these fills gives
+it two identities to keep. The engine's thread, which answers the benchmark's TestRequests, took up to 0.2 of a core; that was not looked into. At 150,000 the slowest node's reading threads took half a core, far more for each report than in long batches.
 
 ## Never an old meaning
 
