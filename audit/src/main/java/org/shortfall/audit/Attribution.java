@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
-import org.shortfall.ledger.state.FrozenMarket;
+import org.shortfall.ledger.instruments.FrozenMarket;
 import org.shortfall.margin.rules.Holdings;
 import org.shortfall.margin.rules.Market;
 import org.shortfall.margin.rules.Reference;

@@ -1,7 +1,7 @@
 package org.shortfall.audit;
 
 import java.util.function.Supplier;
-import org.shortfall.ledger.state.LaterPostings;
+import org.shortfall.ledger.backoffice.statements.LaterPostings;
 import org.shortfall.ledger.state.ShardState;
 import org.shortfall.model.Times;
 import org.shortfall.storage.History;

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.shortfall.ledger.Census;
 import org.shortfall.ledger.Inputs;
-import org.shortfall.ledger.state.Effects;
+import org.shortfall.ledger.effects.Effects;
 import org.shortfall.ledger.state.ShardState;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.Activation;

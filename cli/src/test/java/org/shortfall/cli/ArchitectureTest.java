@@ -74,6 +74,22 @@ class ArchitectureTest {
     }
 
     @Test
+    void theTradingCoreAndTheTablesKnowNothingOfTheBackOffice() {
+        String[] backOffice = {"org.shortfall.ledger.backoffice..", "org.shortfall.ledger.state"};
+        noClasses()
+                .that()
+                .resideInAPackage("org.shortfall.ledger.*..")
+                .and()
+                .resideOutsideOfPackages(backOffice)
+                .and()
+                .haveNameNotMatching(".*Test(\\$.*)?")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(backOffice)
+                .check(SIMULATED);
+    }
+
+    @Test
     void rulesAccountsAndEngineAreLayers() {
         slices().matching("org.shortfall.margin.(*)").should().beFreeOfCycles().check(SIMULATED);
     }

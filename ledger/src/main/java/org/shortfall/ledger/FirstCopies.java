@@ -3,7 +3,7 @@ package org.shortfall.ledger;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
 import org.agrona.collections.Long2ObjectHashMap;
-import org.shortfall.ledger.state.Verdicts;
+import org.shortfall.ledger.core.Verdicts;
 import org.shortfall.protocol.InputBatch;
 
 /**

@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.core.Verdicts;
 import org.shortfall.ledger.effects.BookEffect;
 import org.shortfall.ledger.effects.Effect;
-import org.shortfall.ledger.state.Verdicts;
 import org.shortfall.model.Tag;
 
 /**

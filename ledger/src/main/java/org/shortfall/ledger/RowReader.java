@@ -3,13 +3,13 @@ package org.shortfall.ledger;
 import static org.shortfall.ledger.RowRing.WIDTH;
 
 import java.util.Iterator;
+import org.shortfall.ledger.core.Verdicts;
 import org.shortfall.ledger.effects.AccountEffect;
 import org.shortfall.ledger.effects.BookEffect;
 import org.shortfall.ledger.effects.Effect;
 import org.shortfall.ledger.effects.HoldingClaims;
 import org.shortfall.ledger.effects.Judgement;
 import org.shortfall.ledger.effects.Removal;
-import org.shortfall.ledger.state.Verdicts;
 import org.shortfall.margin.accounts.Invariants;
 import org.shortfall.margin.engine.Book;
 

@@ -2,9 +2,9 @@ package org.shortfall.ledger;
 
 import java.util.List;
 import java.util.function.Consumer;
+import org.shortfall.ledger.core.Verdicts;
 import org.shortfall.ledger.effects.BookEffect;
 import org.shortfall.ledger.effects.Effect;
-import org.shortfall.ledger.state.Verdicts;
 import org.shortfall.margin.engine.Book;
 import org.shortfall.model.Tag;
 

@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import org.shortfall.ledger.state.Names;
+import org.shortfall.ledger.names.Names;
 import org.shortfall.margin.accounts.Pass;
 import org.shortfall.margin.engine.Book;
 import org.shortfall.model.Tag;

@@ -9,7 +9,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.shortfall.ledger.state.IssuedTokens;
+import org.shortfall.ledger.backoffice.firm.IssuedTokens;
 import org.shortfall.model.ApiToken;
 import org.shortfall.model.IssueToken;
 import org.shortfall.model.RevokeToken;

@@ -10,7 +10,7 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.shortfall.ledger.state.Names;
+import org.shortfall.ledger.names.Names;
 import org.shortfall.model.Account;
 import org.shortfall.model.Alias;
 import org.shortfall.model.CloseSource;

@@ -14,7 +14,7 @@ import static org.shortfall.model.Outcome.SAVED;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.shortfall.ledger.state.Suspended;
+import org.shortfall.ledger.backoffice.bookings.Suspended;
 import org.shortfall.model.CloseSource;
 import org.shortfall.model.Fill;
 import org.shortfall.model.FillBust;

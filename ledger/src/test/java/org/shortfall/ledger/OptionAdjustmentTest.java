@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.shortfall.ledger.state.NameTables;
+import org.shortfall.ledger.names.NameTables;
 import org.shortfall.model.Delivery;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Expiry;

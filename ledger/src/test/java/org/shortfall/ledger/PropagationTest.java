@@ -11,7 +11,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.shortfall.ledger.state.Propagation;
+import org.shortfall.ledger.backoffice.firm.Propagation;
 import org.shortfall.margin.rules.RiskVector;
 import org.shortfall.model.CloseSource;
 import org.shortfall.model.Dismissal;

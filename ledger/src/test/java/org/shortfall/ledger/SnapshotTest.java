@@ -29,7 +29,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.shortfall.ledger.state.ListedInstrument;
+import org.shortfall.ledger.effects.ListedInstrument;
 import org.shortfall.model.Account;
 import org.shortfall.model.CloseSource;
 import org.shortfall.model.Input;

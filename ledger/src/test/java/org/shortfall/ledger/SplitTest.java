@@ -20,7 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.ledger.actions.RecentFills;
-import org.shortfall.ledger.state.Suspended;
+import org.shortfall.ledger.backoffice.bookings.Suspended;
 import org.shortfall.margin.rules.MarkedTerms;
 import org.shortfall.model.Fill;
 import org.shortfall.model.FillBust;

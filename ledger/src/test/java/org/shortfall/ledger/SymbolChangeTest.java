@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.shortfall.ledger.state.InstrumentNames;
+import org.shortfall.ledger.names.InstrumentNames;
 import org.shortfall.model.Alias;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Execution;

@@ -23,7 +23,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.shortfall.ledger.state.Suspended;
+import org.shortfall.ledger.backoffice.bookings.Suspended;
 import org.shortfall.model.CloseSource;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;

@@ -10,7 +10,7 @@ import org.shortfall.client.Consistency;
 import org.shortfall.client.Seen;
 import org.shortfall.client.ShardSender;
 import org.shortfall.cluster.NodeConfig;
-import org.shortfall.ledger.state.Propagation;
+import org.shortfall.ledger.backoffice.firm.Propagation;
 import org.shortfall.protocol.Carried;
 import org.shortfall.protocol.Delivered;
 import org.shortfall.protocol.service.Receipt;

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 import org.shortfall.ledger.Census;
 import org.shortfall.ledger.TaggedValuation;
 import org.shortfall.ledger.Valuations;
-import org.shortfall.ledger.state.Names;
+import org.shortfall.ledger.names.Names;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Clock;
 import org.shortfall.model.Limits;

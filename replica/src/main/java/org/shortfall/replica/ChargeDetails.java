@@ -13,7 +13,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.AccountCopy;
-import org.shortfall.ledger.state.NameTables;
+import org.shortfall.ledger.names.NameTables;
 import org.shortfall.margin.rules.Breakdown;
 import org.shortfall.margin.rules.ClassCharge;
 import org.shortfall.margin.rules.FuturesScan;

@@ -1,7 +1,7 @@
 package org.shortfall.replica;
 
 import org.shortfall.ledger.Ledger;
-import org.shortfall.ledger.state.PriceChain;
+import org.shortfall.ledger.marks.PriceChain;
 import org.shortfall.model.RuleChange;
 import org.shortfall.protocol.Epoch;
 

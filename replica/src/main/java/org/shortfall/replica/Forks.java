@@ -8,7 +8,7 @@ import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.Ledger;
-import org.shortfall.ledger.state.Ownership;
+import org.shortfall.ledger.backoffice.firm.Ownership;
 import org.shortfall.model.Movement;
 import org.shortfall.protocol.Fork;
 import org.shortfall.protocol.service.AccountAt;

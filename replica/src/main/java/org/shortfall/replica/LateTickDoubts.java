@@ -4,7 +4,7 @@ import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.Ledger;
-import org.shortfall.ledger.state.Names;
+import org.shortfall.ledger.names.Names;
 import org.shortfall.margin.rules.InstrumentReason;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Reason;

@@ -10,7 +10,7 @@ import org.shortfall.consensus.Snapshot;
 import org.shortfall.ledger.Crossings;
 import org.shortfall.ledger.Ledger;
 import org.shortfall.ledger.LedgerListener;
-import org.shortfall.ledger.state.ListedInstrument;
+import org.shortfall.ledger.effects.ListedInstrument;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Tag;
 import org.shortfall.prices.PriceDesk;

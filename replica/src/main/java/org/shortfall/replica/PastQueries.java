@@ -14,7 +14,7 @@ import org.shortfall.audit.NotRecordedException;
 import org.shortfall.ledger.AccountCopy;
 import org.shortfall.ledger.Census;
 import org.shortfall.ledger.TaggedValuation;
-import org.shortfall.ledger.state.LaterPostings;
+import org.shortfall.ledger.backoffice.statements.LaterPostings;
 import org.shortfall.model.Activity;
 import org.shortfall.model.Answer;
 import org.shortfall.model.InvalidInputException;

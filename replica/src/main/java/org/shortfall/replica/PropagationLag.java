@@ -6,7 +6,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.shortfall.ledger.Ledger;
-import org.shortfall.ledger.state.Names;
+import org.shortfall.ledger.names.Names;
 import org.shortfall.margin.rules.InstrumentReason;
 import org.shortfall.model.Reason;
 

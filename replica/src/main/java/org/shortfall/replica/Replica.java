@@ -17,7 +17,7 @@ import org.shortfall.consensus.Settings;
 import org.shortfall.consensus.Snapshot;
 import org.shortfall.ledger.Ledger;
 import org.shortfall.ledger.StateDigest;
-import org.shortfall.ledger.state.Propagation;
+import org.shortfall.ledger.backoffice.firm.Propagation;
 import org.shortfall.model.Clock;
 import org.shortfall.model.Grant;
 import org.shortfall.model.InvalidInputException;

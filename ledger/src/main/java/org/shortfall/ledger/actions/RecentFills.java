@@ -68,7 +68,7 @@ public final class RecentFills implements Section {
         this.isOwnAccount = isOwnAccount;
     }
 
-    /** @param quantity a {@link QuantityCode} */
+    /** The quantity is a {@link QuantityCode}. */
     public void add(int account, int book, int instrument, long quantity, long price, long timeNs, long nowNs) {
         long[] cells = ring.write(page);
         int row = end++;

@@ -1,7 +1,7 @@
 package org.shortfall.ledger.reports;
 
 import java.util.Arrays;
-import org.shortfall.ledger.state.NameTables;
+import org.shortfall.ledger.names.NameTables;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Fill;

@@ -4,6 +4,28 @@ import java.util.BitSet;
 import java.util.Queue;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.backoffice.bookings.Bookings;
+import org.shortfall.ledger.backoffice.bookings.Need;
+import org.shortfall.ledger.backoffice.bookings.Reports;
+import org.shortfall.ledger.backoffice.bookings.Suspense;
+import org.shortfall.ledger.backoffice.definitions.Definitions;
+import org.shortfall.ledger.backoffice.definitions.Renamings;
+import org.shortfall.ledger.backoffice.definitions.UncheckedTerms;
+import org.shortfall.ledger.backoffice.firm.Acceptance;
+import org.shortfall.ledger.backoffice.firm.Ownership;
+import org.shortfall.ledger.backoffice.firm.Propagation;
+import org.shortfall.ledger.backoffice.flags.Gaps;
+import org.shortfall.ledger.backoffice.flags.Unbooked;
+import org.shortfall.ledger.backoffice.payouts.Actions;
+import org.shortfall.ledger.backoffice.payouts.Deliveries;
+import org.shortfall.ledger.backoffice.prices.Ticks;
+import org.shortfall.ledger.backoffice.splits.OptionAdjuster;
+import org.shortfall.ledger.backoffice.splits.OwnShares;
+import org.shortfall.ledger.backoffice.statements.LateInputs;
+import org.shortfall.ledger.core.Verdict;
+import org.shortfall.ledger.core.Verdicts;
+import org.shortfall.ledger.effects.Effects;
+import org.shortfall.ledger.names.Names;
 import org.shortfall.model.Account;
 import org.shortfall.model.AccountChange;
 import org.shortfall.model.Alias;
@@ -58,7 +80,7 @@ import org.shortfall.protocol.Comparisons;
 import org.shortfall.protocol.Records;
 
 /** Sends each kind of record to the class that applies it, and retries what a definition lets out of suspense. */
-final class RecordsApplier {
+public final class RecordsApplier {
     private final Sections state;
     private final Bookings bookings;
     private final Reports reports;
@@ -132,7 +154,7 @@ final class RecordsApplier {
     }
 
     /** Takes a row of executions to which some rule beyond booking may apply. Its order may be empty. */
-    Verdict take(Execution execution, String order) {
+    public Verdict take(Execution execution, String order) {
         ExecutionId id = execution.id();
         if (!order.isEmpty() && reports.has(OrderFill.fromSummaries(id, order))) {
             return Verdict.refused(OrderFill.BOOKED_FROM_SUMMARIES);

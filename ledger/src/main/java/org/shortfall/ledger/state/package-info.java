@@ -1,6 +1,6 @@
 /**
- * A shard's replicated state, and what each input does to it. It runs on one thread, and reaches accounts and threads only
- * through {@link org.shortfall.ledger.state.Effects}.
+ * Joins the core and the back office into one shard's state, and sends each body to the class that applies it. It runs
+ * on one thread.
  */
 @NullMarked
 package org.shortfall.ledger.state;

@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.shortfall.ledger.state.NameTables;
+import org.shortfall.ledger.names.NameTables;
 import org.shortfall.model.Input;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.ByteReader;

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.shortfall.ledger.Ledger;
 import org.shortfall.ledger.LedgerListener;
-import org.shortfall.ledger.state.NameTables;
+import org.shortfall.ledger.names.NameTables;
 import org.shortfall.model.Account;
 import org.shortfall.model.Alias;
 import org.shortfall.model.CloseSource;

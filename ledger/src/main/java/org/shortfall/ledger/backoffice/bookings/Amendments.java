@@ -1,0 +1,269 @@
+package org.shortfall.ledger.backoffice.bookings;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.backoffice.statements.StatedTrades;
+import org.shortfall.ledger.core.Verdict;
+import org.shortfall.ledger.identity.Identities;
+import org.shortfall.ledger.instruments.InstrumentTable;
+import org.shortfall.ledger.names.NameTables;
+import org.shortfall.ledger.names.Names;
+import org.shortfall.ledger.reports.Kept;
+import org.shortfall.ledger.reports.KeptReports;
+import org.shortfall.ledger.reports.Rank;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.Amendment;
+import org.shortfall.model.ExecutionBust;
+import org.shortfall.model.ExecutionCorrection;
+import org.shortfall.model.Fill;
+import org.shortfall.model.FillBust;
+import org.shortfall.model.FillCorrection;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.NumberedId;
+import org.shortfall.model.Outcome;
+import org.shortfall.model.ReportId;
+import org.shortfall.model.Trade;
+import org.shortfall.protocol.Original;
+
+/**
+ * Joins busts and corrections to their trades. What stands for a trade depends only on which of them have joined it:
+ * nothing if any is a bust, and otherwise the correction of highest {@link Rank}. So their order does not matter.
+ */
+final class Amendments {
+    /** What an amendment finds under the identity that it names. */
+    private sealed interface Target {}
+
+    private record Found(Kept.Root root, Rank rank) implements Target {}
+
+    private record Missing() implements Target {}
+
+    private record Unfit(String reason) implements Target {}
+
+    /** The original of a numbered fill is in the fill index, or nowhere. */
+    private record NotAtHand(Amendment.OfFill amendment, boolean isIndexed) implements Target {}
+
+    /** What a correction would make of a trade. */
+    private record Correction(Trade trade, Rank rank) {}
+
+    private final NameTables names;
+    private final InstrumentTable instruments;
+    private final Identities identities;
+    private final KeptReports kept;
+    private final Suspense suspense;
+    private final Bookings bookings;
+    private final Repeats repeats;
+    private final StatedTrades statedTrades;
+
+    Amendments(Sections state, Bookings bookings, Repeats repeats) {
+        this.repeats = repeats;
+        names = state.names;
+        instruments = state.instruments;
+        identities = state.identities;
+        kept = state.reports;
+        suspense = state.suspense;
+        this.bookings = bookings;
+        statedTrades = new StatedTrades(state);
+    }
+
+    /** Applies an amendment that is seen for the first time, or leaves it in suspense. */
+    Verdict take(long position, Amendment amendment, int content) {
+        Verdict priced = checkPrice(amendment);
+        if (priced.outcome() != Outcome.SAVED) {
+            return priced;
+        }
+        Target target = find(amendment);
+        if (target instanceof Unfit unfit) {
+            return Verdict.refused(unfit.reason);
+        }
+        if (target instanceof NotAtHand(Amendment.OfFill numbered, boolean isIndexed)) {
+            return isIndexed
+                    ? repeats.askFor(numbered, bookings.fingerprint(numbered.fill()))
+                    : repeats.unchecked(numbered);
+        }
+        if (suspense.isFull() && !(target instanceof Found found && addsNoWait(amendment, found))) {
+            return Suspense.FULL;
+        }
+        if (target instanceof Found found) {
+            join(amendment, content, found);
+            applyThoseWaitingFor(amendment.id());
+        } else {
+            kept.put(amendment.id(), new Kept.Orphan(content));
+            suspense.add(position, amendment, Need.report(amendment.target()));
+        }
+        return Verdict.SAVED;
+    }
+
+    /**
+     * Applies the amendments that were waiting for this report. One that turns out not to fit it has already been
+     * acknowledged, so it goes back to suspense, where an operator can see it.
+     */
+    void applyThoseWaitingFor(ReportId arrived) {
+        List<Suspense.Waiting> first = suspense.release(Need.report(arrived));
+        if (first.isEmpty()) {
+            return;
+        }
+        Queue<Suspense.Waiting> released = new ArrayDeque<>(first);
+        for (Suspense.Waiting waiting = released.poll(); waiting != null; waiting = released.poll()) {
+            Amendment amendment = (Amendment) waiting.input();
+            if (find(amendment) instanceof Found found) {
+                join(amendment, kept.get(amendment.id()) instanceof Kept.Orphan orphan ? orphan.content() : 0, found);
+                released.addAll(suspense.release(Need.report(amendment.id())));
+            } else {
+                suspense.add(waiting.position(), amendment, waiting.need());
+            }
+        }
+    }
+
+    /** Only what the correction says itself is checked, or the outcome would depend on the order of arrival. */
+    private Verdict checkPrice(Amendment amendment) {
+        return switch (amendment) {
+            case ExecutionCorrection correction -> checkPrice(correction.instrument(), correction.price());
+            case FillCorrection correction -> checkPrice(correction.fill().instrument(), correction.price());
+            case ExecutionBust _, FillBust _ -> Verdict.SAVED;
+        };
+    }
+
+    private Verdict checkPrice(String instrument, long price) {
+        int id = names.instruments().id(instrument);
+        return id != Names.UNKNOWN && instruments.refusesTrade(id, price)
+                ? instruments.tradeRefusal(id)
+                : Verdict.SAVED;
+    }
+
+    private boolean addsNoWait(Amendment amendment, Found found) {
+        Correction correction = correction(amendment, found);
+        return correction == null || !bookings.wouldWait(correction.trade);
+    }
+
+    private Target find(Amendment amendment) {
+        ReportId target = amendment.target();
+        if (isClosed(target)) {
+            return closed(target);
+        }
+        return switch (kept.get(target)) {
+            case null -> amendment instanceof Amendment.OfFill numbered ? adopt(numbered) : new Missing();
+            case Kept.Orphan _, Kept.Upgrade _ -> new Missing();
+            case Kept.Root root -> checked(amendment, bookings.fingerprint(root.original()), root, Rank.ORIGINAL);
+            case Kept.Link link ->
+                kept.get(link.root()) instanceof Kept.Root root
+                        ? checked(amendment, link.result(), root, link.rank())
+                        : closed(link.root());
+        };
+    }
+
+    private Target checked(Amendment amendment, int fingerprint, Kept.Root root, Rank rank) {
+        // What such a trade came to in cash is no longer known, so its amendment waits for an operator.
+        if (isForgotten(root.original()) || (root.booked() != null && isForgotten(root.booked()))) {
+            return new Missing();
+        }
+        return amendment instanceof Amendment.OfFill numbered
+                        && bookings.asSaved(numbered.fill(), it -> it == fingerprint) == null
+                ? different(amendment.target())
+                : new Found(root, rank);
+    }
+
+    /** The first amendment of a numbered fill supplies its content. */
+    private Target adopt(Amendment.OfFill amendment) {
+        Fill fill = amendment.fill();
+        int source = names.sources().id(fill.source());
+        return switch (identities.judge(source, fill.sequence(), bookings.fingerprint(fill))) {
+            case NEW -> new Missing();
+            case SAME, DIFFERENT ->
+                bookings.asSaved(source, atItsOwnTime(source, fill)) instanceof Fill saved
+                                && bookings.couldHavePlaced(saved)
+                        ? new Found(Kept.Root.of(saved), Rank.ORIGINAL)
+                        : different(fill.id());
+            case ELSEWHERE -> new Unfit(fill.id() + " was not saved for account " + fill.account());
+            case INDEXED -> new NotAtHand(amendment, true);
+            case UNKNOWN -> new NotAtHand(amendment, false);
+            case CLOSED -> closed(fill.id());
+        };
+    }
+
+    /** The time decides a fill's side of a split, so the restated one is used only if the shard has none. */
+    private Fill atItsOwnTime(int source, Fill fill) {
+        long timeNs = identities.timeNs(source, fill.sequence());
+        return timeNs == Original.NO_TIME
+                ? fill
+                : new Fill(
+                        fill.source(),
+                        fill.sequence(),
+                        fill.account(),
+                        fill.book(),
+                        fill.instrument(),
+                        fill.exactQuantity(),
+                        fill.price(),
+                        timeNs);
+    }
+
+    private void join(Amendment amendment, int content, Found found) {
+        Kept.Root root = found.root;
+        Correction correction = correction(amendment, found);
+        if (correction == null || correction.rank.isAbove(root.rank())) {
+            amend(amendment, root, correction);
+        }
+        if (!isClosed(amendment.id())) {
+            int result = correction == null ? 0 : bookings.fingerprint(correction.trade);
+            Rank rank = correction == null ? found.rank : correction.rank;
+            kept.put(
+                    amendment.id(),
+                    new Kept.Link(content, result, root.original().id(), rank));
+        }
+    }
+
+    private void amend(Amendment amendment, Kept.Root root, @Nullable Correction correction) {
+        Trade booked = root.booked();
+        Trade corrected = correction == null ? null : correction.trade;
+        boolean isDoubted = statedTrades.doubt(amendment, root, corrected);
+        if (booked == null) {
+            return;
+        }
+        if (!isDoubted || suspense.holdsLike(booked)) {
+            if (corrected == null) {
+                bookings.reverse(booked);
+            } else {
+                bookings.correct(booked, corrected);
+            }
+        }
+        kept.put(
+                booked.id(),
+                new Kept.Root(root.original(), corrected, correction == null ? Rank.ORIGINAL : correction.rank));
+    }
+
+    /** Null for a bust. */
+    private static @Nullable Correction correction(Amendment amendment, Found found) {
+        Trade original = found.root.original();
+        return switch (amendment) {
+            case ExecutionCorrection text ->
+                new Correction(
+                        original.corrected(
+                                text.instrument().isEmpty() ? original.instrument() : text.instrument(),
+                                text.id().side().signed(text.exactSize()),
+                                text.price()),
+                        found.rank.next(text.timeNs(), text.id().execId()));
+            case FillCorrection numbered ->
+                new Correction(
+                        original.corrected(original.instrument(), numbered.exactQuantity(), numbered.price()),
+                        found.rank.next(numbered.sequence(), numbered.source()));
+            case ExecutionBust _, FillBust _ -> null;
+        };
+    }
+
+    private static boolean isForgotten(Trade trade) {
+        return trade.instrument().equals(Instrument.FORGOTTEN);
+    }
+
+    private boolean isClosed(ReportId id) {
+        return id instanceof NumberedId && identities.isClosed(names.sources().id(id.source()));
+    }
+
+    private static Unfit closed(ReportId id) {
+        return new Unfit("source " + id.source() + " is closed");
+    }
+
+    private static Unfit different(ReportId id) {
+        return new Unfit(id + " was saved with another account, book, instrument, quantity or price");
+    }
+}

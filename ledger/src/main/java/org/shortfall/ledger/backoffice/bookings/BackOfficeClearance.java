@@ -1,0 +1,104 @@
+package org.shortfall.ledger.backoffice.bookings;
+
+import org.shortfall.ledger.backoffice.flags.SuspectFills;
+import org.shortfall.ledger.core.Clearance;
+import org.shortfall.ledger.core.ClearedIds;
+import org.shortfall.ledger.core.FillRows;
+import org.shortfall.ledger.state.Sections;
+
+/** Every way in which {@link Bookings} and {@link Trades} would do more with a fill than book it. */
+public final class BackOfficeClearance implements Clearance {
+    private final Sections state;
+    private final SuspectFills suspectFills;
+
+    // The rows in hand, by kind.
+    private int[] options = {};
+    private int[] others = {};
+
+    public BackOfficeClearance(Sections state) {
+        this.state = state;
+        suspectFills = new SuspectFills(state);
+    }
+
+    @Override
+    public boolean clearsAccount(int account) {
+        return state.accounts.isDefined(account)
+                && state.ownership.owns(account)
+                && !state.newAccounts.contains(account);
+    }
+
+    @Override
+    public boolean clearsInstrument(int instrument) {
+        return state.instruments.isListed(instrument)
+                && !state.instruments.isIndex(instrument)
+                && !state.adjustments.isSettled(instrument)
+                && !state.unadjusted.holdsBack(instrument, Long.MAX_VALUE);
+    }
+
+    @Override
+    public ClearedIds accounts() {
+        return state.accounts.cleared;
+    }
+
+    @Override
+    public ClearedIds instruments() {
+        return state.instruments.cleared;
+    }
+
+    /** A live fill is later than every statement, opening, dividend, split and renaming so far. */
+    @Override
+    public long earliestNs() {
+        long ofAccountsNs = Math.max(state.cutOffs.latestNs() + 1, state.undated.latestLoadNs());
+        long ofActionsNs = Math.max(state.dividends.latestPaidNs(), state.adjustments.latestConversionNs());
+        return Math.max(
+                Math.max(ofAccountsNs, ofActionsNs),
+                state.names.instruments().formerOwners.latestNs());
+    }
+
+    /** A later fill may show that a split's time has come. A replay that follows the postings must hear of every fill. */
+    @Override
+    public long latestNs() {
+        if (state.postings.isFollowed()) {
+            return Long.MIN_VALUE;
+        }
+        return state.splits.anyToCome() ? state.calendar.toCome().getFirst().effectiveNs() - 1 : Long.MAX_VALUE;
+    }
+
+    /** Options are judged by one table and the rest by another. A branch between them could not be predicted, so each kind has its own loop. */
+    @Override
+    public int clearPrices(FillRows rows, int from, int to) {
+        if (to - from > options.length) {
+            options = new int[to - from];
+            others = new int[to - from];
+        }
+        int optionCount = 0;
+        for (int row = from; row < to; row++) {
+            options[optionCount] = row;
+            others[row - from - optionCount] = row;
+            optionCount += state.instruments.isOption(rows.instruments[row]) ? 1 : 0;
+        }
+        int end = to;
+        long[] prices = rows.postings.prices();
+        for (int i = 0; i < optionCount; i++) {
+            int row = options[i];
+            if (!suspectFills.isPlainOptionPrice(rows.instruments[row], prices[row]) && !clearsPrice(rows, row)) {
+                end = row;
+                break;
+            }
+        }
+        for (int i = 0; i < to - from - optionCount; i++) {
+            int row = others[i];
+            if (!suspectFills.isPlainPrice(rows.instruments[row], prices[row]) && !clearsPrice(rows, row)) {
+                return Math.min(end, row);
+            }
+        }
+        return end;
+    }
+
+    private boolean clearsPrice(FillRows rows, int row) {
+        int instrument = rows.instruments[row];
+        long price = rows.postings.price(row);
+        return !state.instruments.refusesPrice(instrument, price)
+                && !suspectFills.isSuspect(instrument, price, rows.postings.timeNs(row));
+    }
+}

@@ -1,0 +1,370 @@
+package org.shortfall.ledger.backoffice.bookings;
+
+import static org.shortfall.ledger.snapshot.Hashes.mix;
+
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.backoffice.definitions.Accounts;
+import org.shortfall.ledger.backoffice.flags.SuspectFills;
+import org.shortfall.ledger.backoffice.openings.NewAccounts;
+import org.shortfall.ledger.backoffice.openings.UndatedOpenings;
+import org.shortfall.ledger.backoffice.payouts.Dividends;
+import org.shortfall.ledger.backoffice.splits.OptionSymbols;
+import org.shortfall.ledger.backoffice.statements.CutOffs;
+import org.shortfall.ledger.backoffice.statements.DatedPostings;
+import org.shortfall.ledger.backoffice.statements.DatedPostings.Paid;
+import org.shortfall.ledger.core.Fingerprints;
+import org.shortfall.ledger.core.TagCounter;
+import org.shortfall.ledger.core.Verdict;
+import org.shortfall.ledger.effects.AccountEffect;
+import org.shortfall.ledger.effects.Effects;
+import org.shortfall.ledger.identity.Identities;
+import org.shortfall.ledger.identity.IdentityMatch;
+import org.shortfall.ledger.instruments.InstrumentTable;
+import org.shortfall.ledger.names.NameTables;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.margin.accounts.Invariants;
+import org.shortfall.model.Accrual;
+import org.shortfall.model.CashMovement;
+import org.shortfall.model.Fill;
+import org.shortfall.model.NumberedId;
+import org.shortfall.model.Quantity;
+import org.shortfall.model.Trade;
+import org.shortfall.protocol.Original;
+
+/**
+ * Fills and cash. A first sight takes its identity and is then placed: applied, or put in suspense.
+ * Whatever leaves suspense is only placed again.
+ */
+public final class Bookings {
+    private final NameTables names;
+    private final TagCounter progress;
+    private final Accounts accounts;
+    private final InstrumentTable instruments;
+    private final Identities identities;
+    private final Suspense suspense;
+    private final CutOffs cutOffs;
+    private final DatedPostings postings;
+    private final NewAccounts newAccounts;
+    private final UndatedOpenings undated;
+    private final Trades trades;
+    private final SuspectFills suspectFills;
+    private final Repeats repeats;
+    private final OptionSymbols symbols;
+    private final Dividends dividends;
+    public final Effects effects;
+
+    public Bookings(Sections state, Effects effects) {
+        names = state.names;
+        progress = state.progress;
+        accounts = state.accounts;
+        instruments = state.instruments;
+        identities = state.identities;
+        suspense = state.suspense;
+        suspectFills = new SuspectFills(state);
+        cutOffs = state.cutOffs;
+        postings = state.postings;
+        newAccounts = state.newAccounts;
+        undated = state.undated;
+        trades = new Trades(state, effects);
+        repeats = new Repeats(state);
+        symbols = new OptionSymbols(state, effects);
+        dividends = state.dividends;
+        this.effects = effects;
+    }
+
+    Verdict fill(
+            int source,
+            long sequence,
+            int fingerprintAsSent,
+            int account,
+            int book,
+            int spelling,
+            long millionths,
+            long price,
+            long timeNs) {
+        int instrument = trades.instrumentAt(spelling, timeNs);
+        // A split may have given the name to another instrument, even within this batch.
+        int fingerprint = names.instruments().formerOwners.isEmpty()
+                ? fingerprintAsSent
+                : Fingerprints.of(account, book, instrument, millionths, price);
+        IdentityMatch seen = identities.judge(source, sequence, fingerprint);
+        if (seen == IdentityMatch.SAME) {
+            return Verdict.DUPLICATE;
+        }
+        if (seen != IdentityMatch.NEW) {
+            Fill fill = named(source, sequence, account, book, spelling, millionths, price, timeNs);
+            return seen == IdentityMatch.DIFFERENT && asSaved(source, fill) != null
+                    ? Verdict.DUPLICATE
+                    : repeats.of(seen, fill.id(), fingerprint, fill);
+        }
+        if (instruments.refusesTrade(instrument, price)) {
+            return instruments.tradeRefusal(instrument);
+        }
+        Need need = needOfTrade(account, instrument, price, timeNs);
+        if (need == null) {
+            trades.trade(account, book, instrument, millionths, price, timeNs);
+            if (suspectFills.isSuspect(instrument, price, timeNs)) {
+                suspectFills.raise(
+                        account,
+                        new NumberedId(names.sources().name(source), sequence),
+                        instrument,
+                        millionths,
+                        price,
+                        timeNs);
+            }
+        } else if (suspense.isFull()) {
+            return Suspense.FULL;
+        } else {
+            Fill fill = named(source, sequence, account, book, spelling, millionths, price, timeNs);
+            suspense.add(progress.position(), toPlace(fill, instrument), need);
+        }
+        identities.save(source, sequence, fingerprint, timeNs);
+        return Verdict.SAVED;
+    }
+
+    private Fill named(
+            int source, long sequence, int account, int book, int spelling, long millionths, long price, long timeNs) {
+        return new Fill(
+                names.sources().name(source),
+                sequence,
+                names.accounts().name(account),
+                names.books().name(book),
+                names.instruments().spellings().name(spelling),
+                new Quantity(millionths),
+                price,
+                timeNs);
+    }
+
+    public Verdict fill(Fill fill) {
+        int source = names.sources().intern(fill.source());
+        int account = names.accounts().intern(fill.account());
+        int book = names.books().intern(fill.book());
+        int spelling = names.instruments().spellings().intern(fill.instrument());
+        return fill(
+                source,
+                fill.sequence(),
+                fingerprint(fill),
+                account,
+                book,
+                spelling,
+                fill.exactQuantity().millionths(),
+                fill.price(),
+                fill.timeNs());
+    }
+
+    public Verdict cash(CashMovement cash) {
+        int source = names.sources().intern(cash.source());
+        int account = names.accounts().intern(cash.account());
+        int currency = instruments.currencyId(cash.currency());
+        long amount = cash.amount().unscaledValue().longValue();
+        int fingerprint = (int) mix(mix(mix(1, account), currency), amount);
+        IdentityMatch seen = identities.judge(source, cash.sequence(), fingerprint);
+        if (seen != IdentityMatch.NEW) {
+            return repeats.of(seen, new NumberedId(cash.source(), cash.sequence()), fingerprint, cash);
+        }
+        if (!instruments.isCurrency(currency) && instruments.isListed(currency)) {
+            return instruments.notACurrency(currency);
+        }
+        if (suspense.isFull() && needOfCash(account, currency, timeOf(cash)) != null) {
+            return Suspense.FULL;
+        }
+        identities.save(source, cash.sequence(), fingerprint, Original.NO_TIME);
+        place(progress.position(), cash);
+        return Verdict.SAVED;
+    }
+
+    /** Undoes a trade that was placed: takes it out of suspense, or books its opposite at the trade's own time. */
+    void reverse(Trade trade) {
+        if (suspense.holdsLike(trade)) {
+            suspense.supersede(trade);
+        } else {
+            int account = names.accounts().id(trade.account());
+            int instrument = names.instruments().id(trade);
+            int book = names.books().id(trade.book());
+            trades.amend(account, book, instrument, -trade.exactQuantity().millionths(), trade.price(), trade.timeNs());
+            suspectFills.reversed(account, trade.id());
+        }
+    }
+
+    /** A correction of a booked trade happens now, so no statement has accounted for it. */
+    void correct(Trade placed, Trade corrected) {
+        boolean wasBooked = !suspense.holdsLike(placed);
+        reverse(placed);
+        place(progress.position(), corrected, wasBooked);
+    }
+
+    /** False if the trade is not in suspense, though it names something undefined. */
+    boolean couldHavePlaced(Trade trade) {
+        int account = names.accounts().id(trade.account());
+        return suspense.holdsLike(trade) || need(account, names.instruments().id(trade), 0) == null;
+    }
+
+    boolean wouldWait(Trade trade) {
+        int account = names.accounts().id(trade.account());
+        return needOfTrade(account, names.instruments().id(trade), trade.price(), trade.timeNs()) != null;
+    }
+
+    /** A numbered fill under the symbol of the instrument that it was saved in, or null if it was saved otherwise. */
+    @Nullable
+    Trade asSaved(int source, Fill fill) {
+        return asSaved(
+                fill, fingerprint -> identities.judge(source, fill.sequence(), fingerprint) == IdentityMatch.SAME);
+    }
+
+    /** The trade's name may have been given to another instrument since, so each that it has meant is tried. */
+    @Nullable
+    Trade asSaved(Trade trade, IntPredicate isItsFingerprint) {
+        return names.instruments()
+                .everyMeaning(trade.instrument())
+                .filter(instrument -> isItsFingerprint.test(fingerprint(trade, instrument)))
+                .mapToObj(instrument -> inInstrument(trade, instrument))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** See {@link Trades#instrumentAt}. */
+    int instrumentOf(Trade trade) {
+        return trades.instrumentAt(names.instruments().spellings().id(trade.instrument()), trade.timeNs());
+    }
+
+    /** An option may be renamed while its trade waits, and only the name that was sent says which one it then means. */
+    Trade toPlace(Trade trade, int instrument) {
+        return symbols.canBeRenamed(instrument) ? trade : inInstrument(trade, instrument);
+    }
+
+    private Trade inInstrument(Trade trade, int instrument) {
+        String symbol = names.instruments().nameAt(instrument, trade.timeNs());
+        return symbol.equals(trade.instrument())
+                ? trade
+                : trade.corrected(symbol, trade.exactQuantity(), trade.price());
+    }
+
+    int fingerprint(Trade trade) {
+        return fingerprint(trade, names.instruments().id(trade));
+    }
+
+    int fingerprint(Trade trade, int instrument) {
+        return Fingerprints.of(
+                names.accounts().id(trade.account()),
+                names.books().id(trade.book()),
+                instrument,
+                trade.exactQuantity().millionths(),
+                trade.price());
+    }
+
+    void place(long position, Trade fill) {
+        place(position, fill, false);
+    }
+
+    private void place(long position, Trade fill, boolean amends) {
+        int account = names.accounts().id(fill.account());
+        int instrument = instrumentOf(fill);
+        Need need = amends
+                ? needOfAmendment(account, instrument, fill.price(), fill.timeNs())
+                : needOfTrade(account, instrument, fill.price(), fill.timeNs());
+        if (need == null) {
+            int book = names.books().id(fill.book());
+            long millionths = fill.exactQuantity().millionths();
+            trades.doubtIfDefinedAfterSplit(account, instrument, fill.timeNs());
+            if (amends) {
+                trades.amend(account, book, instrument, millionths, fill.price(), fill.timeNs());
+            } else {
+                trades.trade(account, book, instrument, millionths, fill.price(), fill.timeNs());
+            }
+            if (suspectFills.isSuspect(instrument, fill.price(), fill.timeNs())) {
+                suspectFills.raise(account, fill.id(), instrument, millionths, fill.price(), fill.timeNs());
+            }
+        } else {
+            suspense.add(position, fill, need);
+        }
+    }
+
+    public void place(long position, CashMovement cash) {
+        int account = names.accounts().id(cash.account());
+        int currency = instruments.currencyId(cash.currency());
+        Need need = needOfCash(account, currency, timeOf(cash));
+        if (need == null) {
+            book(cash);
+        } else {
+            suspense.add(position, cash, need);
+        }
+    }
+
+    public void bookLate(CashMovement cash) {
+        book(cash, paid -> new DatedPostings.PaidLate(paid, postings.presentNs()));
+    }
+
+    private void book(CashMovement cash) {
+        book(cash, paid -> paid);
+    }
+
+    private void book(CashMovement cash, Function<Paid, DatedPostings.Posting> posting) {
+        int account = names.accounts().id(cash.account());
+        int currency = instruments.currencyId(cash.currency());
+        Invariants.check(instruments.isCurrency(currency), "cash is booked only in a currency");
+        effects.cash(account, currency, cash.amount());
+        long timeNs = timeOf(cash);
+        postings.add(posting.apply(new Paid(account, currency, cash.amount(), timeNs)));
+        if (dividends.anyPaidAfter(timeNs - Accrual.LONGEST_NS)) {
+            effects.toAccount(account, new AccountEffect.AccrualPaid(cash.amount(), timeNs));
+        }
+        newAccounts.paid(account, currency, cash.amount());
+        undated.paid(account, timeOf(cash));
+        undated.moved(account, currency, cash.timeNs() != 0);
+    }
+
+    /** It counts as an amendment, so that the statement which lacked it does not take it out if it is applied again. */
+    public void bookLate(long position, Trade trade) {
+        place(position, trade, true);
+    }
+
+    public @Nullable Need needBesidesCutOff(Trade trade) {
+        return needOfAmendment(
+                names.accounts().id(trade.account()), instrumentOf(trade), trade.price(), trade.timeNs());
+    }
+
+    public @Nullable Need needBesidesCutOff(CashMovement cash) {
+        return needOfCurrency(instruments.currencyId(cash.currency()));
+    }
+
+    /**
+     * What a trade must wait for, or null. A trade from before a statement's cut-off is filed under its account. That
+     * is defined already, so nothing releases the trade, and it waits for an operator.
+     */
+    private @Nullable Need needOfTrade(int account, int instrument, long price, long timeNs) {
+        return cutOffs.coversTrade(account, timeNs)
+                ? Need.account(account)
+                : needOfAmendment(account, instrument, price, timeNs);
+    }
+
+    private @Nullable Need needOfAmendment(int account, int instrument, long price, long timeNs) {
+        Need need = need(account, instrument, price);
+        return need != null || trades.admits(instrument, timeNs) ? need : Need.instrument(instrument);
+    }
+
+    /** A trade that was saved before its instrument turned out to refuse it can only go on waiting. */
+    private @Nullable Need need(int account, int instrument, long price) {
+        if (!accounts.isDefined(account)) {
+            return Need.account(account);
+        }
+        boolean ready = instruments.isListed(instrument) && !instruments.refusesTrade(instrument, price);
+        return ready ? null : Need.instrument(instrument);
+    }
+
+    private @Nullable Need needOfCash(int account, int currency, long timeNs) {
+        if (!accounts.isDefined(account) || cutOffs.coversCash(account, timeNs)) {
+            return Need.account(account);
+        }
+        return needOfCurrency(currency);
+    }
+
+    private @Nullable Need needOfCurrency(int currency) {
+        return instruments.isCurrency(currency) ? null : Need.instrument(currency);
+    }
+
+    private long timeOf(CashMovement cash) {
+        return cash.timeNs() != 0 ? cash.timeNs() : postings.presentNs();
+    }
+}

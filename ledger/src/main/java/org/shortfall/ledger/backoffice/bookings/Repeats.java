@@ -1,0 +1,119 @@
+package org.shortfall.ledger.backoffice.bookings;
+
+import org.shortfall.ledger.core.Question;
+import org.shortfall.ledger.core.Verdict;
+import org.shortfall.ledger.doubts.Phrase;
+import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Wording;
+import org.shortfall.ledger.identity.Identities;
+import org.shortfall.ledger.identity.IdentityMatch;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.Amendment;
+import org.shortfall.model.CashMovement;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.ExecutionCorrection;
+import org.shortfall.model.FillCorrection;
+import org.shortfall.model.Input;
+import org.shortfall.model.NumberedId;
+import org.shortfall.model.Outcome;
+import org.shortfall.model.Reason;
+import org.shortfall.model.ReportId;
+import org.shortfall.model.RuleChange;
+import org.shortfall.model.Trade;
+
+/** The verdicts on inputs whose identity is taken, and on amendments whose original is not at hand. */
+public final class Repeats {
+    private static final String NOT_COMPARED = "could not compare it with the original, which the shard no longer has";
+
+    private final Sections state;
+    private final Identities identities;
+
+    public Repeats(Sections state) {
+        this.state = state;
+        identities = state.identities;
+    }
+
+    /** For a fill or a cash movement that is not new. */
+    public Verdict of(IdentityMatch seen, NumberedId id, int fingerprint, Input.ForAccount input) {
+        return switch (seen) {
+            case NEW -> throw new IllegalArgumentException(id + " is no repeat");
+            case SAME -> Verdict.DUPLICATE;
+            case DIFFERENT -> conflict(id, input);
+            case ELSEWHERE ->
+                state.versions.has(RuleChange.TAKEN_NUMBERS_CONFLICT) ? conflict(id, input) : Verdict.DUPLICATE;
+            case INDEXED -> new Verdict(Outcome.DUPLICATE, NOT_COMPARED, question(id, fingerprint, input));
+            case UNKNOWN -> unchecked(id, input);
+            case CLOSED -> Verdict.closed(id.source());
+        };
+    }
+
+    /** The input may be a real trade under a reused identity, so its account is in doubt until an operator has looked. */
+    Verdict conflict(ReportId id, Input.ForAccount input) {
+        state.doubts.raise(accountOf(input), reason(Reason.Cause.CONFLICT, id, input));
+        return Verdict.CONFLICT;
+    }
+
+    /** Leaves the amendment to be journaled again with its original. */
+    Verdict askFor(Amendment.OfFill amendment, int fingerprint) {
+        return new Verdict(Outcome.REFUSED, NOT_COMPARED, question(amendment.target(), fingerprint, amendment));
+    }
+
+    Verdict unchecked(Amendment.OfFill amendment) {
+        StoredReason reason = reason(Reason.Cause.UNCHECKED_BUST, amendment.id(), amendment);
+        state.doubts.raiseUntilBooked(accountOf(amendment), reason, amendment.id());
+        return Verdict.refused(NOT_COMPARED + ", so nothing was undone: book the difference as a new fill");
+    }
+
+    /** It may be a new trade under an old number. */
+    private Verdict unchecked(NumberedId id, Input.ForAccount input) {
+        if (state.versions.has(RuleChange.UNCHECKED_REPEATS_FLAGGED)) {
+            state.doubts.raise(accountOf(input), reason(Reason.Cause.UNCHECKED_REPEAT, id, input));
+        }
+        return new Verdict(Outcome.DUPLICATE, NOT_COMPARED);
+    }
+
+    private int accountOf(Input.ForAccount input) {
+        return state.names.accounts().id(input.account());
+    }
+
+    /** The reason holds the content, so that a dismissal silences only repeats of the input that the operator saw. */
+    public static StoredReason reason(Reason.Cause cause, ReportId id, Input input) {
+        StoredReason reason = StoredReason.of(cause).withInput(id);
+        return switch (input) {
+            case Trade trade -> reason.withInstrument(trade.instrument()).withDetail(contentOf(trade));
+            case CashMovement cash ->
+                reason.withDetail(
+                        Wording.CASH, cash.amount().stripTrailingZeros().toPlainString(), cash.currency());
+            case FillCorrection correction ->
+                reason.withDetail(
+                        Wording.CORRECTION,
+                        correction.target(),
+                        correction.exactQuantity(),
+                        Decimals.format(correction.price()));
+            case ExecutionCorrection correction ->
+                reason.withDetail(
+                        Wording.CORRECTION,
+                        correction.refExecId(),
+                        correction.exactSize(),
+                        Decimals.format(correction.price()));
+            case Amendment bust -> reason.withDetail(Wording.BUST, bust.target());
+            default -> reason;
+        };
+    }
+
+    private static Phrase contentOf(Trade trade) {
+        String price = Decimals.format(trade.price());
+        return trade.book().isEmpty()
+                ? Phrase.of(Wording.TRADE, trade.exactQuantity(), price)
+                : Phrase.of(Wording.TRADE_IN_BOOK, trade.exactQuantity(), price, trade.book());
+    }
+
+    private Question question(NumberedId id, int fingerprint, Input input) {
+        int source = state.names.sources().id(id.source());
+        return new Question(
+                input,
+                identities.lookup(source, id.sequence()),
+                fingerprint,
+                identities.ifNotIndexed(source, id.sequence()));
+    }
+}

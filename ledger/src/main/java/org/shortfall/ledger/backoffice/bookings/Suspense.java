@@ -1,0 +1,362 @@
+package org.shortfall.ledger.backoffice.bookings;
+
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import org.agrona.collections.Long2LongCounterMap;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.backoffice.definitions.Accounts;
+import org.shortfall.ledger.backoffice.flags.Doubts;
+import org.shortfall.ledger.core.Verdict;
+import org.shortfall.ledger.doubts.AwaitedExecIds;
+import org.shortfall.ledger.names.InstrumentNames;
+import org.shortfall.ledger.names.NameTables;
+import org.shortfall.ledger.names.Names;
+import org.shortfall.ledger.snapshot.Items;
+import org.shortfall.ledger.snapshot.Section;
+import org.shortfall.model.Amendment;
+import org.shortfall.model.Delivery;
+import org.shortfall.model.ExecutionId;
+import org.shortfall.model.Input;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.InstrumentChange;
+import org.shortfall.model.NumberedId;
+import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.ReportId;
+import org.shortfall.model.Scenarios;
+import org.shortfall.model.TermsDismissal;
+import org.shortfall.model.Trade;
+import org.shortfall.protocol.ByteReader;
+import org.shortfall.protocol.NameSpace;
+import org.shortfall.protocol.Smile;
+
+/** Saved inputs that name something undefined, or are from before a statement. Each is filed under one need at a time. */
+public final class Suspense implements Section {
+    public static final int LIMIT = 1_000_000;
+    public static final Verdict FULL = Verdict.refused(
+            "it names something undefined, and suspense already holds its limit of " + LIMIT + " inputs");
+
+    /** The stored code of a need is the place of its space here. A need for a report follows from its input. */
+    private static final NameSpace[] SPACES = {NameSpace.INSTRUMENT, NameSpace.ACCOUNT, NameSpace.BOOK};
+
+    public record Waiting(long position, Input input, Need need) {}
+
+    /** What an input without an identity sets, or the trade that one stands for. Only one input waits for each. */
+    private record Subject(Class<?> kind, List<?> names) {}
+
+    private final NameTables names;
+    private final Accounts accounts;
+    private final Doubts doubts;
+    private final NavigableMap<Long, Waiting> byPosition = new TreeMap<>();
+    private final Map<Need, NavigableMap<Long, Waiting>> byNeed = new HashMap<>();
+    private final Map<Subject, Waiting> bySubject = new HashMap<>();
+    private final Map<Integer, NavigableMap<Long, Waiting>> byAccount = new HashMap<>();
+    private final Map<List<String>, Integer> tradesByHolding = new HashMap<>();
+
+    private final Long2LongCounterMap awaitedSequences = new Long2LongCounterMap(0);
+    final AwaitedExecIds awaitedExecIds = new AwaitedExecIds();
+    private final BitSet awaitingHoldings = new BitSet();
+    private BitSet newlyAwaitingHoldings = new BitSet();
+    private int waitingTerms;
+
+    public Suspense(NameTables names, Accounts accounts, Doubts doubts) {
+        this.names = names;
+        this.accounts = accounts;
+        this.doubts = doubts;
+    }
+
+    public int size() {
+        return byPosition.size();
+    }
+
+    /** Whether an instrument's terms wait. */
+    public boolean holdsTerms() {
+        return waitingTerms > 0;
+    }
+
+    public boolean isFull() {
+        return size() >= LIMIT;
+    }
+
+    public void add(long position, Input input, Need need) {
+        file(new Waiting(position, input, need));
+        if (input instanceof Input.ForAccount posting) {
+            doubts.accountChanged(accountOf(posting));
+        }
+    }
+
+    private void file(Waiting waiting) {
+        byPosition.put(waiting.position, waiting);
+        countTrade(waiting, 1);
+        waitingTerms += isTerms(waiting.input) ? 1 : 0;
+        byNeed.computeIfAbsent(waiting.need, _ -> new TreeMap<>()).put(waiting.position, waiting);
+        if (waiting.need.isHolding()) {
+            awaitingHoldings.set(waiting.need.id());
+            newlyAwaitingHoldings.set(waiting.need.id());
+        }
+        subjectOf(waiting.input).ifPresent(subject -> bySubject.put(subject, waiting));
+        if (waiting.input instanceof Input.ForAccount posting) {
+            byAccount.computeIfAbsent(accountOf(posting), _ -> new TreeMap<>()).put(waiting.position, waiting);
+        }
+        if (waiting.need.report() instanceof NumberedId number) {
+            awaitedSequences.incrementAndGet(number.sequence());
+        } else if (waiting.need.report() instanceof ExecutionId text) {
+            awaitedExecIds.count(text.execId(), 1);
+        }
+    }
+
+    boolean awaitsAnyNumber() {
+        return !awaitedSequences.isEmpty();
+    }
+
+    /** Whether an amendment waits for a fill with this sequence, from any source. */
+    boolean awaitsNumber(long sequence) {
+        return awaitsAnyNumber() && awaitedSequences.containsKey(sequence);
+    }
+
+    /** Drops the amendments whose trades can no longer arrive. */
+    void abandon(Predicate<ReportId> isGone) {
+        byPosition.values().stream()
+                .filter(waiting -> waiting.input instanceof Amendment amendment && isGone.test(amendment.target()))
+                .toList()
+                .forEach(this::remove);
+    }
+
+    public boolean holdsTradeIn(OpeningPosition holding) {
+        return tradesByHolding.containsKey(List.of(holding.account(), holding.book(), holding.instrument()));
+    }
+
+    private void countTrade(Waiting waiting, int change) {
+        if (waiting.input instanceof Trade trade) {
+            tradesByHolding.merge(
+                    List.of(trade.account(), trade.book(), trade.instrument()),
+                    change,
+                    (count, _) -> count + change == 0 ? null : count + change);
+        }
+    }
+
+    public boolean holdsLike(Input input) {
+        return subjectOf(input).filter(bySubject::containsKey).isPresent();
+    }
+
+    /** The waiting input that sets the same terms as this one. */
+    public @Nullable Input like(Input input) {
+        return subjectOf(input).map(bySubject::get).map(Waiting::input).orElse(null);
+    }
+
+    /** Drops any waiting input that sets the same terms as this later one. */
+    public void supersede(Input input) {
+        subjectOf(input).map(bySubject::get).ifPresent(this::remove);
+    }
+
+    /** The accounts with a delivery that waits for {@link Need#holding}. The caller must not change the set. */
+    public BitSet awaitingHoldings() {
+        return awaitingHoldings;
+    }
+
+    /** The accounts that have had such a delivery added since the last call. */
+    public BitSet takeNewlyAwaitingHoldings() {
+        BitSet taken = newlyAwaitingHoldings;
+        newlyAwaitingHoldings = new BitSet();
+        return taken;
+    }
+
+    /** Takes out the delivery at this position, if it still waits for its holding. */
+    public @Nullable Delivery releaseDelivery(long position) {
+        Waiting waiting = byPosition.get(position);
+        if (waiting == null || !waiting.need.isHolding()) {
+            return null;
+        }
+        remove(waiting);
+        return (Delivery) waiting.input;
+    }
+
+    /** Oldest first. */
+    public List<Waiting> waitingFor(Need need) {
+        NavigableMap<Long, Waiting> waiting = byNeed.get(need);
+        return waiting == null ? List.of() : List.copyOf(waiting.values());
+    }
+
+    /** Takes out what waits for this, oldest first. */
+    public List<Waiting> release(Need need) {
+        List<Waiting> released = waitingFor(need);
+        released.forEach(this::remove);
+        return released;
+    }
+
+    private void remove(Waiting waiting) {
+        byPosition.remove(waiting.position);
+        countTrade(waiting, -1);
+        waitingTerms -= isTerms(waiting.input) ? 1 : 0;
+        unfile(byNeed, waiting.need, waiting);
+        if (waiting.need.isHolding()) {
+            awaitingHoldings.set(waiting.need.id(), byNeed.containsKey(waiting.need));
+        }
+        subjectOf(waiting.input).ifPresent(bySubject::remove);
+        if (waiting.need.report() instanceof NumberedId number) {
+            awaitedSequences.decrementAndGet(number.sequence());
+        } else if (waiting.need.report() instanceof ExecutionId text) {
+            awaitedExecIds.count(text.execId(), -1);
+        }
+        if (waiting.input instanceof Input.ForAccount posting) {
+            unfile(byAccount, accountOf(posting), waiting);
+            doubts.accountChanged(accountOf(posting));
+        }
+    }
+
+    private static <K> void unfile(Map<K, NavigableMap<Long, Waiting>> index, K key, Waiting waiting) {
+        index.computeIfPresent(key, (_, others) -> {
+            others.remove(waiting.position);
+            return others.isEmpty() ? null : others;
+        });
+    }
+
+    public @Nullable Waiting at(int account, long position) {
+        return of(account).get(position);
+    }
+
+    /** Such an input is filed under its account although that is defined, so nothing releases it. */
+    public boolean isHeldByCutOff(Waiting waiting) {
+        return waiting.need.space() == NameSpace.ACCOUNT && accounts.isDefined(waiting.need.id());
+    }
+
+    /** Takes out the account's input at this position for good, and returns it. */
+    public @Nullable Input drop(int account, long position) {
+        Waiting waiting = of(account).get(position);
+        if (waiting == null) {
+            return null;
+        }
+        remove(waiting);
+        return waiting.input;
+    }
+
+    public void dropAllOf(int account) {
+        List.copyOf(of(account).values()).forEach(this::remove);
+    }
+
+    public void forEachInput(Consumer<Input> visitor) {
+        byPosition.values().forEach(waiting -> visitor.accept(waiting.input));
+    }
+
+    public boolean holdsFor(int account) {
+        return byAccount.containsKey(account);
+    }
+
+    /** Takes out an instrument's waiting terms or scenarios for good, and says whether there were any. */
+    public boolean drop(TermsDismissal dismissal) {
+        Waiting waiting = bySubject.get(new Subject(
+                dismissal.ofScenarios() ? Scenarios.class : Instrument.class, List.of(dismissal.instrument())));
+        if (waiting != null) {
+            remove(waiting);
+        }
+        return waiting != null;
+    }
+
+    public int sizeFor(int account) {
+        return of(account).size();
+    }
+
+    public List<Suspended> oldestFor(int account, int limit, IntPredicate isListed) {
+        return of(account).values().stream()
+                .limit(limit)
+                .map(waiting -> suspended(waiting, isListed))
+                .toList();
+    }
+
+    private NavigableMap<Long, Waiting> of(int account) {
+        return byAccount.getOrDefault(account, Collections.emptyNavigableMap());
+    }
+
+    private Suspended suspended(Waiting waiting, IntPredicate isListed) {
+        return new Suspended(waiting.position, waiting.input, describe(waiting, isListed));
+    }
+
+    private int accountOf(Input.ForAccount posting) {
+        return names.accounts().id(posting.account());
+    }
+
+    private static boolean isTerms(Input input) {
+        return input instanceof Instrument || input instanceof InstrumentChange;
+    }
+
+    private static Optional<Subject> subjectOf(Input input) {
+        return switch (input) {
+            case Instrument terms -> Optional.of(new Subject(Instrument.class, List.of(terms.instrument())));
+            case InstrumentChange change -> Optional.of(new Subject(Instrument.class, List.of(change.instrument())));
+            case Scenarios scenarios -> Optional.of(new Subject(Scenarios.class, List.of(scenarios.instrument())));
+            case OpeningPosition opening ->
+                Optional.of(new Subject(
+                        OpeningPosition.class, List.of(opening.account(), opening.book(), opening.instrument())));
+            case Trade trade -> Optional.of(new Subject(Trade.class, List.of(trade.id())));
+            default -> Optional.empty();
+        };
+    }
+
+    /** {@code isListed} tells an instrument that is missing from one whose terms don't suit the input. */
+    public List<Suspended> oldest(int limit, IntPredicate isListed) {
+        return byPosition.values().stream()
+                .limit(limit)
+                .map(waiting -> suspended(waiting, isListed))
+                .toList();
+    }
+
+    public String describe(Waiting waiting, IntPredicate isListed) {
+        Need need = waiting.need;
+        if (need.report() != null) {
+            return need.report().toString();
+        } else if (need.isHolding() && waiting.input instanceof Delivery delivery) {
+            return "a net position of %s in %s".formatted(delivery.contracts(), delivery.option());
+        }
+        InstrumentNames instruments = names.instruments();
+        Names table = need.space() == NameSpace.INSTRUMENT ? instruments : names.of(need.space());
+        String name = need.space().label() + " " + table.name(need.id());
+        if (isHeldByCutOff(waiting)) {
+            return ("an operator, as it is from before the account's statement. If that has it, dismiss it."
+                            + " If not: shortfall book %s --position %d --reason TEXT")
+                    .formatted(forShell(names.accounts().name(need.id())), waiting.position);
+        } else if (need.space() == NameSpace.INSTRUMENT
+                && !isListed.test(need.id())
+                && !instruments.survives(need.id())) {
+            return "dismissal, as %s was then another contract, which is not defined".formatted(name);
+        } else if (need.space() != NameSpace.INSTRUMENT || !isListed.test(need.id())) {
+            return name;
+        } else if (waiting.input instanceof OpeningPosition) {
+            return "the same row, with a price only if " + name + " is a future";
+        }
+        return (waiting.input instanceof Trade trade && trade.price() >= 0 ? "the split of " : "other terms for ")
+                + name;
+    }
+
+    private static String forShell(String name) {
+        return name.matches("\\w[\\w.-]*") ? name : "'" + name.replace("'", "'\\''") + "'";
+    }
+
+    @Override
+    public Items freeze() {
+        return Items.of(
+                List.copyOf(byPosition.values()),
+                (waiting, out) -> out.varint(waiting.position)
+                        .u8(Math.max(0, List.of(SPACES).indexOf(waiting.need.space())))
+                        .varint(waiting.need.id())
+                        .bytes(Smile.encode(waiting.input)));
+    }
+
+    @Override
+    public void restore(ByteReader item) {
+        long position = item.varint();
+        Need need = new Need(item.choice("what an input waits for", SPACES), (int) item.varint());
+        Input input = Smile.decode(item.bytes(), Input.class);
+        file(new Waiting(position, input, input instanceof Amendment named ? Need.report(named.target()) : need));
+        if (input instanceof Input.ForAccount posting) {
+            doubts.ownDoubtsChanged(accountOf(posting));
+        }
+    }
+}

@@ -1,0 +1,201 @@
+package org.shortfall.ledger.backoffice.bookings;
+
+import java.math.BigDecimal;
+import org.shortfall.ledger.actions.Adjustment;
+import org.shortfall.ledger.actions.PaidDividends;
+import org.shortfall.ledger.actions.Payouts;
+import org.shortfall.ledger.actions.RecentFills;
+import org.shortfall.ledger.actions.Settlement;
+import org.shortfall.ledger.actions.SplitHistory;
+import org.shortfall.ledger.backoffice.openings.NewAccounts;
+import org.shortfall.ledger.backoffice.openings.UndatedOpenings;
+import org.shortfall.ledger.backoffice.payouts.Dividends;
+import org.shortfall.ledger.backoffice.splits.Adjustments;
+import org.shortfall.ledger.backoffice.splits.SplitCalendar;
+import org.shortfall.ledger.backoffice.splits.Splits;
+import org.shortfall.ledger.backoffice.statements.DatedPostings;
+import org.shortfall.ledger.backoffice.statements.DatedPostings.Amended;
+import org.shortfall.ledger.backoffice.statements.DatedPostings.Traded;
+import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Wording;
+import org.shortfall.ledger.effects.AccountEffect;
+import org.shortfall.ledger.effects.Effects;
+import org.shortfall.ledger.effects.LateOpening;
+import org.shortfall.ledger.instruments.InstrumentTable;
+import org.shortfall.ledger.names.InstrumentNames;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.margin.accounts.Invariants;
+import org.shortfall.model.Quantity;
+import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
+import org.shortfall.protocol.QuantityCode;
+
+/** Books trades and opening positions whose names are defined: through any split since, and into cash if expired. */
+public final class Trades {
+    private final Sections state;
+    private final InstrumentNames names;
+    private final Adjustments adjustments;
+    private final SplitCalendar calendar;
+    private final Splits splits;
+    private final Dividends dividends;
+    private final InstrumentTable instruments;
+    private final RecentFills recentFills;
+    private final DatedPostings postings;
+    private final NewAccounts newAccounts;
+    private final UndatedOpenings undated;
+    private final Effects effects;
+
+    public Trades(Sections state, Effects effects) {
+        this.state = state;
+        names = state.names.instruments();
+        adjustments = state.adjustments;
+        calendar = state.calendar;
+        splits = state.splits;
+        dividends = state.dividends;
+        instruments = state.instruments;
+        recentFills = state.recentFills;
+        postings = state.postings;
+        newAccounts = state.newAccounts;
+        undated = state.undated;
+        this.effects = effects;
+    }
+
+    /** What a name meant at a trade's time. If that time shows a split to be due, the split renames its options first. */
+    public int instrumentAt(int spelling, long timeNs) {
+        if (splits.anyToCome() && state.versions.has(RuleChange.RENAMED_BY_SPLITS)) {
+            int named = names.meaningAt(spelling, timeNs);
+            if (instruments.isListed(named) && instruments.isOption(named)) {
+                var _ = admits(named, timeNs);
+            }
+        }
+        return names.meaningAt(spelling, timeNs);
+    }
+
+    /**
+     * Whether a trade of this time can be booked yet. One in the shares of a split whose time has plainly not come must
+     * wait for it, or a single misdated fill would bring the split forward for every account.
+     */
+    public boolean admits(int instrument, long timeNs) {
+        return (!splits.isDue(instrument, timeNs)
+                        || adjustments.isSettled(instrument)
+                        || splits.reachIfCredible(instrument, timeNs))
+                && !state.unadjusted.holdsBack(instrument, timeNs);
+    }
+
+    /** The quantity and price are in the shares of the trade's own time. */
+    public void trade(int account, int book, int instrument, long millionths, long price, long timeNs) {
+        Invariants.check(instruments.isListed(instrument), "a trade is booked only in a defined instrument");
+        recentFills.add(account, book, instrument, QuantityCode.of(millionths), price, timeNs, calendar.nowNs());
+        postings.traded(account, book, instrument, millionths, price, timeNs);
+        newAccounts.stopWaiting(account);
+        undated.traded(account, timeNs);
+        if (!adjustments.has(instrument) && !dividends.anyPaidAfter(timeNs)) {
+            effects.trade(account, book, instrument, millionths, price);
+        } else {
+            tradeThroughActions(account, book, instrument, millionths, price, timeNs);
+        }
+        if (names.formerOwners.ofInstrument(instrument, timeNs) != null) {
+            followMerger(account, book, instrument, timeNs);
+        }
+        if (timeNs < adjustments.latestConversionNs() && state.versions.has(RuleChange.NAMES_HAVE_SPANS)) {
+            doubtIfDefinedAfterSplit(account, instrument, timeNs);
+        }
+    }
+
+    /** Moves what was booked in a stock to the one that it has since been merged into, if there is one. */
+    public void followMerger(int account, int book, int instrument, long timeNs) {
+        int buyer = names.survivor(instrument);
+        if (buyer == instrument) {
+            return;
+        }
+        effects.toAccount(account, new AccountEffect.MergedLot(book, instrument, buyer));
+        if (latestActionNs(buyer) > timeNs) {
+            state.doubts.raise(
+                    account,
+                    StoredReason.of(Reason.Cause.LATE_SPLIT)
+                            .withInstrument(names.name(buyer))
+                            .withDetail(Wording.TRADED_BEFORE_MERGER, names.name(buyer)));
+        }
+    }
+
+    /** An option that was defined after its stock's split has no history by which to convert an earlier quantity. */
+    public void doubtIfDefinedAfterSplit(int account, int instrument, long timeNs) {
+        if (timeNs != 0 && splits.missedOneSince(instrument, timeNs)) {
+            state.doubts.raise(
+                    account,
+                    StoredReason.of(Reason.Cause.LATE_SPLIT)
+                            .withInstrument(names.name(instrument))
+                            .withDetail(Wording.DEFINED_AFTER_SPLIT));
+        }
+    }
+
+    private void tradeThroughActions(int account, int book, int instrument, long millionths, long price, long timeNs) {
+        Adjustment adjustment = adjustments.of(instrument);
+        SplitHistory history = adjustment.splits();
+        if (history == null || history.eraAt(timeNs) == history.presentEra()) {
+            effects.trade(account, book, instrument, millionths, price);
+            if (dividends.anyPaidAfter(timeNs)) {
+                BigDecimal owed = dividends.paidOn(instrument).onLot(Quantity.toBigDecimal(millionths), timeNs);
+                int currency = instruments.get(instrument).terms().currency();
+                effects.toAccount(account, new AccountEffect.Cash(currency, owed));
+            }
+        } else {
+            Payouts payouts = adjustments.payouts(instrument);
+            PaidDividends paid = dividends.paidOn(instrument);
+            int era = history.eraAt(timeNs);
+            effects.tradingBeforeSplit(
+                    account,
+                    book,
+                    instrument,
+                    millionths,
+                    price,
+                    history.conversions().get(era).before().exactMultiplier());
+            effects.toAccount(
+                    account, new AccountEffect.TradeBeforeSplit(book, era, millionths, price, timeNs, payouts, paid));
+        }
+        AccountEffect accrual = dividends.accrualOf(instrument, millionths, timeNs);
+        if (accrual != null) {
+            effects.toAccount(account, accrual);
+        }
+        closeIfExpired(account, book, adjustment);
+    }
+
+    /** A bust's or correction's trade, which is in the shares of the original's time but happens now. */
+    public void amend(int account, int book, int instrument, long millionths, long price, long timeNs) {
+        trade(account, book, instrument, millionths, price, timeNs);
+        postings.add(
+                new Amended(new Traded(account, book, instrument, millionths, price, timeNs), postings.presentNs()));
+    }
+
+    /** The time of the instrument's latest split or dividend so far, or zero. */
+    public long latestActionNs(int instrument) {
+        SplitHistory history =
+                adjustments.has(instrument) ? adjustments.of(instrument).splits() : null;
+        return Math.max(
+                history == null ? 0 : history.conversions().getLast().effectiveNs(),
+                dividends.latestPaidNs(instrument));
+    }
+
+    /**
+     * The splits, dividends and expiry that an opening position has missed since its cut-off.
+     *
+     * @param cutOffNs zero if it has none, and is then in the shares of its journal position
+     */
+    public LateOpening.Since missedByOpening(long position, long cutOffNs, int instrument, long millionths) {
+        SplitHistory history = adjustments.of(instrument).splits();
+        Settlement settlement = adjustments.of(instrument).settlement();
+        Payouts payouts = adjustments.payouts(instrument);
+        PaidDividends paid = dividends.paidOn(instrument);
+        int era = history == null ? 0 : cutOffNs == 0 ? history.eraAtPosition(position) : history.eraAt(cutOffNs);
+        AccountEffect accrual = cutOffNs == 0 ? null : dividends.accrualOf(instrument, millionths, cutOffNs);
+        return new LateOpening.Since(cutOffNs, era, payouts, paid, accrual, settlement);
+    }
+
+    private void closeIfExpired(int account, int book, Adjustment adjustment) {
+        Settlement settlement = adjustment.settlement();
+        if (settlement != null) {
+            effects.settlingLate(account, book, settlement);
+            effects.toAccount(account, new AccountEffect.SettledLate(book, settlement));
+        }
+    }
+}

@@ -1,0 +1,112 @@
+package org.shortfall.ledger.backoffice.definitions;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.shortfall.ledger.core.ClearedIds;
+import org.shortfall.ledger.core.Verdict;
+import org.shortfall.ledger.effects.AccountEffect;
+import org.shortfall.ledger.effects.Effects;
+import org.shortfall.ledger.snapshot.Items;
+import org.shortfall.ledger.snapshot.Section;
+import org.shortfall.margin.rules.Terms;
+import org.shortfall.model.Account;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Method;
+import org.shortfall.protocol.ByteReader;
+
+/** Which accounts are defined, with their methods and house multipliers. */
+public final class Accounts implements Section {
+    // The stored flags of an account.
+    private static final int ON_PORTFOLIO = 1;
+    private static final int HAS_MULTIPLIER = 2;
+
+    public final ClearedIds cleared = new ClearedIds();
+
+    private final Effects effects;
+    private final BitSet defined = new BitSet();
+    private final BitSet onPortfolio = new BitSet();
+
+    /** Only those that are not 1. */
+    private final Map<Integer, Long> houseMultipliers = new HashMap<>();
+
+    public Accounts(Effects effects) {
+        this.effects = effects;
+    }
+
+    public boolean isDefined(int account) {
+        return defined.get(account);
+    }
+
+    /** {@link Method#RULES} for an account that is not defined. */
+    Method methodOf(int account) {
+        return method(onPortfolio.get(account));
+    }
+
+    public int count() {
+        return defined.cardinality();
+    }
+
+    Verdict define(int account, Account terms) {
+        boolean isNew = !isDefined(account);
+        long oldMultiplier = houseMultipliers.getOrDefault(account, Decimals.ONE);
+        long multiplier = Objects.requireNonNullElse(terms.houseMultiplier(), oldMultiplier);
+        if (!isNew && terms.method() == methodOf(account) && multiplier == oldMultiplier) {
+            return Verdict.DUPLICATE;
+        }
+        setMethod(account, terms.method());
+        effects.account(account, terms.method());
+        if (multiplier != oldMultiplier) {
+            houseMultipliers.compute(account, (_, _) -> multiplier == Decimals.ONE ? null : multiplier);
+            effects.toAccount(account, new AccountEffect.HouseMultiplier(multiplier));
+        }
+        if (isNew) {
+            effects.cash(account, Terms.USD, terms.cash());
+        }
+        return Verdict.SAVED;
+    }
+
+    public void remove(int account) {
+        cleared.revoke(account);
+        defined.clear(account);
+        onPortfolio.clear(account);
+        houseMultipliers.remove(account);
+    }
+
+    private void setMethod(int account, Method method) {
+        defined.set(account);
+        onPortfolio.set(account, method == Method.PORTFOLIO);
+    }
+
+    private static Method method(boolean onPortfolio) {
+        return onPortfolio ? Method.PORTFOLIO : Method.RULES;
+    }
+
+    @Override
+    public Items freeze() {
+        BitSet frozen = BitSet.valueOf(defined.toLongArray());
+        BitSet portfolio = BitSet.valueOf(onPortfolio.toLongArray());
+        Map<Integer, Long> multipliers = new HashMap<>(houseMultipliers);
+        return new Items(frozen.length(), (out, account) -> {
+            if (frozen.get(account)) {
+                Long multiplier = multipliers.get(account);
+                out.varint(account)
+                        .u8((portfolio.get(account) ? ON_PORTFOLIO : 0) | (multiplier == null ? 0 : HAS_MULTIPLIER));
+                if (multiplier != null) {
+                    out.varint(multiplier);
+                }
+            }
+        });
+    }
+
+    @Override
+    public void restore(ByteReader item) {
+        int account = (int) item.varint();
+        int flags = item.u8();
+        setMethod(account, method((flags & ON_PORTFOLIO) != 0));
+        if ((flags & HAS_MULTIPLIER) != 0) {
+            houseMultipliers.put(account, item.varint());
+        }
+    }
+}

@@ -1,0 +1,264 @@
+package org.shortfall.ledger.backoffice.definitions;
+
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.backoffice.bookings.Need;
+import org.shortfall.ledger.backoffice.bookings.Suspense;
+import org.shortfall.ledger.backoffice.prices.PriceDoubts;
+import org.shortfall.ledger.core.Verdict;
+import org.shortfall.ledger.instruments.Definition;
+import org.shortfall.ledger.instruments.InstrumentTable;
+import org.shortfall.ledger.names.InstrumentNames;
+import org.shortfall.ledger.names.Names;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.Account;
+import org.shortfall.model.AccountChange;
+import org.shortfall.model.Input;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.InstrumentChange;
+import org.shortfall.model.Kind;
+import org.shortfall.model.Limits;
+import org.shortfall.model.RuleChange;
+import org.shortfall.model.Scenarios;
+import org.shortfall.model.Validator;
+import org.shortfall.model.Version;
+
+/** Definitions and changes of terms. Those that name something undefined wait in suspense, so any order will do. */
+public final class Definitions {
+    private final Sections state;
+    private final InstrumentNames names;
+    private final InstrumentTable instruments;
+    private final Suspense suspense;
+    private final Consumer<Need> met;
+
+    /** {@code met} hears of each definition that something in suspense may be waiting for. */
+    public Definitions(Sections state, Consumer<Need> met) {
+        this.state = state;
+        names = state.names.instruments();
+        instruments = state.instruments;
+        suspense = state.suspense;
+        this.met = met;
+    }
+
+    /**
+     * The input always has a cash amount, even if its sender only means to change the method. So the amount is taken as
+     * a statement of opening cash only if it is not zero and the method is unchanged.
+     */
+    public Verdict account(Account account) {
+        int id = state.names.accounts().intern(account.account());
+        return account(id, account, account.cash().signum() != 0 && account.method() == state.accounts.methodOf(id));
+    }
+
+    public Verdict account(AccountChange change) {
+        int id = state.names.accounts().intern(change.account());
+        return account(id, change.applyTo(state.accounts.methodOf(id)), change.cash() != null);
+    }
+
+    private Verdict account(int id, Account account, boolean statesCash) {
+        if (!state.accounts.isDefined(id)) {
+            state.openingCash.opened(id, account.cash());
+        } else if (statesCash && !state.openingCash.agrees(id, account.cash())) {
+            return state.openingCash.conflict(id);
+        }
+        Verdict verdict = state.accounts.define(id, account);
+        met.accept(Need.account(id));
+        return verdict;
+    }
+
+    /** It builds on any terms that still wait in suspense, as those are the latest. */
+    public Verdict change(InstrumentChange sent) {
+        if (state.names.instruments().isOfBoughtStock(sent.instrument())) {
+            return Verdict.DUPLICATE;
+        }
+        Input waiting = suspense.like(sent);
+        InstrumentChange change = waiting instanceof InstrumentChange earlier ? earlier.then(sent) : sent;
+        Instrument old = waiting instanceof Instrument terms ? terms : instruments.defined(sent.instrument());
+        Instrument terms = change.applyTo(old, instruments::defined);
+        String underlying = terms.underlying();
+        if (old != null || !terms.kind().isOption() || underlying == null || instruments.defined(underlying) != null) {
+            return instrument(terms);
+        }
+        // A new option takes some terms from its underlying, so the row itself must wait for that.
+        names.intern(sent.instrument());
+        Verdict refusal = refusal(terms, null);
+        if (refusal != null || lacksRoom()) {
+            return Objects.requireNonNullElse(refusal, Suspense.FULL);
+        }
+        admitFeed(terms.feed());
+
+        suspense.supersede(change);
+        suspense.add(state.progress.position(), change, Need.instrument(names.intern(underlying)));
+        return Verdict.SAVED;
+    }
+
+    public void place(long position, InstrumentChange change) {
+        place(position, change.applyTo(null, instruments::defined).asIn(state.versions.active()));
+    }
+
+    /** This shard's own fills can't keep out terms that the deciding shard has accepted. */
+    private boolean lacksRoom() {
+        return suspense.isFull() && !state.propagation.isTaking();
+    }
+
+    public Verdict instrument(Instrument sent) {
+        if (state.names.instruments().isOfBoughtStock(sent.instrument())) {
+            return Verdict.DUPLICATE;
+        }
+        if (state.expired.hasSpareId() && isNewAndReady(sent)) {
+            state.expired.giveSpareIdTo(sent.instrument());
+        }
+        int id = names.intern(sent.instrument());
+        Version version = state.versions.active();
+        Instrument given = state.adjustments.inPresentShares(id, sent.asIn(version), version);
+        Definition old = instruments.find(id);
+        Verdict refusal = refusal(given, old);
+        if (refusal != null) {
+            return refusal;
+        }
+        if (need(given) != null && lacksRoom()) {
+            return Suspense.FULL;
+        }
+        admitFeed(given.feed());
+        if (old != null && instruments.given(id).equals(given) && !suspense.holdsLike(given)) {
+            return Verdict.DUPLICATE;
+        }
+        suspense.supersede(given);
+        place(state.progress.position(), given);
+        return Verdict.SAVED;
+    }
+
+    /** Whether the name is unknown, and these terms would define it at once. Asking what they need may make it known. */
+    private boolean isNewAndReady(Instrument terms) {
+        return need(terms) == null && names.id(terms.instrument()) == Names.UNKNOWN && refusal(terms, null) == null;
+    }
+
+    public void place(long position, Instrument given) {
+        Need need = need(given);
+        if (need == null) {
+            String riskClass = given.risk().riskClass();
+            if (riskClass != null) {
+                names.intern(riskClass);
+            }
+            int id = names.id(given.instrument());
+            instruments.define(id, state.adjustments.inPresentShares(id, given, state.versions.active()));
+            met.accept(Need.instrument(id));
+        } else {
+            suspense.add(position, given, need);
+        }
+    }
+
+    public Verdict scenarios(Scenarios sent) {
+        boolean isModelled = state.versions.has(RuleChange.MODEL_VECTORS);
+        if (sent.underlyingPrice() != null && !isModelled) {
+            return Verdict.refused(
+                    "underlying_price needs version 2, which takes effect once all three nodes of the shard have it");
+        }
+        int id = names.intern(sent.instrument());
+        Scenarios scenarios = new Scenarios(
+                sent.instrument(), state.adjustments.inPresentShares(id, sent.gains()), sent.underlyingPrice());
+        Definition old = instruments.find(id);
+        if (old == null && lacksRoom()) {
+            return Suspense.FULL;
+        }
+        if (old != null) {
+            Validator.scenarios(scenarios.instrument(), old.terms().kind());
+        }
+        if (old != null
+                && old.scenarios().equals(scenarios.gains())
+                && (!isModelled || state.repricing.supplied.isRepeat(id, scenarios.underlyingPrice()))) {
+            return Verdict.DUPLICATE;
+        }
+        suspense.supersede(scenarios);
+        place(state.progress.position(), scenarios);
+        return Verdict.SAVED;
+    }
+
+    public void place(long position, Scenarios scenarios) {
+        int id = names.meaningAtPosition(names.spellings().id(scenarios.instrument()), position);
+        Definition old = instruments.find(id);
+        if (old == null) {
+            suspense.add(position, scenarios, Need.instrument(id));
+        } else {
+            instruments.setScenarios(id, old, scenarios.gains());
+            state.repricing.supplied(id, scenarios.underlyingPrice());
+        }
+    }
+
+    private @Nullable Verdict refusal(Instrument given, @Nullable Definition old) {
+        String name = given.instrument();
+        boolean isFx = given.kind() == Kind.FX;
+        Validator.terms(given, old == null ? null : old.terms().kind());
+        if (given.risk().settles() != null && !state.versions.has(RuleChange.MORNING_SETTLEMENT)) {
+            return Verdict.refused(
+                    "settles needs version 3, which takes effect once all three nodes of the shard have it");
+        }
+        Verdict forgotten = old == null ? state.expired.refusalOfNew(given) : null;
+        if (forgotten != null) {
+            return forgotten;
+        }
+        if (isFx
+                && given.price() == 0
+                && state.versions.has(RuleChange.CHECKED_PRICES)
+                && (old == null || old.openingPrice() != 0)) {
+            return PriceDoubts.worthlessCurrency(name);
+        }
+        if (given.kind().isOption() && names.id(name) == names.id(Objects.requireNonNull(given.underlying()))) {
+            return Verdict.refused(Validator.ownUnderlying(name));
+        }
+        if (given.kind().isOption() && isBarredAsUnderlying(names.id(Objects.requireNonNull(given.underlying())))) {
+            return Verdict.refused(Validator.optionAsUnderlying(given.underlying()));
+        }
+        if (given.kind().isOption()
+                && old != null
+                && !old.terms().kind().isOption()
+                && state.versions.has(RuleChange.NO_OPTIONS_ON_OPTIONS)
+                && !instruments.optionsOn(names.id(name)).isEmpty()) {
+            return Verdict.refused(name + " has options on it, so it can't become an option");
+        }
+        if (isPastTheLimit(given.feed()) && idleFeed() == Names.UNKNOWN) {
+            return Verdict.refused("feed " + given.feed() + " is past the limit of " + Limits.MAX_FEEDS + " feeds");
+        }
+        int currency = instruments.currencyId(given.currency());
+        boolean known = instruments.isListed(currency) || currency == names.id(name);
+        return known && !instruments.isCurrency(currency) ? instruments.notACurrency(currency) : null;
+    }
+
+    private boolean isPastTheLimit(String feed) {
+        return state.feeds.id(feed) == Names.UNKNOWN && state.feeds.size() == Limits.MAX_FEEDS;
+    }
+
+    /**
+     * A feed that no instrument uses, and whose bit a new feed may therefore take. There is none while terms wait in
+     * suspense, since those may name any feed.
+     */
+    private int idleFeed() {
+        return state.versions.has(RuleChange.REUSED_FEEDS) && !suspense.holdsTerms()
+                ? instruments.firstUnusedFeed()
+                : Names.UNKNOWN;
+    }
+
+    private void admitFeed(String feed) {
+        if (isPastTheLimit(feed)) {
+            state.feeds.replace(idleFeed(), feed);
+        } else {
+            state.feeds.intern(feed);
+        }
+    }
+
+    private @Nullable Need need(Instrument given) {
+        String underlying = given.underlying();
+        int underlyingId = underlying == null ? Names.UNKNOWN : names.intern(underlying);
+        if (given.kind().isOption() && (!instruments.isListed(underlyingId) || isBarredAsUnderlying(underlyingId))) {
+            return Need.instrument(underlyingId);
+        }
+        int currency = instruments.currencyId(given.currency());
+        return instruments.isCurrency(currency) ? null : Need.instrument(currency);
+    }
+
+    private boolean isBarredAsUnderlying(int id) {
+        return state.versions.has(RuleChange.NO_OPTIONS_ON_OPTIONS)
+                && instruments.isListed(id)
+                && instruments.get(id).terms().kind().isOption();
+    }
+}

@@ -1,0 +1,81 @@
+package org.shortfall.ledger.backoffice.definitions;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.actions.Conversion;
+import org.shortfall.ledger.names.FormerNames;
+import org.shortfall.ledger.names.InstrumentNames;
+import org.shortfall.ledger.names.Names;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.naming.PastMeaning;
+import org.shortfall.protocol.service.TermsNews;
+
+/** Tells those who find an option by its terms what its name and terms were at a trade's time. Any thread may ask. */
+public record PastMeanings(Sections state) {
+    public List<PastMeaning> all() {
+        return of(IntStream.range(0, names().size()));
+    }
+
+    public List<PastMeaning> of(List<String> names) {
+        return of(names.stream().mapToInt(names().spellings()::id).distinct());
+    }
+
+    /** What a copy of the catalogue lacks. On the apply thread. */
+    public TermsNews newsSince(long copiedAt) {
+        List<Integer> defined = state.instruments.changes.definedSince(copiedAt);
+        boolean isEnough = defined != null && defined.stream().allMatch(this::hasNoPast);
+        return new TermsNews(
+                state.progress.position(),
+                defined != null && isEnough
+                        ? defined.stream().map(state.instruments::given).toList()
+                        : null);
+    }
+
+    /** Past terms are worked out from the present ones, so they change with them. */
+    private boolean hasNoPast(int id) {
+        return names().survives(id)
+                && names().formerOwners.ofInstrument(id, Long.MIN_VALUE) == null
+                && conversionTimes(id).findAny().isEmpty();
+    }
+
+    private List<PastMeaning> of(IntStream spellings) {
+        return spellings
+                .filter(spelling -> !names().formerOwners.of(spelling).isEmpty()
+                        || conversionTimes(names().meaning(spelling)).findAny().isPresent())
+                .boxed()
+                .flatMap(this::of)
+                .toList();
+    }
+
+    private Stream<PastMeaning> of(int spelling) {
+        String name = names().spellings().name(spelling);
+        Stream<Long> renamings = names().formerOwners.of(spelling).stream()
+                .filter(span -> span.buyer() == Names.UNKNOWN)
+                .map(FormerNames.Former::untilNs);
+        return Stream.concat(renamings, names().everyMeaning(name).boxed().flatMap(this::conversionTimes))
+                .distinct()
+                .sorted()
+                .map(untilNs -> new PastMeaning(name, untilNs, termsAt(spelling, untilNs - 1)));
+    }
+
+    private Stream<Long> conversionTimes(int option) {
+        return state.adjustments.of(option).conversions().stream()
+                .filter(each -> each.before().kind().isOption())
+                .map(Conversion::effectiveNs);
+    }
+
+    private @Nullable Instrument termsAt(int spelling, long timeNs) {
+        int id = names().meaningAt(spelling, timeNs);
+        Instrument present = state.instruments.publishedTerms(id);
+        return present == null
+                ? null
+                : state.adjustments.of(id).termsAt(timeNs, present).named(names().nameAt(id, timeNs));
+    }
+
+    private InstrumentNames names() {
+        return state.names.instruments();
+    }
+}

@@ -1,0 +1,305 @@
+package org.shortfall.ledger.backoffice.definitions;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.actions.Adjustment;
+import org.shortfall.ledger.actions.Conversion;
+import org.shortfall.ledger.actions.Quote;
+import org.shortfall.ledger.backoffice.bookings.Need;
+import org.shortfall.ledger.backoffice.bookings.Trades;
+import org.shortfall.ledger.backoffice.prices.Ticks;
+import org.shortfall.ledger.backoffice.splits.Converter;
+import org.shortfall.ledger.backoffice.splits.OptionSymbols;
+import org.shortfall.ledger.backoffice.statements.CutOffs;
+import org.shortfall.ledger.core.Verdict;
+import org.shortfall.ledger.doubts.Phrase;
+import org.shortfall.ledger.doubts.Wording;
+import org.shortfall.ledger.effects.BookEffect;
+import org.shortfall.ledger.effects.Effects;
+import org.shortfall.ledger.effects.ListedInstrument;
+import org.shortfall.ledger.instruments.InstrumentTable;
+import org.shortfall.ledger.names.FormerNames;
+import org.shortfall.ledger.names.InstrumentNames;
+import org.shortfall.ledger.names.Names;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.Alias;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Kind;
+import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
+import org.shortfall.model.SymbolChange;
+import org.shortfall.model.Tick;
+
+/** Takes changes of symbol, and aliases. A name that was defined as an instrument of its own is merged into the other. */
+public final class Renamings {
+    /** A merger moves each name of an instrument, so without a limit a chain of them would cost its length squared. */
+    private static final int MOST_NAMES = 100;
+
+    private final Sections state;
+    private final InstrumentNames names;
+    private final InstrumentTable instruments;
+    private final Ticks ticks;
+    private final Effects effects;
+
+    public Renamings(Sections state, Ticks ticks, Effects effects) {
+        this.state = state;
+        names = state.names.instruments();
+        instruments = state.instruments;
+        this.ticks = ticks;
+        this.effects = effects;
+    }
+
+    public Verdict alias(Alias alias) {
+        int id = namedBy(alias.instrument(), alias.effectiveNs());
+        return !hasHad(id, alias.alias(), alias.effectiveNs()) && give(alias.alias(), id, alias.effectiveNs())
+                ? Verdict.SAVED
+                : Verdict.DUPLICATE;
+    }
+
+    /** The instrument that a row names. A row applies as it comes, so its time must have come too. */
+    private int namedBy(String name, long effectiveNs) {
+        if (effectiveNs > state.calendar.bodyNs() + CutOffs.CLOCK_SKEW_NS && !state.propagation.isTaking()) {
+            throw new InvalidInputException(
+                    "effective is still to come, and a change of name applies at once: send it then");
+        }
+        boolean hasChangedHands = effectiveNs != 0 && names.idAt(name, effectiveNs - 1) != names.id(name);
+        return instruments.listedId(hasChangedHands ? names.symbolAt(name, effectiveNs - 1) : name);
+    }
+
+    /** A file of changes that is loaded again must not take back a name that has been handed on since. */
+    private boolean hasHad(int id, String name, long effectiveNs) {
+        return names.id(name) != id
+                && names.formerOwners.of(names.spellings().id(name)).stream()
+                        .filter(span -> span.isKept() && span.untilNs() > effectiveNs)
+                        .limit(effectiveNs == 0 ? Long.MAX_VALUE : 1)
+                        .anyMatch(span -> names.survivor(span.instrument()) == id);
+    }
+
+    /**
+     * Changes a symbol. If the new name already means this instrument and the old one is no longer its symbol, this is
+     * a repeat, and must not undo the changes made since.
+     */
+    public Verdict change(SymbolChange change) {
+        int id = namedBy(change.instrument(), change.effectiveNs());
+        int buyer = names.id(change.newSymbol());
+        if ((buyer == id && !names.name(id).equals(change.instrument()))
+                || hasHad(buyer, change.instrument(), change.effectiveNs())
+                || hasHad(id, change.newSymbol(), change.effectiveNs())) {
+            return Verdict.DUPLICATE;
+        }
+        if (state.versions.has(RuleChange.STOCK_MERGERS)
+                && buyer != id
+                && isStock(id)
+                && isStock(buyer)
+                && names.name(buyer).equals(change.newSymbol())) {
+            List<Conversion> splits = state.adjustments.of(id).conversions();
+            boolean buyerGoesOn = !splits.isEmpty() || hasActions(buyer);
+            requireMergeable(
+                    buyerGoesOn ? obstacleToBuying(id, buyer) : obstacleToMerging(buyer, id, instruments.given(id)),
+                    change.newSymbol(),
+                    id);
+            requireRoomForNames(id, names.spellingsOf(buyer).size());
+            comparePrices(id, buyer, buyerGoesOn);
+            state.unadjusted.doubtAllOn(
+                    id,
+                    splits.isEmpty() ? Long.MAX_VALUE : splits.getLast().effectiveNs(),
+                    Phrase.of(Wording.AFTER_MERGER, change.newSymbol()));
+            if (buyerGoesOn) {
+                buy(id, buyer);
+                return Verdict.SAVED;
+            }
+        }
+        give(change.newSymbol(), id, change.effectiveNs());
+        if (state.calendar.of(id).count() > 0) {
+            state.splitAgreement.rename(names.name(id), change.newSymbol());
+        }
+        names.setSymbol(id, names.spellings().id(change.newSymbol()));
+        return Verdict.SAVED;
+    }
+
+    /** Returns false if the name means this instrument already. */
+    private boolean give(String name, int id, long effectiveNs) {
+        // Terms name their currency by its symbol, so a foreign currency with the base currency's name would be read as
+        // the base currency itself.
+        if (instruments.isCurrency(id) && List.of(name, names.name(id)).contains(Instrument.BASE_CURRENCY)) {
+            throw new InvalidInputException(
+                    Instrument.BASE_CURRENCY + " is the base currency, so no other can share its name");
+        }
+        int other = names.id(name);
+        if (other == id) {
+            return false;
+        }
+        boolean merges = instruments.isListed(other) && names.name(other).equals(name);
+        requireMergeable(merges ? obstacleToMerging(other, id, instruments.given(id)) : null, name, id);
+        requireRoomForNames(id, merges ? names.spellingsOf(other).size() : 1);
+        int spelling = names.spellings().intern(name);
+        boolean wasItsSymbol = other != Names.UNKNOWN && names.name(other).equals(name);
+        if (!merges && instruments.isListed(other) && state.versions.has(RuleChange.REUSED_NAMES)) {
+            handOver(name, other, id, effectiveNs);
+        }
+        point(spelling, name, id);
+        if (merges) {
+            merge(other, id);
+        }
+        if (wasItsSymbol) {
+            redefineThoseNaming(other);
+        }
+        state.met.add(Need.instrument(spelling));
+        return true;
+    }
+
+    /** No time can stand in for the stated one: by any guess, some late fill, price or statement would reach the wrong one. */
+    private void handOver(String name, int from, int to, long effectiveNs) {
+        if (effectiveNs == 0 && !state.propagation.isTaking()) {
+            throw new InvalidInputException(
+                    "%1$s is a name of %2$s. To give it to %3$s, state effective: a time from which %1$s has meant only %3$s"
+                            .formatted(name, names.name(from), names.name(to)));
+        } else if (effectiveNs == 0) {
+            return;
+        }
+        names.handOver(names.spellings().id(name), to, effectiveNs, state.progress.position());
+        BitSet former = new BitSet();
+        former.set(from);
+        new OptionSymbols(state, effects).doubtTradesAs(from, name, state.recentFills.since(effectiveNs, former));
+        state.renamedQuotes.watchOldOwner(from, name, effectiveNs);
+        state.renamedQuotes.watchNewOwner(to, name, effectiveNs);
+    }
+
+    private void requireRoomForNames(int id, int more) {
+        if (names.spellingsOf(id).size() + more > MOST_NAMES
+                && state.versions.has(RuleChange.LIMITED_NAMES)
+                && !state.propagation.isTaking()) {
+            throw new InvalidInputException("%s would have more than %d names".formatted(names.name(id), MOST_NAMES));
+        }
+    }
+
+    private void requireMergeable(@Nullable String obstacle, String name, int id) {
+        if (obstacle != null) {
+            throw new InvalidInputException("%s is defined as another instrument, which can't be merged into %s: %s"
+                    .formatted(name, names.name(id), obstacle));
+        }
+    }
+
+    /** Holdings move share for share, so a merger's ratio must have come first. */
+    private void comparePrices(int target, int buyer, boolean isMerger) {
+        long one = state.adjustments.marketMark(target);
+        long other = state.adjustments.marketMark(buyer);
+        if (one == 0 || other == 0 || Math.abs(one - other) <= other / 10) {
+            return;
+        }
+        if (!isMerger) {
+            new Converter(state, effects).doubt(target, Phrase.of(Wording.MERGED_AT_OTHER_PRICE, names.name(buyer)));
+        } else if (!state.propagation.isTaking()) {
+            throw new InvalidInputException(
+                    "%1$s is marked at %3$s and %2$s at %4$s: first send the merger's ratio as a split of %1$s, or bring its price up to date"
+                            .formatted(
+                                    names.name(target),
+                                    names.name(buyer),
+                                    Decimals.format(one),
+                                    Decimals.format(other)));
+        }
+    }
+
+    private boolean isStock(int id) {
+        return instruments.isListed(id) && instruments.get(id).terms().kind() == Kind.STOCK;
+    }
+
+    /**
+     * The buyer keeps its terms, mark and history. A trade from before either's latest action goes by the target's
+     * history. The price desk hears nothing, as a quote of the target must not price the buyer.
+     */
+    private void buy(int target, int buyer) {
+        String symbol = names.name(target);
+        Trades trades = new Trades(state, effects);
+        long untilNs = Math.max(trades.latestActionNs(target), trades.latestActionNs(buyer));
+        for (String name : names.namesOf(target)) {
+            int spelling = names.spellings().id(name);
+            names.formerOwners.add(new FormerNames.Former(spelling, target, untilNs, buyer, 0));
+            names.setMeaning(spelling, buyer);
+        }
+        state.splitAgreement.rename(symbol, names.name(buyer));
+        state.calendar.merged(target, buyer);
+        moveHoldings(target, buyer);
+        redefineThoseNaming(target);
+    }
+
+    private @Nullable String obstacleToBuying(int target, int buyer) {
+        String differs = differenceBetween(target, buyer, instruments.given(buyer));
+        Adjustment adjustment = state.adjustments.of(target);
+        boolean hasMoreToCome = !state.calendar.of(target).toCome().isEmpty() || state.dividends.anyToComeOf(target);
+        return differs == null && (hasMoreToCome || adjustment.override() != null || adjustment.settlement() != null)
+                ? names.name(target) + " has been settled or overridden, or has a split or dividend still to come"
+                : differs;
+    }
+
+    private void redefineThoseNaming(int id) {
+        instruments.naming(id).forEach(member -> instruments.define(member, instruments.given(member)));
+    }
+
+    private void point(int spelling, String name, int id) {
+        names.setMeaning(spelling, id);
+        effects.named(spelling, name, id);
+    }
+
+    /** @param terms those that {@code into} has, or is about to have */
+    public @Nullable String obstacleToMerging(int from, int into, Instrument terms) {
+        String differs = differenceBetween(from, into, terms);
+        return differs == null && hasActions(from)
+                ? "it has a split, dividend, expiry or override of its own"
+                : differs;
+    }
+
+    private boolean hasActions(int id) {
+        return state.adjustments.has(id)
+                || state.dividends.anyOf(id)
+                || state.calendar.of(id).count() > 0;
+    }
+
+    private @Nullable String differenceBetween(int from, int into, Instrument other) {
+        Instrument one = instruments.given(from);
+        if (one.kind() != other.kind()
+                || !one.exactMultiplier().equals(other.exactMultiplier())
+                || !one.currency().equals(other.currency())) {
+            return "its kind, multiplier or currency differs";
+        } else if (one.kind().isOption()
+                && (one.strike() != other.strike()
+                        || !Objects.equals(one.underlying(), other.underlying())
+                        || !Objects.equals(one.deliverable(), other.deliverable()))) {
+            return "its underlying, strike or deliverable differs";
+        } else if (one.expiry() != null
+                && other.expiry() != null
+                && !one.expiry().equals(other.expiry())) {
+            return "its expiry differs";
+        } else if (one.kind() == Kind.FX) {
+            return "it is a currency";
+        } else if (state.adjustments.isSettled(into)) {
+            return other.instrument() + " has been settled";
+        }
+        return null;
+    }
+
+    /** {@code from} stays defined, with no name and no holders, as recorded fills and old tags refer to it. */
+    public void merge(int from, int into) {
+        names.spellingsOf(from)
+                .forEach(spelling -> point(spelling, names.spellings().name(spelling), into));
+        moveHoldings(from, into);
+        Quote latest = instruments.latestTick(from);
+        if (latest.timeNs() != ListedInstrument.NEVER_TICKED) {
+            var _ = ticks.tick(new Tick(names.nameToPrice(into, latest.timeNs()), latest.price(), latest.timeNs()));
+        }
+    }
+
+    private void moveHoldings(int from, int into) {
+        effects.toHolders(new BookEffect.Merger(from, into));
+        state.recentFills.replaceInstrument(from, into);
+        state.undated.merged(from, into);
+        instruments.optionsOn(from).forEach(option -> instruments.define(option, instruments.given(option)));
+        for (Reason.Cause cause : Reason.Cause.values()) {
+            state.doubts.endOnInstrument(from, cause);
+        }
+    }
+}

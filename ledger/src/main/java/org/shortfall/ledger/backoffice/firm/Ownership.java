@@ -1,0 +1,167 @@
+package org.shortfall.ledger.backoffice.firm;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.core.Verdict;
+import org.shortfall.ledger.effects.Effects;
+import org.shortfall.ledger.snapshot.Items;
+import org.shortfall.ledger.snapshot.Section;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.RuleChange;
+import org.shortfall.protocol.Body;
+import org.shortfall.protocol.ByteReader;
+import org.shortfall.protocol.ByteWriter;
+import org.shortfall.protocol.Fork;
+
+/**
+ * Which accounts are this shard's. A {@link Fork} has two steps. First it only begins, and the state is then the same for
+ * the parent and its children. Before its next body each of them drops the accounts that are not its own.
+ */
+public final class Ownership implements Section {
+    public static final Verdict MOVED = Verdict.refused("its account has moved to another shard");
+
+    private static final int FIRST_VERSION = 1;
+
+    /** The shard that this one was forked from, and the last position that they share, with its time. */
+    public record Origin(int parent, long position, long timeNs) {}
+
+    private final Sections state;
+    private final Effects effects;
+    private final int shard;
+    private final BitSet others = new BitSet();
+    private int accountsSorted;
+
+    /**
+     * The latest fork, or null before the first. Until then no account ever moves, so the client sessions' check is
+     * enough to keep other shards' accounts out.
+     */
+    private volatile @Nullable Fork latest;
+
+    private volatile int version = FIRST_VERSION;
+    private volatile boolean forking;
+    private volatile @Nullable Origin origin;
+
+    public Ownership(int shard, Sections state, Effects effects) {
+        this.shard = shard;
+        this.state = state;
+        this.effects = effects;
+    }
+
+    /** That of the latest slot table, from the moment that its fork begins. Any thread may call this and the next two. */
+    public int version() {
+        return version;
+    }
+
+    /** Whether the shard holds just the accounts that this version of the table gives it. */
+    public boolean isSettledAt(int tableVersion) {
+        return version == tableVersion && !forking;
+    }
+
+    public @Nullable Origin origin() {
+        return origin;
+    }
+
+    /** Whether a fork has begun whose children need the state as it is now. */
+    public boolean awaitsChildren() {
+        return forking
+                && latest != null
+                && latest.parent() == shard
+                && !latest.children().isEmpty();
+    }
+
+    public boolean hasForked() {
+        return latest != null;
+    }
+
+    /** Any thread may call this. */
+    public boolean owns(String account) {
+        // Reports that name no account are filed under the empty name, which stays with whichever shard hashes it.
+        Fork fork = latest;
+        return fork == null || fork.shardOf(account) == shard;
+    }
+
+    /** The same by id, which hashes each name only once. */
+    public boolean owns(int account) {
+        if (latest == null) {
+            return true;
+        }
+        for (; accountsSorted <= account; accountsSorted++) {
+            others.set(accountsSorted, !owns(state.names.accounts().name(accountsSorted)));
+        }
+        return !others.get(account);
+    }
+
+    public void begin(Fork fork) {
+        if (state.versions.has(RuleChange.FORKS) && fork.version() == version + 1 && fork.parent() == shard) {
+            take(fork, true);
+        }
+    }
+
+    private void take(Fork fork, boolean isUnfinished) {
+        latest = fork;
+        others.clear();
+        accountsSorted = 0;
+        forking = isUnfinished;
+        version = fork.version();
+    }
+
+    /** Finishes a fork that has begun, and says whether there was one. It takes a position, as lists change there. */
+    public boolean finish() {
+        Fork fork = latest;
+        if (!forking || fork == null) {
+            return false;
+        }
+        if (fork.parent() != shard) {
+            origin = new Origin(fork.parent(), state.progress.position(), state.progress.timeNs());
+            state.propagation.forkFrom(fork.parent());
+            state.splitAgreement.forkFrom(fork.parent());
+        }
+        state.progress.nextInput();
+        for (int account = 0; account < state.names.accounts().size(); account++) {
+            if (!owns(account)) {
+                drop(account);
+            }
+        }
+        state.doubts.tellBooks();
+        forking = false;
+        return true;
+    }
+
+    /** Its name and its fills' identities stay, so that ids keep their meaning and repeats stay repeats. */
+    private void drop(int account) {
+        state.suspense.dropAllOf(account);
+        state.newAccounts.stopWaiting(account);
+        state.doubts.endAllOf(account);
+        state.accounts.remove(account);
+        effects.removed(account);
+    }
+
+    @Override
+    public Items freeze() {
+        List<Consumer<ByteWriter>> items = new ArrayList<>();
+        Fork fork = latest;
+        boolean isUnfinished = forking;
+        Origin from = origin;
+        if (fork != null) {
+            items.add(out -> fork.writeTo(out.bool(true).bool(isUnfinished)));
+        }
+        if (from != null) {
+            items.add(out ->
+                    out.bool(false).varint(from.parent).varint(from.position).i64(from.timeNs));
+        }
+        return Items.of(items, Consumer::accept);
+    }
+
+    @Override
+    public void restore(ByteReader item) {
+        if (item.bool()) {
+            boolean isUnfinished = item.bool();
+            take((Fork) Body.read(item), isUnfinished);
+        } else {
+            origin = new Origin((int) item.varint(), item.varint(), item.i64());
+        }
+    }
+}

@@ -1,0 +1,153 @@
+package org.shortfall.ledger.backoffice.firm;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.shortfall.ledger.core.Verdict;
+import org.shortfall.ledger.snapshot.Items;
+import org.shortfall.ledger.snapshot.Section;
+import org.shortfall.model.FirmOrder;
+import org.shortfall.model.Input;
+import org.shortfall.model.Version;
+import org.shortfall.protocol.Body;
+import org.shortfall.protocol.ByteReader;
+import org.shortfall.protocol.ByteWriter;
+import org.shortfall.protocol.Carried;
+import org.shortfall.protocol.Records;
+
+/**
+ * The firm-wide inputs that this shard has accepted and some other may still lack, and how far it has taken those of
+ * each of the others. The apply thread writes it, and any thread may call its public methods.
+ */
+public final class Propagation implements Section {
+    /** Two loads of a large firm's instruments and vectors, at a few hundred bytes each. */
+    public static final int MOST_INPUTS = 1 << 18;
+
+    public static final Verdict FULL = Verdict.refused("the limit of " + MOST_INPUTS
+            + " firm-wide inputs that some shard still lacks is reached: send it again once every shard is up");
+
+    private static final int ACCEPTED = 0;
+    private static final int TAKEN = 1;
+    private static final int BATCH = 2;
+
+    private final ConcurrentNavigableMap<Long, Carried> outbox = new ConcurrentSkipListMap<>();
+    private final Map<Integer, Long> takenByOrigin = new ConcurrentSkipListMap<>();
+    private volatile long accepted;
+    private volatile int undeliveredInputs;
+    private boolean taking;
+
+    public Propagation() {}
+
+    /** The number of this shard's last batch. */
+    public long accepted() {
+        return accepted;
+    }
+
+    /** The number of the last batch that this shard has taken from another. */
+    public long taken(int origin) {
+        return takenByOrigin.getOrDefault(origin, 0L);
+    }
+
+    /** The undelivered batches that follow this number, in order. */
+    public Collection<Carried> after(long number) {
+        return Collections.unmodifiableCollection(outbox.tailMap(number, false).values());
+    }
+
+    /** The same, as they are sent. */
+    public Stream<Carried> toSend(long taken) {
+        return after(taken).stream().map(batch -> outbox.lowerKey(batch.number()) == null ? batch.asOldest() : batch);
+    }
+
+    public List<String> instrumentsAfter(long number) {
+        return after(number).stream()
+                .flatMap(batch -> batch.inputs().stream())
+                .flatMap(input -> FirmOrder.instrumentOf(input).stream())
+                .distinct()
+                .toList();
+    }
+
+    public int undeliveredInputs() {
+        return undeliveredInputs;
+    }
+
+    /** Whether the present input's outcome was decided at another shard, so that nothing here may turn it down. */
+    public boolean isTaking() {
+        return taking;
+    }
+
+    boolean isFull() {
+        return undeliveredInputs >= MOST_INPUTS;
+    }
+
+    void accept(int shard, long timeNs, Version version, List<Input> inputs) {
+        for (int from = 0; from < inputs.size(); from += Records.MAX_INPUTS) {
+            List<Input> batch = inputs.subList(from, Math.min(inputs.size(), from + Records.MAX_INPUTS));
+            keep(new Carried(
+                    shard, Math.max(accepted + 1, TimeUnit.NANOSECONDS.toMicros(timeNs)), accepted, version, batch));
+        }
+    }
+
+    private void keep(Carried batch) {
+        outbox.put(batch.number(), batch);
+        count(batch.inputCount());
+        accepted = Math.max(accepted, batch.number());
+    }
+
+    public void delivered(long number) {
+        Map<Long, Carried> done = outbox.headMap(number, true);
+        count(-done.values().stream().mapToInt(Carried::inputCount).sum());
+        done.clear();
+    }
+
+    private void count(int inputs) {
+        int before = undeliveredInputs;
+        undeliveredInputs = before + inputs;
+    }
+
+    /** This shard starts from the state of another, and so has taken all that the other had accepted. */
+    void forkFrom(int parent) {
+        takenByOrigin.put(parent, accepted);
+        delivered(accepted);
+        accepted = 0;
+    }
+
+    public boolean isNext(Carried batch) {
+        return batch.after() <= taken(batch.origin()) && taken(batch.origin()) < batch.number();
+    }
+
+    public void take(Carried batch, Runnable apply) {
+        taking = true;
+        apply.run();
+        taking = false;
+        takenByOrigin.put(batch.origin(), batch.number());
+    }
+
+    @Override
+    public Items freeze() {
+        List<Consumer<ByteWriter>> items = new ArrayList<>();
+        long last = accepted;
+        if (last > 0) {
+            items.add(out -> out.u8(ACCEPTED).varint(last));
+        }
+        takenByOrigin.forEach((origin, number) ->
+                items.add(out -> out.u8(TAKEN).varint(origin).varint(number)));
+        outbox.values().forEach(batch -> items.add(out -> batch.writeTo(out.u8(BATCH))));
+        return Items.of(items, Consumer::accept);
+    }
+
+    @Override
+    public void restore(ByteReader item) {
+        switch (item.u8()) {
+            case ACCEPTED -> accepted = item.varint();
+            case TAKEN -> takenByOrigin.put((int) item.varint(), item.varint());
+            default -> keep((Carried) Body.read(item));
+        }
+    }
+}

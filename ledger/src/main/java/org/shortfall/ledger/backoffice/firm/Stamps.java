@@ -1,0 +1,107 @@
+package org.shortfall.ledger.backoffice.firm;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.shortfall.ledger.core.Verdict;
+import org.shortfall.ledger.names.NameTables;
+import org.shortfall.ledger.names.Names;
+import org.shortfall.ledger.snapshot.Items;
+import org.shortfall.ledger.snapshot.Section;
+import org.shortfall.model.Subject;
+import org.shortfall.protocol.ByteReader;
+import org.shortfall.protocol.ByteWriter;
+import org.shortfall.protocol.StampRequest;
+
+/** The stamp under which each {@link Subject} was last set, so that a call's late copy can't undo a later call. */
+public final class Stamps implements Section {
+    private static final Verdict OVERTAKEN = Verdict.refused(StampRequest.OVERTAKEN);
+    private static final int PAGE_IDS = 1024;
+
+    private final NameTables names;
+
+    /** By the id of the subject's name. */
+    private final Map<Subject.Aspect, long[]> latest = new EnumMap<>(Subject.Aspect.class);
+
+    private long firstUnissued;
+
+    public Stamps(NameTables names) {
+        this.names = names;
+    }
+
+    /** Stamps rise whatever the nodes' clocks do. */
+    public long issue(StampRequest request) {
+        long first = Math.max(Math.max(1, firstUnissued), request.timeNs());
+        firstUnissued = first + StampRequest.STAMPS;
+        return first;
+    }
+
+    /** Applies an input unless its subject has been set under a greater stamp. One that changes nothing counts too. */
+    public Verdict inOrder(Subject subject, long stamp, Supplier<Verdict> apply) {
+        if (stamp >= firstUnissued) {
+            return Verdict.refused("its stamp was not given by this shard");
+        }
+        int id = idOf(subject);
+        if (id != Names.UNKNOWN && stamp < reaching(subject.aspect(), id)[id]) {
+            return OVERTAKEN;
+        }
+        Verdict verdict = apply.get();
+        id = idOf(subject);
+        if (verdict.holds() && id != Names.UNKNOWN) {
+            reaching(subject.aspect(), id)[id] = stamp;
+        }
+        return verdict;
+    }
+
+    private int idOf(Subject subject) {
+        return (subject.aspect() == Subject.Aspect.ACCOUNT ? names.accounts() : names.instruments()).id(subject.name());
+    }
+
+    private long[] reaching(Subject.Aspect aspect, int id) {
+        long[] stamps = latest.get(aspect);
+        if (stamps == null || id >= stamps.length) {
+            int length = Math.ceilDiv(id + id / 4 + 1, PAGE_IDS) * PAGE_IDS;
+            stamps = stamps == null ? new long[length] : Arrays.copyOf(stamps, length);
+            latest.put(aspect, stamps);
+        }
+        return stamps;
+    }
+
+    /** The first item is the counter, and each other one a page that is not empty. */
+    @Override
+    public Items freeze() {
+        List<Consumer<ByteWriter>> items = new ArrayList<>();
+        long counter = firstUnissued;
+        if (counter > 0) {
+            items.add(out -> out.bool(false).i64(counter));
+        }
+        latest.forEach((aspect, stamps) -> {
+            for (int from = 0; from < stamps.length; from += PAGE_IDS) {
+                int firstId = from;
+                long[] page = Arrays.copyOfRange(stamps, from, from + PAGE_IDS);
+                if (Arrays.stream(page).anyMatch(stamp -> stamp != 0)) {
+                    items.add(out ->
+                            out.bool(true).string(aspect.name()).varint(firstId).column(page, PAGE_IDS));
+                }
+            }
+        });
+        return Items.of(items, Consumer::accept);
+    }
+
+    @Override
+    public void restore(ByteReader item) {
+        if (!item.bool()) {
+            firstUnissued = item.i64();
+            return;
+        }
+        Subject.Aspect aspect = Subject.Aspect.valueOf(item.string());
+        int firstId = (int) item.varint();
+        long[] page = new long[PAGE_IDS];
+        item.column(page, PAGE_IDS);
+        System.arraycopy(page, 0, reaching(aspect, firstId), firstId, PAGE_IDS);
+    }
+}

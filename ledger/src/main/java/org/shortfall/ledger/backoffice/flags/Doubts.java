@@ -1,0 +1,195 @@
+package org.shortfall.ledger.backoffice.flags;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.backoffice.bookings.Suspended;
+import org.shortfall.ledger.doubts.AccountDoubts;
+import org.shortfall.ledger.doubts.Awaited;
+import org.shortfall.ledger.doubts.GapDoubts;
+import org.shortfall.ledger.doubts.InstrumentDoubts;
+import org.shortfall.ledger.doubts.Phrase;
+import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.effects.AccountEffect;
+import org.shortfall.ledger.effects.BookEffect;
+import org.shortfall.ledger.effects.Effects;
+import org.shortfall.ledger.instruments.FrozenMarket;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.Reason;
+import org.shortfall.model.ReportId;
+import org.shortfall.model.RuleChange;
+
+/**
+ * The one way for the journal to flag answers. A doubt is on an account or on an instrument, and is replicated state that
+ * snapshots keep, so whoever raises one need only end it. Raising or ending one twice changes nothing.
+ */
+public final class Doubts {
+    public final AccountDoubts onAccounts = new AccountDoubts(this::ownDoubtsChanged);
+    public final InstrumentDoubts onInstruments = new InstrumentDoubts();
+    private final Sections state;
+    private final Effects effects;
+
+    /** The accounts whose reasons the books have yet to hear. */
+    private final BitSet untold = new BitSet();
+
+    public final GapDoubts ofGaps = new GapDoubts(untold::or);
+
+    public Doubts(Sections state, Effects effects) {
+        this.state = state;
+        this.effects = effects;
+    }
+
+    /**
+     * Doubts an account, which need not be defined, until {@link #end} or a dismissal. Returns false if the same reason
+     * is open, or was lately dismissed.
+     */
+    public boolean raise(int account, StoredReason reason) {
+        return raise(account, reason, (Awaited) null);
+    }
+
+    /** The same, but it also ends once a report with this identity is saved. */
+    public boolean raiseUntilBooked(int account, StoredReason reason, ReportId report) {
+        return raise(account, reason, Awaited.of(report));
+    }
+
+    public boolean raise(int account, StoredReason reason, @Nullable Awaited awaited) {
+        boolean isNew = isInForce()
+                && onAccounts.raise(
+                        account,
+                        stored(replicated(reason)),
+                        state.progress.position(),
+                        awaited,
+                        state.versions.active());
+        if (isNew) {
+            accountChanged(account);
+        }
+        return isNew;
+    }
+
+    /** Ends the account's doubts with this cause and input, and says whether there were any. */
+    public boolean end(int account, Reason.Cause cause, Phrase input) {
+        return changedIf(onAccounts.end(account, cause, input), account);
+    }
+
+    public void endAllOf(int account) {
+        changedIf(ofGaps.dismiss(account, _ -> true), account);
+        List.copyOf(onAccounts.allOf(account))
+                .forEach(doubt ->
+                        end(account, doubt.stored().cause(), doubt.stored().input()));
+    }
+
+    /**
+     * Doubts every value that uses an instrument's mark. It replaces the instrument's doubt of the same cause. The cause may
+     * be one of staleness, if the journal alone decides it.
+     */
+    public void raiseOnInstrument(int instrument, StoredReason reason) {
+        if (isInForce()) {
+            onInstruments.raise(instrument, stored(reason), state.progress.position());
+        }
+    }
+
+    /** The same, for a reason that names the instrument by its present symbol. */
+    public void raiseOnInstrument(int instrument, Reason.Cause cause, Phrase detail) {
+        raiseOnInstrument(
+                instrument,
+                StoredReason.of(cause)
+                        .withInstrument(state.names.instruments().name(instrument))
+                        .withDetail(detail));
+    }
+
+    /** Says whether there was such a doubt. */
+    public boolean endOnInstrument(int instrument, Reason.Cause cause) {
+        return onInstruments.end(instrument, cause);
+    }
+
+    public boolean isOnInstrument(int instrument, Reason.Cause cause) {
+        return onInstruments.of(instrument).stream().anyMatch(reason -> reason.cause() == cause);
+    }
+
+    /** The account's own reasons, as an answer gives them. */
+    public List<Reason> ofAccount(int account) {
+        if (!state.suspense.holdsFor(account) && !onAccounts.has(account)) {
+            return ofGaps.reasons(account);
+        }
+        List<Reason> own = Stream.concat(
+                        state.suspense.oldestFor(account, Reason.MOST_PER_FLAG, state.instruments::isListed).stream()
+                                .map(Suspended::reason),
+                        onAccounts.reasons(account))
+                .limit(Reason.MOST_PER_FLAG)
+                .distinct()
+                .toList();
+        return Reason.join(own, ofGaps.reasons(account));
+    }
+
+    /** The market as it stands, with the doubts on its marks and the prices that are trusted in place of suspect ones. */
+    public FrozenMarket frozenMarket() {
+        Map<Integer, List<Reason>> reasons = onInstruments.frozen();
+        return state.instruments
+                .frozenMarket()
+                .withDoubts(id -> reasons.getOrDefault(id, List.of()))
+                .withTrustedPrices(state.prices.trustedPrices());
+    }
+
+    /** How many doubts are open that make a value incomplete, or would. */
+    public int incompleteCount() {
+        return state.suspense.size() + onAccounts.all().size() + ofGaps.all().size() + onInstruments.incompleteCount();
+    }
+
+    /** Follows each change to an account's doubts, or to what it has in suspense. */
+    public void accountChanged(int account) {
+        if (isNamed(account)) {
+            effects.incomplete(account, state.suspense.holdsFor(account) || onAccounts.has(account));
+        }
+        ownDoubtsChanged(account);
+    }
+
+    /** A restored account brings its flag with it, but not the reasons. */
+    public void ownDoubtsChanged(int account) {
+        untold.set(account);
+    }
+
+    /** Ends a body or a snapshot's chunk. No answer is given from inside one, so the books hear only how it ended. */
+    public void tellBooks() {
+        for (int account = untold.nextSetBit(0); account >= 0; account = untold.nextSetBit(account + 1)) {
+            if (isNamed(account)) {
+                List<Reason> reasons = ofAccount(account);
+                effects.toAccount(account, new AccountEffect.Doubted(reasons));
+            }
+        }
+        untold.clear();
+        BookEffect change = onInstruments.takeChanges();
+        if (change != null) {
+            effects.toHolders(change);
+        }
+    }
+
+    /** Whether doubts are recorded. Under version 1, only suspense could make an answer incomplete. */
+    public boolean isInForce() {
+        return state.versions.has(RuleChange.DOUBTS);
+    }
+
+    private boolean changedIf(boolean changed, int account) {
+        if (changed) {
+            accountChanged(account);
+        }
+        return changed;
+    }
+
+    /** Reports that name no account are filed under the empty name, which is nobody's. */
+    private boolean isNamed(int account) {
+        return !state.names.accounts().name(account).isEmpty();
+    }
+
+    private StoredReason stored(StoredReason reason) {
+        return state.versions.has(RuleChange.CODED_REASONS) ? reason : reason.asSentences();
+    }
+
+    private static StoredReason replicated(StoredReason reason) {
+        if (reason.cause().flag() != Reason.Flag.INCOMPLETE) {
+            throw new IllegalArgumentException(reason.cause() + " is a site's own doubt");
+        }
+        return reason;
+    }
+}

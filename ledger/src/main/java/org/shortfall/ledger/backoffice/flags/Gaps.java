@@ -1,0 +1,85 @@
+package org.shortfall.ledger.backoffice.flags;
+
+import java.util.BitSet;
+import java.util.List;
+import org.shortfall.ledger.core.Verdict;
+import org.shortfall.ledger.doubts.AccountDoubts;
+import org.shortfall.ledger.doubts.Awaited;
+import org.shortfall.ledger.doubts.Phrase;
+import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Wording;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.GapDismissal;
+import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
+import org.shortfall.model.SourceGap;
+
+/** Doubts the accounts that trade on a source while some of its reports are missing. */
+public record Gaps(Sections state) {
+    private static final Reason.Cause CAUSE = Reason.Cause.REJECTED_REPORT;
+
+    /** Every execution is compared with each of these. Further gaps are doubts on accounts, which have a limit. */
+    private static final int MOST_SHARED = 64;
+
+    public Verdict open(SourceGap gap) {
+        StoredReason reason = reason(gap.gap(), Phrase.value(gap.cause()));
+        if (state.doubts.ofGaps.isOpen(reason)) {
+            return Verdict.DUPLICATE;
+        } else if (!state.versions.has(RuleChange.ONE_DOUBT_FOR_A_GAP)
+                || state.doubts.ofGaps.all().size() >= MOST_SHARED) {
+            return openOnEachAccount(gap.source(), reason);
+        }
+        open(gap.source(), gap.gap(), reason.detail());
+        return Verdict.SAVED;
+    }
+
+    void open(String source, String gap, Phrase cause) {
+        state.doubts.ofGaps.raise(source, reason(gap, cause), state.progress.position(), accountsOf(source));
+    }
+
+    private static StoredReason reason(String gap, Phrase cause) {
+        return StoredReason.of(CAUSE).withInput(Phrase.of(Wording.GAP, gap)).withDetail(cause);
+    }
+
+    private BitSet accountsOf(String source) {
+        BitSet owned = new BitSet();
+        state.reports.accountsOf(source).stream().filter(state.ownership::owns).forEach(owned::set);
+        return owned;
+    }
+
+    /** There is also a doubt under the empty name, from which an account that first trades later takes its own. */
+    private Verdict openOnEachAccount(String source, StoredReason reason) {
+        if (!state.doubts.raise(state.names.accounts().intern(""), reason, Awaited.gapsOf(source))) {
+            return Verdict.DUPLICATE;
+        }
+        accountsOf(source).stream().forEach(account -> state.doubts.raise(account, reason));
+        return Verdict.SAVED;
+    }
+
+    /** Follows each execution that is saved. */
+    public void afterSaved(String source, int account) {
+        if (!state.doubts.ofGaps.isEmpty() && state.doubts.ofGaps.join(source, account)) {
+            state.doubts.ownDoubtsChanged(account);
+        }
+        if (state.doubts.onAccounts.awaitedExecIds().isEmpty()) {
+            return;
+        }
+        for (AccountDoubts.Open gap : state.doubts.onAccounts.awaiting(Awaited.gapsOf(source))) {
+            state.doubts.raise(account, gap.stored());
+        }
+    }
+
+    public Verdict dismiss(GapDismissal dismissal) {
+        state.leases.dismissed(dismissal.gap());
+        return close(dismissal.gap());
+    }
+
+    Verdict close(String gap) {
+        Phrase input = Phrase.of(Wording.GAP, gap);
+        List<AccountDoubts.Open> open = state.doubts.onAccounts.all().stream()
+                .filter(doubt -> doubt.stored().input().equals(input))
+                .toList();
+        open.forEach(doubt -> state.doubts.end(doubt.account(), CAUSE, input));
+        return state.doubts.ofGaps.end(input) || !open.isEmpty() ? Verdict.SAVED : Verdict.DUPLICATE;
+    }
+}

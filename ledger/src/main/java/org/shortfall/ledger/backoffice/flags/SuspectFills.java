@@ -1,0 +1,152 @@
+package org.shortfall.ledger.backoffice.flags;
+
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import org.shortfall.ledger.actions.SplitHistory;
+import org.shortfall.ledger.backoffice.prices.SuspectOptions;
+import org.shortfall.ledger.backoffice.splits.Adjustments;
+import org.shortfall.ledger.doubts.Phrase;
+import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Wording;
+import org.shortfall.ledger.effects.ListedInstrument;
+import org.shortfall.ledger.instruments.InstrumentTable;
+import org.shortfall.ledger.marks.Plausibility;
+import org.shortfall.ledger.marks.TrustedMark;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.margin.rules.Terms;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Quantity;
+import org.shortfall.model.Reason;
+import org.shortfall.model.ReportId;
+import org.shortfall.model.RuleChange;
+import org.shortfall.model.Version;
+
+/**
+ * Doubts an account that has traded at a price far from the mark. An option's price can honestly be any share of its mark,
+ * so it is judged by its underlying's move, and by the most that the option could pay.
+ */
+public final class SuspectFills {
+    private final Sections state;
+    private final InstrumentTable instruments;
+    private final Adjustments adjustments;
+
+    public SuspectFills(Sections state) {
+        this.state = state;
+        instruments = state.instruments;
+        adjustments = state.adjustments;
+    }
+
+    /** The quick test for an option, which most prices pass. One that does is neither negative nor suspect. */
+    public boolean isPlainOptionPrice(int option, long price) {
+        return price >= 0 && state.prices.options.surelyAdmits(option, price) && !adjustments.has(option);
+    }
+
+    /** The same for any other instrument. */
+    public boolean isPlainPrice(int instrument, long price) {
+        return Plausibility.isWithinTwofold(instruments.latestPrice(instrument), price) && !adjustments.has(instrument);
+    }
+
+    /** Whether the fill's price is implausible. */
+    public boolean isSuspect(int instrument, long price, long timeNs) {
+        boolean isOption = instruments.isOption(instrument);
+        if (isOption ? isPlainOptionPrice(instrument, price) : isPlainPrice(instrument, price)) {
+            return false;
+        }
+        long present = inPresentShares(instrument, price, timeNs);
+        Terms terms = instruments.get(instrument).terms();
+        // The fill is believed if it suits either the mark in force or the last trusted market price. The mark may be
+        // a misprint or an override, and neither is a reason to doubt a fill at the market's real price.
+        if (isOption) {
+            return isAboveCeiling(instrument, present) || !state.prices.jumps.admitsFill(instrument, present);
+        }
+        long mark = adjustments.markInForce(instrument);
+        boolean isUnpriced = mark == 0 && instruments.latestTick(instrument).timeNs() == ListedInstrument.NEVER_TICKED;
+        Version version = state.versions.active();
+        return !isUnpriced
+                && !Plausibility.ofFill(terms, mark, present, version)
+                && !Plausibility.ofFill(terms, trustedMarketMark(instrument), present, version);
+    }
+
+    private long inPresentShares(int instrument, long price, long timeNs) {
+        SplitHistory splits = adjustments.of(instrument).splits();
+        return splits == null ? price : splits.inPresentShares(price, timeNs);
+    }
+
+    private boolean isAboveCeiling(int option, long price) {
+        SuspectOptions options = state.prices.options;
+        int underlying = instruments.get(option).terms().underlying();
+        return options.isInForce()
+                && price > options.ceiling(option, adjustments.markInForce(underlying))
+                && price > options.ceiling(option, trustedMarketMark(underlying));
+    }
+
+    public void raise(int account, ReportId id, int instrument, long millionths, long price, long timeNs) {
+        Phrase detail = describe(instrument, price, timeNs);
+        boolean isInPresentShares = inPresentShares(instrument, Decimals.ONE, timeNs) == Decimals.ONE;
+        if (isInPresentShares && state.versions.has(RuleChange.CODED_REASONS)) {
+            detail = Phrase.of(Wording.AT_STAKE, atStake(instrument, millionths, price), detail);
+        }
+        StoredReason reason = reason(Phrase.of(id), instrument, detail);
+        boolean isEarly = isInPresentShares
+                && instruments.isOption(instrument)
+                && state.prices.earlyFills.defer(account, instrument, price, timeNs, reason);
+        if (!isEarly) {
+            state.doubts.raise(account, reason);
+        }
+    }
+
+    /** How far the fill moved its account's equity, which a fill at the mark would have left as it was. */
+    private BigDecimal atStake(int instrument, long millionths, long price) {
+        Terms terms = instruments.get(instrument).terms();
+        long usdPerUnit = terms.currency() == Terms.USD ? Decimals.ONE : adjustments.markInForce(terms.currency());
+        return Decimals.toBigDecimal(price - adjustments.markInForce(instrument))
+                .multiply(Quantity.toBigDecimal(millionths))
+                .multiply(terms.multiplier().toBigDecimal())
+                .multiply(Decimals.toBigDecimal(usdPerUnit))
+                .abs()
+                .setScale(2, RoundingMode.UP);
+    }
+
+    /**
+     * Judges the price at which an opening or a statement carries a position, in the shares of this time. Loading the same
+     * row again does not raise a doubt that was dismissed.
+     */
+    public void carried(int account, int instrument, long price, long timeNs) {
+        if (state.versions.has(RuleChange.TWOFOLD_TRADE_PRICES) && isSuspect(instrument, price, timeNs)) {
+            Phrase input = Phrase.of(
+                    Wording.CARRIED_PRICE, state.names.instruments().name(instrument), Decimals.format(price));
+            if (!state.doubts.onAccounts.knows(account, Reason.Cause.SUSPECT_FILL, input)) {
+                state.doubts.raise(account, reason(input, instrument, describe(instrument, price, timeNs)));
+            }
+        }
+    }
+
+    private Phrase describe(int instrument, long price, long timeNs) {
+        return instruments.isOption(instrument)
+                        && isAboveCeiling(instrument, inPresentShares(instrument, price, timeNs))
+                ? Phrase.of(Wording.ABOVE_CEILING, Decimals.format(price))
+                : Phrase.of(
+                        Wording.FILL_AND_MARK,
+                        Decimals.format(price),
+                        Decimals.format(adjustments.markInForce(instrument)));
+    }
+
+    private StoredReason reason(Phrase input, int instrument, Phrase detail) {
+        return StoredReason.of(Reason.Cause.SUSPECT_FILL)
+                .withInput(input)
+                .withInstrument(state.names.instruments().name(instrument))
+                .withDetail(detail);
+    }
+
+    /** The fill was busted, or is about to be booked again as corrected. */
+    public void reversed(int account, ReportId id) {
+        state.doubts.end(account, Reason.Cause.SUSPECT_FILL, Phrase.of(id));
+        state.prices.earlyFills.reversed(account, Phrase.of(id));
+    }
+
+    private long trustedMarketMark(int instrument) {
+        return state.prices.suspectMarks.table.get(instrument) instanceof TrustedMark.Suspect suspect
+                ? suspect.reference()
+                : adjustments.marketMark(instrument);
+    }
+}

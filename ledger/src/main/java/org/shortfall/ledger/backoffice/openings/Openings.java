@@ -1,0 +1,215 @@
+package org.shortfall.ledger.backoffice.openings;
+
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.backoffice.bookings.Need;
+import org.shortfall.ledger.backoffice.bookings.Suspense;
+import org.shortfall.ledger.backoffice.bookings.Trades;
+import org.shortfall.ledger.backoffice.flags.SuspectFills;
+import org.shortfall.ledger.core.Verdict;
+import org.shortfall.ledger.effects.AccountEffect;
+import org.shortfall.ledger.effects.BookEffect;
+import org.shortfall.ledger.effects.Effects;
+import org.shortfall.ledger.effects.Judgement;
+import org.shortfall.ledger.effects.LateOpening;
+import org.shortfall.ledger.names.FormerNames;
+import org.shortfall.ledger.names.NameTables;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.Kind;
+import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.Quantity;
+import org.shortfall.model.RuleChange;
+
+/** Opening positions. One that names something undefined is judged here, and any other by its account's book. */
+public final class Openings {
+    private final Sections state;
+    private final NameTables names;
+    private final Suspense suspense;
+    private final Trades trades;
+    private final SuspectFills suspectFills;
+    private final Effects effects;
+
+    public Openings(Sections state, Effects effects) {
+        this.state = state;
+        this.effects = effects;
+        names = state.names;
+        suspense = state.suspense;
+        trades = new Trades(state, effects);
+        suspectFills = new SuspectFills(state);
+        state.versions.onActivation(
+                RuleChange.STRICT_OPENINGS, () -> effects.toHolders(new BookEffect.StrictOpenings()));
+    }
+
+    /** One that is saved here may still turn out to be a repeat or a conflict. */
+    public Verdict take(int account, int book, int spelling, long millionths, @Nullable Long price) {
+        int instrument = instrumentOf(account, spelling, state.progress.position());
+        if (state.instruments.isIndex(instrument)) {
+            return state.instruments.tradeRefusal(instrument);
+        }
+        String objection = objectionToPrice(instrument, millionths, price);
+        if (objection != null) {
+            return Verdict.refused(objection);
+        }
+        long latestActionNs = trades.latestActionNs(instrument);
+        state.undated.openedWith(account, instrument, latestActionNs);
+        Need need = need(account, instrument);
+        if (need != null || (isStrict() && suspense.holdsFor(account))) {
+            OpeningPosition opening = new OpeningPosition(
+                    names.accounts().name(account),
+                    names.books().name(book),
+                    names.instruments().nameAt(instrument, namesNs(account)),
+                    new Quantity(millionths),
+                    price);
+            if (need != null) {
+                return suspend(opening, need);
+            } else if (suspense.holdsTradeIn(opening)) {
+                effects.judged(account, new Judgement.RepeatOrConflict(book, instrument, millionths));
+                return Verdict.SAVED;
+            }
+            suspense.supersede(opening);
+        }
+        changedPast(account, instrument);
+        compare(account, instrument, millionths, price);
+        if (state.adjustments.has(instrument)
+                || isCarried(instrument)
+                || !names.instruments().formerOwners.of(spelling).isEmpty()
+                || (cutOffNs(account) != 0 && latestActionNs != 0)) {
+            effects.judged(
+                    account,
+                    new Judgement.AddIfFirst(
+                            late(state.progress.position(), account, book, spelling, instrument, millionths, price)));
+            trades.followMerger(account, book, instrument, namesNs(account));
+        } else {
+            effects.opening(account, book, instrument, millionths);
+        }
+        return Verdict.SAVED;
+    }
+
+    public Verdict take(OpeningPosition opening) {
+        return take(
+                names.accounts().intern(opening.account()),
+                names.books().intern(opening.book()),
+                names.instruments().spellings().intern(opening.instrument()),
+                opening.exactQuantity().millionths(),
+                opening.price());
+    }
+
+    /** For one that leaves suspense. It was judged as it arrived, so fills that have been booked since don't count. */
+    public void place(long position, OpeningPosition opening) {
+        int account = names.accounts().id(opening.account());
+        int book = names.books().id(opening.book());
+        int spelling = names.instruments().spellings().id(opening.instrument());
+        int instrument = instrumentOf(account, spelling, position);
+        long millionths = opening.exactQuantity().millionths();
+        Need need = need(account, instrument);
+        if (need != null
+                || state.instruments.isIndex(instrument)
+                || objectionToPrice(instrument, millionths, opening.price()) != null) {
+            suspense.add(position, opening, need != null ? need : Need.instrument(instrument));
+        } else {
+            changedPast(account, instrument);
+            compare(account, instrument, millionths, opening.price());
+            effects.toAccount(
+                    account,
+                    new AccountEffect.PlacedOpening(
+                            late(position, account, book, spelling, instrument, millionths, opening.price())));
+            trades.followMerger(account, book, instrument, namesNs(account));
+        }
+    }
+
+    /** A price that is far from the mark shows that the row is in other units than its instrument. */
+    private void compare(int account, int instrument, long millionths, @Nullable Long price) {
+        if (price != null && millionths != 0 && readsEveryPrice()) {
+            long cutOffNs = cutOffNs(account);
+            suspectFills.carried(account, instrument, price, cutOffNs == 0 ? Long.MAX_VALUE : cutOffNs);
+        }
+    }
+
+    /** An opening uses the names of its cut-off, or else those of its own position. */
+    private int instrumentOf(int account, int spelling, long position) {
+        return cutOffNs(account) == 0
+                ? names.instruments().meaningAtPosition(spelling, position)
+                : names.instruments().meaningAt(spelling, cutOffNs(account));
+    }
+
+    private long namesNs(int account) {
+        return names.instruments().formerOwners.isEmpty() || cutOffNs(account) == 0
+                ? Long.MAX_VALUE
+                : cutOffNs(account);
+    }
+
+    private Verdict suspend(OpeningPosition opening, Need need) {
+        if (suspense.like(opening) instanceof OpeningPosition earlier) {
+            if (isStrict() && !earlier.exactQuantity().equals(opening.exactQuantity())) {
+                return Verdict.OPENED_OTHERWISE;
+            } else if (earlier.price() != null || opening.price() == null) {
+                return Verdict.DUPLICATE;
+            }
+            suspense.supersede(opening);
+        } else if (isStrict() && suspense.holdsTradeIn(opening)) {
+            return Verdict.OPENED_OTHERWISE;
+        } else if (suspense.isFull()) {
+            return Suspense.FULL;
+        }
+        suspense.add(state.progress.position(), opening, need);
+        return Verdict.SAVED;
+    }
+
+    private LateOpening late(
+            long position, int account, int book, int spelling, int instrument, long millionths, @Nullable Long price) {
+        return new LateOpening(
+                book,
+                instrument,
+                millionths,
+                isCarried(instrument) ? price : null,
+                names.instruments().formerOwners.of(spelling).stream()
+                        .map(FormerNames.Former::instrument)
+                        .toList(),
+                state.versions.has(RuleChange.NAMES_HAVE_SPANS),
+                trades.missedByOpening(position, cutOffNs(account), instrument, millionths));
+    }
+
+    private long cutOffNs(int account) {
+        return state.versions.has(RuleChange.CUT_OFF_COVERS_ACTIONS)
+                ? state.cutOffs.of(account).tradesNs()
+                : 0;
+    }
+
+    private void changedPast(int account, int instrument) {
+        trades.doubtIfDefinedAfterSplit(account, instrument, cutOffNs(account));
+        state.newAccounts.stopWaiting(account);
+        state.cutOffs.pastChanged(account, state.progress.position());
+    }
+
+    /** Null if the price, or the lack of one, suits the instrument. */
+    private @Nullable String objectionToPrice(int instrument, long millionths, @Nullable Long price) {
+        if (price == null) {
+            return millionths != 0 && isCarried(instrument)
+                    ? OpeningPosition.needsPrice(names.instruments().name(instrument))
+                    : null;
+        }
+        return readsEveryPrice() && state.instruments.isListed(instrument) && state.instruments.isOption(instrument)
+                ? OpeningPosition.needsNoPrice(names.instruments().name(instrument))
+                : null;
+    }
+
+    private boolean readsEveryPrice() {
+        return state.versions.has(RuleChange.EVERY_OPENING_PRICE);
+    }
+
+    private boolean isCarried(int instrument) {
+        return isStrict()
+                && state.instruments.isListed(instrument)
+                && state.instruments.get(instrument).terms().kind() == Kind.FUTURE;
+    }
+
+    private boolean isStrict() {
+        return state.versions.has(RuleChange.STRICT_OPENINGS);
+    }
+
+    private @Nullable Need need(int account, int instrument) {
+        if (!state.accounts.isDefined(account)) {
+            return Need.account(account);
+        }
+        return state.instruments.isListed(instrument) ? null : Need.instrument(instrument);
+    }
+}

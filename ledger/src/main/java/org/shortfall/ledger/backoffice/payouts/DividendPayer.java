@@ -1,0 +1,296 @@
+package org.shortfall.ledger.backoffice.payouts;
+
+import java.math.BigDecimal;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.actions.DividendTotals;
+import org.shortfall.ledger.actions.Quote;
+import org.shortfall.ledger.actions.RecentFills;
+import org.shortfall.ledger.actions.SplitHistory;
+import org.shortfall.ledger.backoffice.payouts.Dividends.Entry;
+import org.shortfall.ledger.core.Verdict;
+import org.shortfall.ledger.doubts.Phrase;
+import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Wording;
+import org.shortfall.ledger.effects.AccountEffect;
+import org.shortfall.ledger.effects.BookEffect;
+import org.shortfall.ledger.effects.ClosedPasts;
+import org.shortfall.ledger.effects.DividendPayment;
+import org.shortfall.ledger.effects.Effects;
+import org.shortfall.ledger.effects.ListedInstrument;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.Accrual;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Dividend;
+import org.shortfall.model.Kind;
+import org.shortfall.model.Limits;
+import org.shortfall.model.Quantity;
+import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
+import org.shortfall.model.Tick;
+import org.shortfall.model.Times;
+import org.shortfall.model.Validator;
+
+/** Takes dividends, and pays each once the shard's time has reached its ex time. */
+public final class DividendPayer {
+    /** A clearing house may adjust the options for a dividend of over 5% of the price. */
+    private static final int LARGE_DIVIDENDS_IN_PRICE = 20;
+
+    private final Sections state;
+    private final Dividends dividends;
+    private final Effects effects;
+
+    public DividendPayer(Sections state, Effects effects) {
+        this.state = state;
+        dividends = state.dividends;
+        this.effects = effects;
+        state.versions.onActivation(RuleChange.ACCRUED_DIVIDENDS, this::accrueEarlier);
+    }
+
+    /** A statement may lack a dividend from before the upgrade too, unless one has covered it already. */
+    private void accrueEarlier() {
+        List<Entry> recent = dividends.paid().stream()
+                .filter(dividend -> dividend.exTimeNs() >= state.calendar.bodyNs() - Accrual.LONGEST_NS)
+                .map(dividend -> Objects.requireNonNull(dividends.find(dividend.id())))
+                .toList();
+        pay(recent, false, false);
+    }
+
+    /** One whose time has passed is paid at once, so that its acknowledgement covers the cash. */
+    public Verdict take(Dividend dividend, Consumer<Tick> marks) {
+        int id = state.instruments.listedId(symbolOf(dividend));
+        Entry earlier = dividends.find(dividend.id());
+        if (earlier != null) {
+            Dividend first = earlier.dividend();
+            boolean same = state.names.instruments().survivor(earlier.instrument()) == id
+                    && first.amount() == dividend.amount()
+                    && first.exTimeNs() == dividend.exTimeNs();
+            return same ? Verdict.DUPLICATE : Verdict.CONFLICT;
+        }
+        String refusal = state.propagation.isTaking() ? null : refusal(dividend, id);
+        if (refusal != null) {
+            return Verdict.refused(refusal);
+        }
+        dividends.add(new Entry(id, dividend));
+        payDue(state.calendar.bodyNs(), marks);
+        return Verdict.SAVED;
+    }
+
+    private String symbolOf(Dividend dividend) {
+        return state.names.instruments().symbolAt(dividend.instrument(), dividend.exTimeNs());
+    }
+
+    private @Nullable String refusal(Dividend dividend, int id) {
+        String name = dividend.instrument();
+        Validator.dividend(name, state.instruments.get(id).terms().kind());
+        SplitHistory splits = state.adjustments.of(id).splits();
+        if (state.adjustments.isSettled(id)) {
+            return name + " has been settled, so book its dividend as cash movements";
+        } else if (splits != null && splits.eraAt(dividend.exTimeNs()) != splits.presentEra()) {
+            return name + " has split since the ex time, so book its dividend as cash movements";
+        }
+        String repeat = ofRepeat(dividend, id);
+        if (repeat != null) {
+            return repeat;
+        }
+        String misprint = new PayoutCheck(state).ofDividend(id, dividend);
+        return misprint != null ? misprint : objection(dividend);
+    }
+
+    /** A vendor's daily file lists a dividend until it is paid, each time under another source or number. */
+    private @Nullable String ofRepeat(Dividend dividend, int id) {
+        if (!state.versions.has(RuleChange.DIVIDENDS_PAID_ONCE)) {
+            return null;
+        }
+        // The name may be that of a stock which has since been merged into this one.
+        int named = state.names.instruments().idAt(dividend.instrument(), dividend.exTimeNs());
+        Dividend twin = dividends.twinOf(dividends.anyOf(named) ? named : id, dividend);
+        return twin == null
+                ? null
+                : "%s already has a dividend of %s that goes ex at %s, as %s. If it pays both, take that one back and send their sum"
+                        .formatted(
+                                dividend.instrument(),
+                                Decimals.format(twin.amount()),
+                                Times.toInstant(twin.exTimeNs()),
+                                twin.id());
+    }
+
+    /** What this shard's own fills have against a dividend, or null. */
+    @Nullable
+    public String objection(Dividend dividend) {
+        int id = state.names.instruments().id(symbolOf(dividend));
+        long forgottenNs = state.instruments.isListed(id) ? state.recentFills.forgottenUntilNs(id) : 0;
+        return forgottenNs < dividend.exTimeNs() || dividends.find(dividend.id()) != null
+                ? null
+                : "the dividend of %s is too late for shard %d, which can no longer tell its fills apart up to %s: book it as cash movements"
+                        .formatted(dividend.instrument(), state.progress.tag().shard(), Times.toInstant(forgottenNs));
+    }
+
+    /** {@code marks} takes each stock's price less its dividend, where the market has not yet given one. */
+    public void payDue(long timeNs, Consumer<Tick> marks) {
+        List<Entry> due = dividends.takeDue(timeNs);
+        if (due.isEmpty()) {
+            return;
+        }
+        due.forEach(
+                entry -> state.splits.reach(entry.instrument(), entry.dividend().exTimeNs()));
+        Map<Boolean, List<Entry>> byHeld = due.stream()
+                .collect(Collectors.partitioningBy(entry -> !state.adjustments.isSettled(entry.instrument())));
+        Objects.requireNonNull(byHeld.get(false)).forEach(dividends::forget);
+        List<Entry> payable = Objects.requireNonNull(byHeld.get(true));
+        pay(payable, false, true);
+        for (Entry entry : payable) {
+            payWhereStatementsLackedIt(entry);
+            doubtIfTooLate(entry);
+            doubtPriceAndOptions(entry);
+            state.undated.paidDividend(entry.instrument(), entry.dividend().exTimeNs());
+            dividends.markPaid(entry);
+            lowerMark(entry, marks);
+        }
+    }
+
+    private void payWhereStatementsLackedIt(Entry entry) {
+        Dividend dividend = entry.dividend();
+        if (!state.cutOffs.coversAny(dividend.exTimeNs()) || !state.versions.has(RuleChange.ACCRUED_DIVIDENDS)) {
+            return;
+        }
+        int currency = state.instruments.get(entry.instrument()).terms().currency();
+        Map<Integer, BigDecimal> breaks = state.bookedBreaks.ofCashSince(dividend.exTimeNs(), currency);
+        if (breaks.isEmpty()) {
+            return;
+        }
+        // A comparison that has yet to be booked may have found this dividend as a break.
+        breaks.keySet().stream()
+                .filter(account -> state.cutOffs.of(account).parts() == 0)
+                .forEach(account -> state.cutOffs.pastChanged(account, state.progress.position()));
+        BitSet paying = new BitSet();
+        paying.set(entry.instrument());
+        effects.toHolders(new BookEffect.LackedDividend(
+                entry.instrument(),
+                dividend,
+                dividends.valued(entry.instrument(), new DividendTotals(List.of(dividend))),
+                currency,
+                breaks,
+                state.recentFills.since(dividend.exTimeNs(), paying)));
+    }
+
+    /** A split that comes late changes what was held at the ex times after it. */
+    public void around(int stock, long effectiveNs, Runnable split) {
+        List<Entry> later = dividends.paid(stock).stream()
+                .filter(dividend -> dividend.exTimeNs() >= effectiveNs)
+                .map(dividend -> new Entry(stock, dividend))
+                .toList();
+        pay(later, true, true);
+        split.run();
+        pay(later, false, true);
+    }
+
+    /** What was held at an ex time is what is held now, less the fills since. All share one search of the accounts. */
+    private void pay(List<Entry> entries, boolean reversed, boolean movesCash) {
+        if (entries.isEmpty()) {
+            return;
+        }
+        Map<Integer, DividendPayment> payments = entries.stream()
+                .collect(Collectors.groupingBy(
+                        Entry::instrument, Collectors.mapping(Entry::dividend, Collectors.toList())))
+                .entrySet()
+                .stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, each -> payment(each.getKey(), each.getValue(), reversed, movesCash)));
+        BitSet paying = new BitSet();
+        payments.keySet().forEach(paying::set);
+        long firstNs = entries.stream()
+                .mapToLong(entry -> entry.dividend().exTimeNs())
+                .min()
+                .orElseThrow();
+        ClosedPasts pasts = state.statements.cutOffsOver(firstNs);
+        effects.toHolders(new BookEffect.DividendsDue(payments, pasts));
+        for (RecentFills.Trade fill : state.recentFills.since(firstNs, paying)) {
+            DividendPayment payment = Objects.requireNonNull(payments.get(fill.instrument()));
+            BigDecimal undone = Quantity.toBigDecimal(-fill.millionths());
+            effects.toAccount(
+                    fill.account(),
+                    new AccountEffect.DividendOnTrade(payment, pasts.of(fill.account()), undone, fill.timeNs()));
+        }
+    }
+
+    private DividendPayment payment(int instrument, List<Dividend> chosen, boolean reversed, boolean movesCash) {
+        return new DividendPayment(
+                instrument,
+                chosen,
+                dividends.valued(instrument, new DividendTotals(chosen)),
+                state.instruments.get(instrument).terms().currency(),
+                reversed,
+                state.versions.has(RuleChange.ACCRUED_DIVIDENDS),
+                movesCash);
+    }
+
+    /**
+     * Doubts the instrument if fills since the ex time are no longer kept. Every shard is asked before a dividend is
+     * accepted, so this happens only if they were dropped between the asking and now.
+     */
+    private void doubtIfTooLate(Entry entry) {
+        if (state.recentFills.forgottenUntilNs(entry.instrument())
+                >= entry.dividend().exTimeNs()) {
+            state.doubts.raiseOnInstrument(
+                    entry.instrument(),
+                    StoredReason.of(Reason.Cause.LATE_DIVIDEND)
+                            .withInstrument(entry.dividend().instrument())
+                            .withInput(entry.dividend().id()));
+        }
+    }
+
+    private void doubtPriceAndOptions(Entry entry) {
+        Dividend dividend = entry.dividend();
+        boolean isLarge = Math.abs(dividend.amount())
+                > state.adjustments.marketMark(entry.instrument()) / LARGE_DIVIDENDS_IN_PRICE;
+        state.undatedPrices.paid(entry.instrument(), dividend, isLarge);
+        if (isLarge) {
+            state.unadjusted.doubtAllOn(
+                    entry.instrument(),
+                    dividend.exTimeNs(),
+                    Phrase.of(Wording.AFTER_DIVIDEND, Decimals.format(dividend.amount())));
+        }
+    }
+
+    public void lowerLateMark(int id, long timeNs, Consumer<Tick> marks) {
+        if (state.instruments.latestTick(id).timeNs() == timeNs) {
+            dividends.paid(id).stream()
+                    .sorted(Comparator.comparingLong(Dividend::exTimeNs))
+                    .forEach(dividend -> lowerMark(new Entry(id, dividend), marks));
+        }
+    }
+
+    /**
+     * Otherwise equity would count the dividend twice until the market opens. A bond's price leaves out its coupon, and
+     * an opening price has no time to judge it by. The price is lowered in the shares of the ex time, and any later split
+     * converts it.
+     */
+    private void lowerMark(Entry entry, Consumer<Tick> marks) {
+        int id = entry.instrument();
+        Quote latest = state.instruments.latestTick(id);
+        SplitHistory splits = state.adjustments.of(id).splits();
+        long timeNs = latest.timeNs() + 1;
+        long mark = state.adjustments.marketMark(id);
+        if (splits != null) {
+            int era = state.versions.has(RuleChange.LATE_PRICES_GO_EX)
+                    ? splits.eraAt(entry.dividend().exTimeNs())
+                    : splits.presentEra();
+            timeNs = Math.max(
+                    timeNs, era == 0 ? 0 : splits.conversions().get(era - 1).effectiveNs());
+            mark = era == splits.presentEra() ? mark : splits.price(era);
+        }
+        if (state.instruments.get(id).terms().kind() == Kind.STOCK
+                && latest.timeNs() != ListedInstrument.NEVER_TICKED
+                && timeNs <= entry.dividend().exTimeNs()) {
+            long price = Math.clamp(mark - entry.dividend().amount(), 0, Limits.MAX_PRICE);
+            marks.accept(new Tick(state.names.instruments().nameToPrice(id, timeNs), price, timeNs));
+        }
+    }
+}

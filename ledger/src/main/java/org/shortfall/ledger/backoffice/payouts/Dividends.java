@@ -1,0 +1,235 @@
+package org.shortfall.ledger.backoffice.payouts;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.actions.DividendTotals;
+import org.shortfall.ledger.actions.PaidDividends;
+import org.shortfall.ledger.effects.AccountEffect;
+import org.shortfall.ledger.snapshot.Items;
+import org.shortfall.ledger.snapshot.Section;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.margin.accounts.Invariants;
+import org.shortfall.model.Dividend;
+import org.shortfall.model.NumberedId;
+import org.shortfall.model.RuleChange;
+import org.shortfall.model.Times;
+import org.shortfall.protocol.ByteReader;
+import org.shortfall.protocol.Smile;
+
+/** Every dividend that the shard has taken: those still to come, and those that its accounts have been paid. */
+public final class Dividends implements Section {
+    /** @param instrument its id, as the name that the dividend gives may come to mean another */
+    record Entry(int instrument, Dividend dividend) {}
+
+    private static final Comparator<Entry> BY_EX_TIME = Comparator.comparing(
+            Entry::dividend,
+            Comparator.comparingLong(Dividend::exTimeNs)
+                    .thenComparing(Dividend::source)
+                    .thenComparingLong(Dividend::sequence));
+
+    /** The day on which clocks go forward. */
+    private static final long SHORTEST_DAY_NS = Duration.ofHours(23).toNanos();
+    /** No instrument has more dividends than this between their ex dates and their pay dates. */
+    private static final int MOST_UNPAID = 8;
+
+    private final Sections state;
+    private final Map<NumberedId, Entry> byId = new HashMap<>();
+    private final NavigableSet<Entry> toCome = new TreeSet<>(BY_EX_TIME);
+    private final NavigableSet<Entry> paid = new TreeSet<>(BY_EX_TIME);
+    private final Map<Integer, List<Dividend>> paidByInstrument = new HashMap<>();
+    /** Worked out when first asked for, and dropped when the instrument pays again. */
+    private final Map<Integer, DividendTotals> totals = new HashMap<>();
+
+    private final Map<Integer, NavigableSet<Entry>> byInstrument = new HashMap<>();
+    private long latestPaidNs = Long.MIN_VALUE;
+
+    public Dividends(Sections state) {
+        this.state = state;
+    }
+
+    @Nullable
+    Entry find(NumberedId id) {
+        return byId.get(id);
+    }
+
+    public boolean anyOf(int instrument) {
+        return byInstrument.containsKey(instrument);
+    }
+
+    /**
+     * An earlier dividend with this one's amount and ex date, or null if there is none or it has been taken back. Sources
+     * give one ex date different times of day, and in different zones, so the times need not share a date in UTC.
+     */
+    @Nullable
+    Dividend twinOf(int instrument, Dividend dividend) {
+        long exTimeNs = dividend.exTimeNs();
+        List<Dividend> ofTheDay = byInstrument.getOrDefault(instrument, Collections.emptyNavigableSet()).stream()
+                .map(Entry::dividend)
+                .filter(other -> other.exTimeNs() / Times.NS_PER_DAY == exTimeNs / Times.NS_PER_DAY
+                        || Math.abs(other.exTimeNs() - exTimeNs) < SHORTEST_DAY_NS)
+                .toList();
+        List<Dividend> twins = ofTheDay.stream()
+                .filter(other -> other.amount() == dividend.amount())
+                .toList();
+        long opposites = ofTheDay.stream()
+                .filter(other -> other.amount() == -dividend.amount())
+                .count();
+        boolean isDue = dividend.amount() > 0 ? twins.size() <= opposites : twins.size() < opposites;
+        return twins.isEmpty() || isDue ? null : twins.getLast();
+    }
+
+    /** Notes a late trade's or an opening's share of the instrument's latest dividends, or is null if it has none. */
+    public @Nullable AccountEffect accrualOf(int instrument, long millionths, long timeNs) {
+        if (!anyPaidAfter(timeNs)
+                || timeNs >= latestPaidNs(instrument)
+                || !state.versions.has(RuleChange.ACCRUED_DIVIDENDS)) {
+            return null;
+        }
+        List<Dividend> all = paid(instrument);
+        List<Dividend> owed = all.subList(Math.max(0, all.size() - MOST_UNPAID), all.size()).stream()
+                .filter(dividend -> dividend.exTimeNs() > timeNs)
+                .toList();
+        return new AccountEffect.Accrued(instrument, owed, paidOn(instrument), millionths, timeNs);
+    }
+
+    public boolean anyToComeOf(int instrument) {
+        return toCome.stream().anyMatch(entry -> entry.instrument == instrument);
+    }
+
+    void add(Entry entry) {
+        keep(entry);
+        toCome.add(entry);
+        announceNext();
+    }
+
+    private void keep(Entry entry) {
+        byId.put(entry.dividend.id(), entry);
+        byInstrument
+                .computeIfAbsent(entry.instrument, _ -> new TreeSet<>(BY_EX_TIME))
+                .add(entry);
+    }
+
+    /** Takes out those that have gone ex by this time, earliest first. */
+    List<Entry> takeDue(long timeNs) {
+        if (toCome.isEmpty() || toCome.first().dividend.exTimeNs() > timeNs) {
+            return List.of();
+        }
+        List<Entry> due = toCome.stream()
+                .takeWhile(entry -> entry.dividend.exTimeNs() <= timeNs)
+                .toList();
+        due.forEach(toCome::remove);
+        announceNext();
+        return due;
+    }
+
+    void markPaid(Entry entry) {
+        Invariants.check(paid.add(entry), "a dividend is paid once");
+        paidByInstrument
+                .computeIfAbsent(entry.instrument, _ -> new ArrayList<>())
+                .add(entry.dividend);
+        totals.remove(entry.instrument);
+        latestPaidNs = Math.max(latestPaidNs, entry.dividend.exTimeNs());
+    }
+
+    /** For one that was due and can't be paid. */
+    void forget(Entry entry) {
+        byId.remove(entry.dividend.id());
+        byInstrument.computeIfPresent(entry.instrument, (_, all) -> all.remove(entry) && all.isEmpty() ? null : all);
+    }
+
+    /** Whether a trade of this time may be owed a dividend. A live fill stops here. */
+    public boolean anyPaidAfter(long timeNs) {
+        return timeNs < latestPaidNs;
+    }
+
+    /** Whether a price of this time must be lowered. A live tick stops at the first comparison. */
+    public boolean anyPaidAfter(int instrument, long timeNs) {
+        return anyPaidAfter(timeNs)
+                && timeNs < latestPaidNs(instrument)
+                && state.versions.has(RuleChange.LATE_PRICES_GO_EX);
+    }
+
+    /** The latest ex time of any that has been paid. */
+    public long latestPaidNs() {
+        return latestPaidNs;
+    }
+
+    /** The latest ex time of those that the instrument has paid, or zero. */
+    public long latestPaidNs(int instrument) {
+        return totalsOf(instrument).latestNs();
+    }
+
+    /** It holds only until the next is paid. */
+    public List<Dividend> paid(int instrument) {
+        return paidByInstrument.getOrDefault(instrument, List.of());
+    }
+
+    private DividendTotals totalsOf(int instrument) {
+        return paidByInstrument.containsKey(instrument)
+                ? totals.computeIfAbsent(instrument, _ -> new DividendTotals(paid(instrument)))
+                : DividendTotals.NONE;
+    }
+
+    public PaidDividends paidOn(int instrument) {
+        return valued(instrument, totalsOf(instrument));
+    }
+
+    /** These dividends, under the instrument's present terms. */
+    PaidDividends valued(int instrument, DividendTotals amounts) {
+        return new PaidDividends(
+                amounts,
+                state.instruments.get(instrument).terms().multiplier(),
+                state.adjustments.of(instrument).splits());
+    }
+
+    /** By instrument, for each that has paid any. */
+    public Map<Integer, PaidDividends> allPaid() {
+        return paidByInstrument.keySet().stream().collect(Collectors.toMap(instrument -> instrument, this::paidOn));
+    }
+
+    List<Dividend> toCome() {
+        return toCome.stream().map(Entry::dividend).toList();
+    }
+
+    List<Dividend> paid() {
+        return paid.stream().map(Entry::dividend).toList();
+    }
+
+    private void announceNext() {
+        state.calendar.dividendAt(
+                toCome.isEmpty() ? Long.MAX_VALUE : toCome.first().dividend.exTimeNs());
+    }
+
+    @Override
+    public Items freeze() {
+        List<Entry> all = Stream.concat(paid.stream(), toCome.stream()).toList();
+        int paidCount = paid.size();
+        return new Items(
+                all.size(),
+                (out, index) -> out.bool(index < paidCount)
+                        .varint(all.get(index).instrument)
+                        .bytes(Smile.encode(all.get(index).dividend)));
+    }
+
+    @Override
+    public void restore(ByteReader item) {
+        boolean isPaid = item.bool();
+        Entry entry = new Entry((int) item.varint(), Smile.decode(item.bytes(), Dividend.class));
+        if (isPaid) {
+            keep(entry);
+            markPaid(entry);
+        } else {
+            add(entry);
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package org.shortfall.ledger.backoffice.payouts;
+
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.marks.Plausibility;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.margin.rules.Terms;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Dividend;
+import org.shortfall.model.Kind;
+
+/**
+ * Objects to a settlement price or a dividend that looks like a misprint. It would turn into cash, where no later tick
+ * could put it right. Only the shard that decides asks, and each method returns null if it has no objection.
+ */
+record PayoutCheck(Sections state) {
+    private static final String IF_RIGHT = ". If it is right, override that mark first";
+
+    /**
+     * Why the settlement price looks like a misprint, or null. A price of zero or less is not questioned: an instrument
+     * may end worthless, and a future may settle below zero.
+     */
+    @Nullable
+    String ofSettlement(int id, long price) {
+        Terms terms = state.instruments.get(id).terms();
+        long mark = state.adjustments.markInForce(id);
+        boolean isMisprint = terms.kind().isOption()
+                ? isTooMuchForOption(terms, mark, price)
+                : price > 0 && mark > 0 && !Plausibility.isOfSameMagnitude(terms, mark, price);
+        return !isMisprint
+                ? null
+                : "%s can't be settled at %s, as its mark is %s%s"
+                                .formatted(
+                                        state.names.instruments().name(id),
+                                        Decimals.format(price),
+                                        Decimals.format(mark),
+                                        terms.kind().isOption()
+                                                ? " and an option ends at what it is in the money by"
+                                                : "")
+                        + IF_RIGHT;
+    }
+
+    /**
+     * Why the dividend looks like a misprint, or null. It may not exceed the mark, except after the ex time: the mark
+     * has then dropped by the dividend, which may have been most of the stock's value.
+     */
+    @Nullable
+    String ofDividend(int id, Dividend dividend) {
+        long mark = state.adjustments.markInForce(id);
+        boolean isEx = dividend.exTimeNs() <= state.calendar.bodyNs();
+        boolean isMisprint = mark > 0
+                && dividend.amount() > mark
+                && !(isEx && Plausibility.isWithinTenfold(mark, dividend.amount()));
+        return !isMisprint
+                ? null
+                : "%s can't pay a dividend of %s, as its mark is %s"
+                                .formatted(
+                                        dividend.instrument(),
+                                        Decimals.format(dividend.amount()),
+                                        Decimals.format(mark))
+                        + IF_RIGHT;
+    }
+
+    /**
+     * Whether the price is more than the option could be worth even after a plausible jump in its underlying. That
+     * catches the usual mistake, which is to give the underlying's price.
+     */
+    private boolean isTooMuchForOption(Terms option, long mark, long price) {
+        long underlying = state.adjustments.markInForce(option.underlying());
+        long inTheMoney = option.kind() == Kind.CALL ? underlying - option.strike() : option.strike() - underlying;
+        long jump = Plausibility.tolerance(
+                state.instruments.get(option.underlying()).terms(), underlying, state.versions.active());
+        return option.deliverable() == null && underlying > 0 && price > Math.max(mark, inTheMoney) + jump;
+    }
+}

@@ -1,0 +1,129 @@
+package org.shortfall.ledger.backoffice.prices;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.actions.Adjustment;
+import org.shortfall.ledger.backoffice.definitions.RedefinedHoldings;
+import org.shortfall.ledger.backoffice.flags.EarlyFills;
+import org.shortfall.ledger.backoffice.payouts.Lapses;
+import org.shortfall.ledger.backoffice.payouts.UnsettledExpiries;
+import org.shortfall.ledger.core.Verdict;
+import org.shortfall.ledger.effects.Effects;
+import org.shortfall.ledger.instruments.Definition;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.Limits;
+import org.shortfall.model.RuleChange;
+import org.shortfall.protocol.Epoch;
+
+/** Tells each kind of doubt about an instrument's price of the changes that concern it. The first version had none. */
+public final class PriceDoubts {
+    /** How long an option's price may wait for a live feed's tick that would bear it out, before it is doubted. */
+    public static final long TICKS_OVERDUE_NS = TimeUnit.MILLISECONDS.toNanos(2L * Limits.FRESH_MS);
+
+    public final SuspectMarks suspectMarks;
+    public final OptionJumps jumps;
+    public final LaggingOptions lagging;
+    public final SuspectOptions options;
+    public final EarlyFills earlyFills;
+    public final ManualPrices manual;
+    public final Lapses lapses;
+    public final Unmentioned unmentioned;
+    public final RedefinedHoldings redefinedHoldings;
+    private final UnsettledExpiries expiries;
+    private final Sections state;
+
+    public PriceDoubts(Sections state, Effects effects) {
+        this.state = state;
+        suspectMarks = new SuspectMarks(state);
+        jumps = new OptionJumps(state);
+        lagging = new LaggingOptions(state);
+        options = new SuspectOptions(state, jumps, lagging);
+        earlyFills = new EarlyFills(state);
+        manual = new ManualPrices(state);
+        lapses = new Lapses(state, effects);
+        unmentioned = new Unmentioned(state, effects);
+        redefinedHoldings = new RedefinedHoldings(state);
+        expiries = new UnsettledExpiries(state);
+        state.instruments.onDefined(this::defined);
+        state.adjustments.onChanged(this::adjusted);
+        // An old journal does not say which feed a tick came from. The images that follow the upgrade do.
+        state.versions.onActivation(
+                RuleChange.CHECKED_PRICES, () -> state.instruments.forEachListed(id -> defined(null, id)));
+    }
+
+    /** A currency at zero would erase every balance and charge in it. */
+    public boolean refusesMark(int id, long price) {
+        return price == 0 && state.doubts.isInForce() && state.instruments.isCurrency(id);
+    }
+
+    public static Verdict worthlessCurrency(String name) {
+        return Verdict.refused("the price is 0, which the currency " + name + " can't have");
+    }
+
+    /** The price that is trusted in place of each mark that has jumped, by instrument. */
+    public Map<Integer, Long> trustedPrices() {
+        Map<Integer, Long> prices = new HashMap<>(suspectMarks.table.referencesOfSuspects());
+        prices.putAll(jumps.trustedPrices());
+        return prices;
+    }
+
+    /** A tick that came as a record is now the instrument's latest. */
+    void ticked(int id) {
+        manual.ticked(id);
+        lagging.review(id);
+    }
+
+    /** Follows an epoch's marks. The journal's time was {@code beforeNs} until then. */
+    void afterEpoch(Epoch epoch, long beforeNs) {
+        if (state.doubts.isInForce()) {
+            expiries.timeMovedFrom(beforeNs);
+            manual.afterEpoch(epoch, beforeNs);
+            lagging.afterEpoch();
+            earlyFills.afterEpoch();
+            state.calendar.needEpochAt(Math.min(expiries.tomorrowNs(), manual.nextReviewNs()));
+            unmentioned.drop(epoch.drops());
+            unmentioned.take(epoch.mentions());
+            unmentioned.tellDesk();
+        }
+    }
+
+    private void defined(@Nullable Definition old, int id) {
+        if (!state.doubts.isInForce()) {
+            return;
+        }
+        if (old == null
+                || old.terms().feed() != state.instruments.get(id).terms().feed()) {
+            unmentioned.joinedFeed(id);
+        }
+        if (old != null) {
+            suspectMarks.redefined(id, old.terms());
+            jumps.redefined(id, old);
+            redefinedHoldings.defined(id, old.terms());
+        }
+        if (old != null && old.openingPrice() != state.instruments.get(id).openingPrice()) {
+            manual.openingPriceChanged(id);
+        }
+        manual.follow(id);
+        expiries.review(id);
+    }
+
+    private void adjusted(Adjustment old, int id) {
+        suspectMarks.adjusted(id, old);
+        jumps.adjusted(id, old);
+        Adjustment now = state.adjustments.of(id);
+        if (now.settlement() != null || !Objects.equals(old.override(), now.override())) {
+            options.lookAgain(id);
+            manual.follow(id);
+        }
+        if (now.settlement() != null) {
+            unmentioned.settled(id);
+            expiries.review(id);
+            if (!state.instruments.get(id).terms().kind().isOption()) {
+                state.instruments.optionsOn(id).forEach(expiries::review);
+            }
+        }
+    }
+}

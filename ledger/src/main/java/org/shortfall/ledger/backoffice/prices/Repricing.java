@@ -1,0 +1,223 @@
+package org.shortfall.ledger.backoffice.prices;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.doubts.Phrase;
+import org.shortfall.ledger.doubts.Wording;
+import org.shortfall.ledger.effects.Effects;
+import org.shortfall.ledger.instruments.Definition;
+import org.shortfall.ledger.instruments.InstrumentTable;
+import org.shortfall.ledger.marks.AnchorTable;
+import org.shortfall.ledger.marks.IdSet;
+import org.shortfall.ledger.snapshot.Items;
+import org.shortfall.ledger.snapshot.Section;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.margin.rules.Anchor;
+import org.shortfall.margin.rules.RiskVector;
+import org.shortfall.margin.rules.Terms;
+import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
+import org.shortfall.protocol.ByteReader;
+
+/**
+ * Decides, from version 2, which vector each option has: the one supplied while that stands, or else the model's at the
+ * marks where the option was last anchored. It prices nothing. A mark that leaves its band is noted as it passes, and what
+ * depends on it is anchored anew once the whole input has been applied, so that an epoch's marks count together.
+ */
+public final class Repricing implements Section {
+    private static final int FETCHED_AT_ONCE = 64;
+
+    public final SuppliedVectors supplied;
+    private final Sections state;
+    private final InstrumentTable instruments;
+    private final AnchorTable anchors;
+    private final Effects effects;
+
+    private final IdSet outdated;
+
+    /** The options whose vectors the books have yet to hear of. */
+    private final IdSet untold = new IdSet();
+
+    private @Nullable RiskVector[] untoldVectors = new RiskVector[0];
+
+    /** Those that may have a doubt from here, which saves looking for one at every refresh. */
+    private final BitSet unpriced = new BitSet();
+
+    public Repricing(Sections state, Effects effects) {
+        this.state = state;
+        this.effects = effects;
+        instruments = state.instruments;
+        anchors = instruments.anchors;
+        outdated = anchors.outdated;
+        supplied = new SuppliedVectors(instruments, state.calendar);
+        state.progress.betweenInputs(this::refresh);
+        state.versions.onActivation(RuleChange.MODEL_VECTORS, this::begin);
+    }
+
+    /**
+     * Starts repricing when version 2 is activated. The vectors already supplied are left undated until the next epoch,
+     * because an activation has no time of its own and an idle shard's last epoch may be long ago.
+     */
+    private void begin() {
+        instruments.forEachListed(id -> {
+            if (instruments.isOption(id)) {
+                outdated.add(id);
+                if (!instruments.get(id).scenarios().isEmpty()) {
+                    supplied.start(id, null, 0);
+                }
+            }
+        });
+    }
+
+    /** The instrument has just been given a vector, which is for this price or else for its underlying's present mark. */
+    public void supplied(int id, @Nullable Long underlyingPrice) {
+        if (state.versions.has(RuleChange.MODEL_VECTORS) && instruments.isOption(id)) {
+            supplied.start(id, underlyingPrice, state.calendar.bodyNs());
+            outdated.add(id);
+        }
+    }
+
+    /** Follows an epoch's marks. The journal's time and date were these until then. */
+    void afterEpoch(long beforeNs, int dayBefore) {
+        anchors.review(beforeNs, state.calendar.nowNs(), instruments::mark);
+        if (instruments.today() != dayBefore && state.versions.has(RuleChange.MODEL_VECTORS)) {
+            instruments.forEachListed(id -> {
+                Terms terms = instruments.get(id).terms();
+                if (terms.kind().isOption()
+                        && Anchor.dependsOnDate(
+                                terms, instruments.get(terms.underlying()).terms())) {
+                    outdated.add(id);
+                }
+            });
+        }
+        supplied.lapse(state.calendar.nowNs(), outdated::add);
+    }
+
+    /** The instrument's id is about to mean nothing. */
+    public void forget(int id) {
+        anchors.clear(id);
+        supplied.forget(id);
+        doubt(id, false);
+    }
+
+    /** Ends an input. */
+    public void refresh() {
+        if (!outdated.isEmpty()) {
+            outdated.forEach(id -> instruments.forEachOptionOn(id, outdated::add));
+            refresh(outdated.drain());
+        }
+    }
+
+    /** The result does not depend on the order, as every underlying's band is cleared before any is narrowed. */
+    private void refresh(int[] ids) {
+        for (int id : ids) {
+            if (!instruments.isOption(id)) {
+                anchors.clear(id);
+                doubt(id, false);
+            }
+        }
+        for (int i = 0; i < ids.length; i++) {
+            if (i % FETCHED_AT_ONCE == 0) {
+                int end = Math.min(ids.length, i + FETCHED_AT_ONCE);
+                instruments.fetch(ids, i, end);
+                state.prices.options.fetch(ids, i, end);
+            }
+            if (instruments.isOption(ids[i])) {
+                toTell(ids[i], anchor(ids[i]));
+            }
+            state.prices.options.anchored(ids[i]);
+        }
+    }
+
+    private RiskVector anchor(int option) {
+        Definition definition = instruments.get(option);
+        int underlying = definition.terms().underlying();
+        Terms underlyingTerms = instruments.get(underlying).terms();
+        long price = instruments.mark(underlying);
+        RiskVector.Supplied vector = supplied.inDate(option, definition, underlyingTerms);
+        if (vector != null && vector.standsAt(price)) {
+            narrow(underlying, vector.underlyingMark() - vector.band(), vector.underlyingMark() + vector.band(), 0);
+            anchors.useSupplied(option, vector.underlyingMark());
+            doubt(option, false);
+            return vector;
+        }
+        Anchor anchor =
+                new Anchor(definition.terms(), underlyingTerms, price, instruments.mark(option), instruments.today());
+        long band = anchor.underlyingBand();
+        long low = price - band;
+        long high = price + band;
+        // The band ends where the supplied vector would stand again.
+        if (vector != null && price < vector.underlyingMark()) {
+            high = Math.min(high, vector.underlyingMark() - vector.band() - 1);
+        } else if (vector != null) {
+            low = Math.max(low, vector.underlyingMark() + vector.band() + 1);
+        }
+        long bounce = anchor.bounce();
+        narrow(underlying, low, high, bounce);
+        anchors.anchor(option, price, anchor.mark(), anchor.markBand(), bounce);
+        doubt(option, anchor.lacksModelPrice());
+        return new RiskVector.Modelled(anchor);
+    }
+
+    /** Version 1 allowed an option on an option. That underlying keeps its own band, and takes its options with it. */
+    private void narrow(int underlying, long low, long high, long bounce) {
+        if (!instruments.isOption(underlying)) {
+            anchors.narrow(underlying, low, high, bounce);
+        }
+    }
+
+    private void toTell(int option, RiskVector vector) {
+        if (option >= untoldVectors.length) {
+            untoldVectors = Arrays.copyOf(untoldVectors, option + option / 4 + 16);
+        }
+        untoldVectors[option] = vector;
+        untold.add(option);
+    }
+
+    private void doubt(int id, boolean lacksModelPrice) {
+        if (lacksModelPrice && !state.adjustments.isSettled(id)) {
+            unpriced.set(id);
+            state.doubts.raiseOnInstrument(id, Reason.Cause.NO_MODEL_PRICE, Phrase.of(Wording.NEEDS_MODEL_INPUT));
+        } else if (unpriced.get(id)) {
+            unpriced.clear(id);
+            state.doubts.endOnInstrument(id, Reason.Cause.NO_MODEL_PRICE);
+        }
+    }
+
+    /** Ends a body or a snapshot's chunk. */
+    public void tellBooks() {
+        if (untold.isEmpty()) {
+            return;
+        }
+        int[] ids = untold.drain();
+        int count = 0;
+        for (int id : ids) {
+            ids[count] = id;
+            count += instruments.isOption(id) ? 1 : 0;
+        }
+        int[] options = Arrays.copyOf(ids, count);
+        RiskVector[] vectors = new RiskVector[options.length];
+        for (int i = 0; i < options.length; i++) {
+            vectors[i] = Objects.requireNonNull(untoldVectors[options[i]]);
+            untoldVectors[options[i]] = null;
+        }
+        effects.vectors(options, vectors);
+    }
+
+    @Override
+    public Items freeze() {
+        return anchors.freeze();
+    }
+
+    @Override
+    public void restore(ByteReader item) {
+        int id = anchors.restore(item);
+        if (instruments.isOption(id)) {
+            toTell(id, instruments.presentMarket().vector(id));
+        }
+        state.prices.options.restored(id);
+        unpriced.set(id, state.doubts.isOnInstrument(id, Reason.Cause.NO_MODEL_PRICE));
+    }
+}

@@ -1,0 +1,122 @@
+package org.shortfall.ledger.backoffice.prices;
+
+import java.util.BitSet;
+import java.util.List;
+import org.shortfall.ledger.doubts.Phrase;
+import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Wording;
+import org.shortfall.ledger.effects.Effects;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
+import org.shortfall.protocol.Mentions;
+
+/**
+ * Doubts the age of each instrument that its own feed has never named, or has left out of its latest image. A live feed's
+ * silence about such a one proves nothing: it may know it by another symbol, or not at all.
+ */
+public final class Unmentioned {
+    private final Sections state;
+    private final Effects effects;
+
+    /** The same as the doubts, in the form that the price desk needs. */
+    private final BitSet ids = new BitSet();
+
+    /** The desk does not miss these in an image. */
+    private final BitSet settled = new BitSet();
+
+    private boolean untold;
+
+    Unmentioned(Sections state, Effects effects) {
+        this.state = state;
+        this.effects = effects;
+    }
+
+    /** The instrument is new to its feed. */
+    void joinedFeed(int id) {
+        settled.set(id, state.adjustments.isSettled(id));
+        if (settled.get(id) || feedOf(id) == state.feeds.id(Instrument.MANUAL_FEED)) {
+            end(id);
+        } else {
+            raise(id, Phrase.NONE);
+        }
+    }
+
+    void settled(int id) {
+        settled.set(id);
+        untold = true;
+        end(id);
+    }
+
+    /** As with a mention, the instrument may have changed while the epoch was on its way. */
+    void drop(List<Mentions> drops) {
+        for (Mentions each : state.versions.has(RuleChange.WHOLE_IMAGES) ? drops : List.<Mentions>of()) {
+            int feed = state.feeds.id(each.feed());
+            for (int id : each.instruments()) {
+                if (state.instruments.isListed(id)
+                        && feedOf(id) == feed
+                        && isFed(id)
+                        && !state.adjustments.isSettled(id)) {
+                    raise(id, Phrase.of(Wording.NOT_IN_IMAGE));
+                }
+            }
+        }
+    }
+
+    private void raise(int id, Phrase detail) {
+        ids.set(id);
+        untold = true;
+        state.doubts.raiseOnInstrument(
+                id,
+                StoredReason.of(Reason.Cause.NEVER_PRICED)
+                        .withInstrument(state.names.instruments().name(id))
+                        .withFeed(state.feeds.name(feedOf(id)))
+                        .withDetail(detail));
+    }
+
+    /** An instrument may have changed its feed while the epoch was on its way. */
+    void take(List<Mentions> mentions) {
+        for (Mentions each : mentions) {
+            int feed = state.feeds.id(each.feed());
+            for (int id : each.instruments()) {
+                if (ids.get(id) && feedOf(id) == feed) {
+                    end(id);
+                }
+            }
+        }
+    }
+
+    /** Whether the instrument has a feed that has named it, so that its mark is that feed's. */
+    public boolean isFed(int id) {
+        return !ids.get(id) && feedOf(id) != state.feeds.id(Instrument.MANUAL_FEED);
+    }
+
+    private void end(int id) {
+        if (ids.get(id)) {
+            ids.clear(id);
+            untold = true;
+            state.doubts.endOnInstrument(id, Reason.Cause.NEVER_PRICED);
+        }
+    }
+
+    public void restored() {
+        state.doubts.onInstruments.all().stream()
+                .filter(doubt -> doubt.reason().cause() == Reason.Cause.NEVER_PRICED)
+                .forEach(doubt -> ids.set(doubt.instrument()));
+        state.adjustments.all().keySet().forEach(id -> settled.set(id, state.adjustments.isSettled(id)));
+        untold = true;
+        tellDesk();
+    }
+
+    public void tellDesk() {
+        if (untold) {
+            untold = false;
+            effects.unmentioned((BitSet) ids.clone(), (BitSet) settled.clone());
+        }
+    }
+
+    private int feedOf(int id) {
+        return state.instruments.get(id).terms().feed();
+    }
+}

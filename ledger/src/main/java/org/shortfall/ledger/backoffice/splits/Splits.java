@@ -1,0 +1,316 @@
+package org.shortfall.ledger.backoffice.splits;
+
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.actions.Conversion;
+import org.shortfall.ledger.actions.Ratio;
+import org.shortfall.ledger.actions.RecentFills;
+import org.shortfall.ledger.actions.SplitHistory;
+import org.shortfall.ledger.core.Verdict;
+import org.shortfall.ledger.doubts.Phrase;
+import org.shortfall.ledger.doubts.Wording;
+import org.shortfall.ledger.effects.Effects;
+import org.shortfall.ledger.identity.IdentityMatch;
+import org.shortfall.ledger.instruments.InstrumentTable;
+import org.shortfall.ledger.names.Names;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.margin.rules.Terms;
+import org.shortfall.model.Kind;
+import org.shortfall.model.OptionAdjustment;
+import org.shortfall.model.RuleChange;
+import org.shortfall.model.Split;
+import org.shortfall.model.Times;
+import org.shortfall.model.Validator;
+import org.shortfall.protocol.Original;
+
+/**
+ * Takes splits, and makes each take effect at the first sign that its time has come. Ticks and fills count by their
+ * own times, so the result does not depend on which position that is.
+ */
+public final class Splits {
+    /** A fill may be dated this far past the shard's time and still show that a split's time has come. */
+    private static final long CLOCK_LEAD_NS = 1_000_000_000L;
+
+    private static final int FINGERPRINT = 0;
+
+    private final Sections state;
+    private final InstrumentTable instruments;
+    private final Adjustments adjustments;
+    private final SplitCalendar calendar;
+    private final Converter converter;
+    private final OptionSymbols symbols;
+
+    public Splits(Sections state, Effects effects) {
+        this.state = state;
+        instruments = state.instruments;
+        adjustments = state.adjustments;
+        calendar = state.calendar;
+        converter = new Converter(state, effects);
+        symbols = new OptionSymbols(state, effects);
+        state.versions.onActivation(RuleChange.NAMES_HAVE_SPANS, symbols::dateEarlierRenamings);
+    }
+
+    public Verdict take(Split sent) {
+        // The deciding shard carries a split under the stock's present symbol.
+        long namedNs = state.propagation.isTaking() ? Long.MAX_VALUE : sent.effectiveNs();
+        Split split = sent.of(state.names.instruments().symbolAt(sent.instrument(), namedNs));
+        Split earlier = calendar.find(split);
+        if (state.propagation.isTaking()) {
+            return takeCarried(split, earlier);
+        }
+        if (earlier != null) {
+            return split.repeats(earlier) ? Verdict.DUPLICATE : Verdict.CONFLICT;
+        }
+        int source = state.names.sources().intern(split.source());
+        if (state.identities.isClosed(source)) {
+            return Verdict.closed(split.source());
+        } else if (state.identities.isTaken(source, split.sequence())) {
+            // No split has this number, so a fill or a cash movement has.
+            return Verdict.CONFLICT;
+        }
+        int stock = state.names.instruments().id(split.instrument());
+        String refusal = refusal(split, stock);
+        if (state.versions.has(RuleChange.STOCK_MERGERS)
+                && stock == state.names.instruments().id(sent.instrument())
+                && state.names.instruments().wasMergedAway(sent.instrument(), instruments::isListed)) {
+            refusal = "%1$s has been merged into %2$s, so this would split %2$s. If that is meant, name it"
+                    .formatted(sent.instrument(), split.instrument());
+        }
+        if (refusal != null) {
+            return Verdict.refused(refusal);
+        }
+        state.identities.save(source, split.sequence(), FINGERPRINT, Original.NO_TIME);
+        boolean isUndated = split.isImmediate() && state.versions.has(RuleChange.EVERY_UNDATED_INPUT);
+        schedule(isUndated ? split.asUndated() : split, stock);
+        return Verdict.SAVED;
+    }
+
+    /** Nothing of this shard's own stops a split that the deciding shard has accepted. */
+    private Verdict takeCarried(Split split, @Nullable Split earlier) {
+        int stock = state.names.instruments().id(split.instrument());
+        String refusal = refusalOfStock(split.instrument(), stock);
+        if (refusal != null) {
+            return Verdict.refused(refusal);
+        } else if (earlier != null && !split.repeats(earlier)) {
+            return Verdict.CONFLICT;
+        }
+        state.splitAgreement.onCarried(split);
+        if (earlier != null) {
+            reach(stock, split.isImmediate() ? earlier.effectiveNs() : 0);
+            return Verdict.DUPLICATE;
+        }
+        int source = state.names.sources().intern(split.source());
+        if (state.identities.judge(source, split.sequence(), FINGERPRINT) == IdentityMatch.NEW) {
+            state.identities.save(source, split.sequence(), FINGERPRINT, Original.NO_TIME);
+        }
+        // A split can't be inserted before one that has already taken effect. If a later split has, this one takes
+        // effect just after it, and the stock is doubted.
+        long latestNs = calendar.of(stock).inEffect().stream()
+                .mapToLong(Split::effectiveNs)
+                .max()
+                .orElse(0);
+        if (latestNs > split.effectiveNs()) {
+            converter.doubt(stock, Phrase.of(Wording.LATER_SPLIT_FIRST));
+            schedule(split.timed(latestNs, latestNs), stock);
+        } else {
+            schedule(split, stock);
+        }
+        return Verdict.SAVED;
+    }
+
+    private void schedule(Split split, int stock) {
+        family(stock).stream().forEach(id -> converter.doubtIfTooLate(id, split.effectiveNs()));
+        calendar.add(split);
+        reach(stock, Math.max(calendar.nowNs(), split.sentNs()));
+        if (family(stock).stream().anyMatch(id -> instruments.latestTick(id).timeNs() >= split.effectiveNs())) {
+            reach(stock, split.effectiveNs());
+        }
+    }
+
+    private @Nullable String refusalOfStock(String name, int stock) {
+        if (!instruments.isListed(stock)) {
+            return Validator.undefined(name);
+        }
+        return instruments.get(stock).terms().kind() == Kind.STOCK ? null : Validator.notAStock(name);
+    }
+
+    private @Nullable String refusal(Split split, int stock) {
+        String name = split.instrument();
+        String refusal = refusalOfStock(name, stock);
+        if (refusal != null) {
+            return refusal;
+        } else if (calendar.toCome().size() >= SplitCalendar.MAX_TO_COME) {
+            return "the limit of " + SplitCalendar.MAX_TO_COME + " splits to come is reached";
+        }
+        SplitCalendar.OfStock others = calendar.of(stock);
+        for (Split other : Stream.concat(others.inEffect().stream(), others.toCome().stream())
+                .toList()) {
+            if (other.effectiveNs() == split.effectiveNs() && !split.isImmediate()) {
+                return "%s already splits at that time, by %s %d".formatted(name, other.source(), other.sequence());
+            } else if (other.effectiveNs() > split.effectiveNs() && !calendar.isToCome(other)) {
+                return "a later split of %s, at %s, has taken effect"
+                        .formatted(name, Times.toInstant(other.effectiveNs()));
+            }
+        }
+        if (state.versions.has(RuleChange.FIRM_WIDE_SPLITS)) {
+            return others.count() < SplitCalendar.MAX_OF_STOCK
+                    ? null
+                    : "%s has reached the limit of %d splits".formatted(name, SplitCalendar.MAX_OF_STOCK);
+        }
+        long forgottenNs = family(stock).stream()
+                .mapToLong(state.recentFills::forgottenUntilNs)
+                .max()
+                .orElse(0);
+        return forgottenNs < split.effectiveNs()
+                ? null
+                : "the split of %s is too late for shard %d, which can no longer tell its fills apart up to %s"
+                        .formatted(name, state.progress.tag().shard(), Times.toInstant(forgottenNs));
+    }
+
+    public boolean anyToCome() {
+        return !calendar.toCome().isEmpty();
+    }
+
+    /** Whether this is an option whose stock has split since that time, before the option was defined. */
+    public boolean missedOneSince(int option, long timeNs) {
+        SplitHistory history =
+                instruments.isOption(option) ? adjustments.of(stockOf(option)).splits() : null;
+        if (history == null || history.eraAt(timeNs) == history.presentEra()) {
+            return false;
+        } else if (!state.versions.has(RuleChange.NAMES_HAVE_SPANS)) {
+            return !adjustments.has(option) && state.versions.has(RuleChange.STATED_ADJUSTMENTS);
+        }
+        Conversion split = history.conversions().get(history.eraAt(timeNs));
+        return !adjustments.isSettled(option)
+                && adjustments.of(option).conversions().stream().noneMatch(own -> own.position() <= split.position());
+    }
+
+    /** Whether a split of the instrument, or of its underlying, is effective by this time and has not taken effect. */
+    public boolean isDue(int instrument, long timeNs) {
+        return anyToCome() && calendar.due(stockOf(instrument), timeNs) != null;
+    }
+
+    /** As {@link #reach}, for a time that nobody has checked. Returns false if a split by then is still to come. */
+    public boolean reachIfCredible(int instrument, long timeNs) {
+        if (isDue(instrument, timeNs)) {
+            // The deciding shard has checked a carried input's time.
+            reach(
+                    instrument,
+                    state.propagation.isTaking() ? timeNs : Math.min(timeNs, calendar.nowNs() + CLOCK_LEAD_NS));
+        }
+        return !isDue(instrument, timeNs);
+    }
+
+    /** This time has come, at least for this instrument. */
+    public void reach(int instrument, long timeNs) {
+        int stock = stockOf(instrument);
+        for (Split split = calendar.due(stock, timeNs); split != null; split = calendar.due(stock, timeNs)) {
+            takeEffect(split, stock);
+        }
+    }
+
+    public void epochAt(long timeNs) {
+        calendar.setNowNs(timeNs);
+        while (anyToCome() && calendar.toCome().getFirst().effectiveNs() <= timeNs) {
+            Split split = calendar.toCome().getFirst();
+            takeEffect(split, state.names.instruments().id(split.instrument()));
+        }
+    }
+
+    private void takeEffect(Split split, int stock) {
+        state.payer.around(stock, split.effectiveNs(), () -> convertFamily(split, stock));
+    }
+
+    private void convertFamily(Split split, int stock) {
+        Ratio ratio = new Ratio(split.newShares(), split.oldShares());
+        BitSet family = family(stock);
+        BitSet adjustedFirst = new BitSet();
+        for (int option : instruments.optionsOn(stock)) {
+            Conversion latest = adjustments.of(option).latestConversion();
+            OptionAdjustment stated = latest == null ? null : latest.stated();
+            if (family.get(option) && stated != null && stated.effectiveNs() >= split.effectiveNs()) {
+                // Its adjustment allows for this split if it says how much the option delivers.
+                boolean isDone = !ratio.isWhole() && (stated.multiplier() != null || stated.deliverable() != null);
+                family.set(option, !isDone);
+                adjustedFirst.set(option, !isDone);
+            }
+        }
+        List<RecentFills.Trade> early =
+                converter.convert(family, split.effectiveNs(), id -> conversion(id, ratio, split.effectiveNs()));
+        family.stream().forEach(id -> state.undated.split(id, split.effectiveNs()));
+        if (!ratio.isWhole()) {
+            state.unadjusted.doubtAllOn(
+                    stock, split.effectiveNs(), Phrase.of(Wording.AFTER_SPLIT, split.newShares(), split.oldShares()));
+        } else if (state.versions.has(RuleChange.RENAMED_BY_SPLITS)) {
+            renameOptions(family, split.effectiveNs(), early);
+        }
+        if (state.versions.has(RuleChange.CUT_OFF_COVERS_ACTIONS) && state.cutOffs.coversAny(split.effectiveNs())) {
+            family.stream()
+                    .filter(instruments::isOption)
+                    .forEach(option -> converter.doubt(option, Phrase.of(Wording.TERMS_MAY_HAVE_SPLIT)));
+        }
+        adjustedFirst.stream().forEach(id -> state.unadjusted.doubt(id, Phrase.of(Wording.ADJUSTMENT_OVERTAKEN)));
+        calendar.tookEffect(split);
+    }
+
+    private Conversion conversion(int id, Ratio ratio, long effectiveNs) {
+        if (!state.versions.has(RuleChange.FIRM_WIDE_SPLITS)) {
+            return converter.unchanged(id, effectiveNs).bySplitAlone(ratio);
+        }
+        Conversion latest = adjustments.of(id).latestConversion();
+        return converter
+                .unchanged(
+                        id,
+                        latest != null && latest.stated() != null
+                                ? Math.max(latest.effectiveNs(), effectiveNs)
+                                : effectiveNs)
+                .bySplit(ratio, symbols.canBeRenamed(id));
+    }
+
+    /** Strikes fall, so from the lowest up each option finds its new symbol free. */
+    private void renameOptions(BitSet family, long effectiveNs, List<RecentFills.Trade> early) {
+        Map<Integer, List<RecentFills.Trade>> earlyByOption =
+                early.stream().collect(Collectors.groupingBy(RecentFills.Trade::instrument));
+        family.stream()
+                .filter(instruments::isOption)
+                .boxed()
+                .sorted(Comparator.comparingLong(this::strikeOf))
+                .forEach(option -> {
+                    Map<String, String> changes = symbols.changes(option, strikeOf(option), null);
+                    int rival = symbols.rival(option, changes);
+                    if (rival == Names.UNKNOWN) {
+                        symbols.rename(option, changes, effectiveNs, earlyByOption.getOrDefault(option, List.of()));
+                    } else {
+                        state.unadjusted.doubt(
+                                option,
+                                Phrase.of(
+                                        Wording.SYMBOL_TAKEN,
+                                        state.names.instruments().name(rival)));
+                    }
+                });
+    }
+
+    private long strikeOf(int option) {
+        return instruments.get(option).terms().strike();
+    }
+
+    /** The stock, and the options on it that have not expired. */
+    private BitSet family(int stock) {
+        BitSet family = new BitSet();
+        IntConsumer addIfOpen = id -> family.set(id, !adjustments.isSettled(id));
+        addIfOpen.accept(stock);
+        instruments.forEachOptionOn(stock, addIfOpen);
+        return family;
+    }
+
+    private int stockOf(int instrument) {
+        Terms terms = instruments.get(instrument).terms();
+        return terms.kind().isOption() ? terms.underlying() : instrument;
+    }
+}

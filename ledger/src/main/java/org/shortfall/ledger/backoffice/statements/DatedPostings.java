@@ -1,0 +1,249 @@
+package org.shortfall.ledger.backoffice.statements;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.actions.RecentFills;
+import org.shortfall.ledger.snapshot.Items;
+import org.shortfall.ledger.snapshot.Section;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.RuleChange;
+import org.shortfall.protocol.ByteReader;
+import org.shortfall.protocol.ByteWriter;
+
+/**
+ * When things happened to accounts, so that what came after a statement's cut-off can be left out of a comparison. The
+ * latest fills are kept for splits anyway. This has the latest cash movements, busts and corrections, and when each
+ * instrument was settled.
+ */
+public final class DatedPostings implements Section {
+    static final int KEPT = 1 << 16;
+
+    private static final int FORGOTTEN = 0;
+    private static final int TRADE = 1;
+    private static final int PAYMENT = 2;
+    private static final int SETTLEMENT = 3;
+    private static final int LATE_PAYMENT = 4;
+
+    /** A change to an account. */
+    public sealed interface Posting {
+        int account();
+
+        long timeNs();
+
+        boolean isAfter(long cutOffNs);
+    }
+
+    /** It is in the shares of its own time. */
+    public record Traded(int account, int book, int instrument, long millionths, long price, long timeNs)
+            implements Posting {
+        @Override
+        public boolean isAfter(long cutOffNs) {
+            return timeNs > cutOffNs;
+        }
+    }
+
+    /** What a bust or correction booked at its trade's time. A statement from between the two times lacks it. */
+    public record Amended(Traded trade, long timeNs) implements Posting {
+        @Override
+        public int account() {
+            return trade.account;
+        }
+
+        @Override
+        public boolean isAfter(long cutOffNs) {
+            return timeNs > cutOffNs && !trade.isAfter(cutOffNs);
+        }
+    }
+
+    public record Paid(int account, int currency, BigDecimal amount, long timeNs) implements Posting {
+        @Override
+        public boolean isAfter(long cutOffNs) {
+            return timeNs > cutOffNs;
+        }
+    }
+
+    /** Cash from before a cut-off that an operator has booked since. A statement from between the two times may lack it. */
+    public record PaidLate(Paid paid, long timeNs) implements Posting {
+        @Override
+        public int account() {
+            return paid.account;
+        }
+
+        @Override
+        public boolean isAfter(long cutOffNs) {
+            return timeNs > cutOffNs;
+        }
+    }
+
+    private final Sections state;
+    private final Queue<Posting> latest = new ArrayDeque<>();
+    private final Map<Integer, Long> settledNs = new TreeMap<>();
+    private long forgottenUntilNs;
+    private @Nullable Consumer<Posting> follower;
+
+    public DatedPostings(Sections state) {
+        this.state = state;
+        state.versions.onActivation(RuleChange.DATED_POSTINGS, () -> forgottenUntilNs = state.calendar.nowNs());
+    }
+
+    public long presentNs() {
+        return state.cutOffs.present(state.calendar.bodyNs());
+    }
+
+    /** Only a replay has a follower. */
+    public boolean isFollowed() {
+        return follower != null;
+    }
+
+    public void traded(int account, int book, int instrument, long millionths, long price, long timeNs) {
+        if (follower != null) {
+            follower.accept(new Traded(account, book, instrument, millionths, price, timeNs));
+        }
+    }
+
+    public void add(Posting posting) {
+        if (follower != null) {
+            follower.accept(posting);
+        }
+        if (state.versions.has(RuleChange.DATED_POSTINGS)) {
+            latest.add(posting);
+        }
+        if (latest.size() > KEPT) {
+            // Cap the time at the present, or a posting misdated in the future would make every later comparison replay
+            // the files.
+            forgottenUntilNs =
+                    Math.max(forgottenUntilNs, Math.min(latest.remove().timeNs(), presentNs()));
+        }
+    }
+
+    public void settled(int instrument) {
+        if (state.versions.has(RuleChange.DATED_POSTINGS)) {
+            settledNs.put(instrument, presentNs());
+        }
+    }
+
+    /** Drops these instruments' settlements and amendments, and returns the latest time among them. */
+    public long forget(BitSet instruments) {
+        long latestNs = 0;
+        for (int id = instruments.nextSetBit(0); id >= 0; id = instruments.nextSetBit(id + 1)) {
+            latestNs = Math.max(latestNs, Objects.requireNonNullElse(settledNs.remove(id), 0L));
+        }
+        Predicate<Posting> concerned =
+                posting -> posting instanceof Amended amended && instruments.get(amended.trade.instrument);
+        latestNs = latest.stream().filter(concerned).mapToLong(Posting::timeNs).reduce(latestNs, Math::max);
+        latest.removeIf(concerned);
+        return latestNs;
+    }
+
+    public Map<Integer, Long> settlementTimes() {
+        return new TreeMap<>(settledNs);
+    }
+
+    /** Hands over all that is after the cut-off, on any thread and later. Null if some of that is no longer kept. */
+    @Nullable
+    public Consumer<Consumer<Posting>> after(long cutOffNs) {
+        long forgottenNs = state.versions.has(RuleChange.DATED_POSTINGS) ? forgottenUntilNs : state.calendar.nowNs();
+        if (Math.max(forgottenNs, state.recentFills.forgottenUntilNs()) > cutOffNs) {
+            return null;
+        }
+        List<Posting> others = List.copyOf(latest);
+        Consumer<Consumer<RecentFills.Trade>> fills = state.recentFills.copyAfter(cutOffNs);
+        return sink -> {
+            fills.accept(fill -> sink.accept(new Traded(
+                    fill.account(), fill.book(), fill.instrument(), fill.millionths(), fill.price(), fill.timeNs())));
+            others.stream().filter(posting -> posting.isAfter(cutOffNs)).forEach(sink);
+        };
+    }
+
+    public void follow(Consumer<Posting> sink) {
+        follower = sink;
+    }
+
+    @Override
+    public Items freeze() {
+        List<Consumer<ByteWriter>> first = new ArrayList<>();
+        long forgottenNs = forgottenUntilNs;
+        if (forgottenNs != 0) {
+            first.add(out -> out.u8(FORGOTTEN).i64(forgottenNs));
+        }
+        settledNs.forEach(
+                (id, timeNs) -> first.add(out -> out.u8(SETTLEMENT).varint(id).i64(timeNs)));
+        List<Posting> postings = List.copyOf(latest);
+        return new Items(first.size() + postings.size(), (out, index) -> {
+            if (index < first.size()) {
+                first.get(index).accept(out);
+            } else {
+                write(postings.get(index - first.size()), out);
+            }
+        });
+    }
+
+    private static void write(Posting posting, ByteWriter out) {
+        switch (posting) {
+            case Amended(Traded trade, long timeNs) ->
+                out.u8(TRADE)
+                        .varint(trade.account)
+                        .varint(trade.book)
+                        .varint(trade.instrument)
+                        .signed(trade.millionths)
+                        .signed(trade.price)
+                        .i64(trade.timeNs)
+                        .i64(timeNs);
+            case Paid paid ->
+                out.u8(PAYMENT)
+                        .varint(paid.account)
+                        .signed(paid.currency)
+                        .bytes(paid.amount
+                                .setScale(Decimals.PLACES)
+                                .unscaledValue()
+                                .toByteArray())
+                        .i64(paid.timeNs);
+            case PaidLate late -> write(late.paid, out.u8(LATE_PAYMENT).i64(late.timeNs));
+            case Traded _ -> throw new IllegalArgumentException("fills are kept elsewhere");
+        }
+    }
+
+    @Override
+    public void restore(ByteReader in) {
+        switch (in.u8()) {
+            case FORGOTTEN -> forgottenUntilNs = in.i64();
+            case SETTLEMENT -> settledNs.put((int) in.varint(), in.i64());
+            case TRADE ->
+                latest.add(new Amended(
+                        new Traded(
+                                (int) in.varint(),
+                                (int) in.varint(),
+                                (int) in.varint(),
+                                in.signed(),
+                                in.signed(),
+                                in.i64()),
+                        in.i64()));
+            case LATE_PAYMENT -> {
+                long timeNs = in.i64();
+                var _ = in.u8();
+                latest.add(new PaidLate(readPaid(in), timeNs));
+            }
+            default -> latest.add(readPaid(in));
+        }
+    }
+
+    private static Paid readPaid(ByteReader in) {
+        return new Paid(
+                (int) in.varint(),
+                (int) in.signed(),
+                new BigDecimal(new BigInteger(in.bytes()), Decimals.PLACES),
+                in.i64());
+    }
+}

@@ -1,0 +1,268 @@
+package org.shortfall.ledger.backoffice.statements;
+
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.shortfall.ledger.actions.Adjustment;
+import org.shortfall.ledger.actions.PaidDividends;
+import org.shortfall.ledger.actions.Payouts;
+import org.shortfall.ledger.actions.Settlement;
+import org.shortfall.ledger.actions.SplitHistory;
+import org.shortfall.ledger.backoffice.statements.DatedPostings.Amended;
+import org.shortfall.ledger.backoffice.statements.DatedPostings.Paid;
+import org.shortfall.ledger.backoffice.statements.DatedPostings.PaidLate;
+import org.shortfall.ledger.backoffice.statements.DatedPostings.Posting;
+import org.shortfall.ledger.backoffice.statements.DatedPostings.Traded;
+import org.shortfall.ledger.instruments.FrozenMarket;
+import org.shortfall.ledger.names.InstrumentNames;
+import org.shortfall.ledger.names.Names;
+import org.shortfall.margin.accounts.PastLot;
+import org.shortfall.margin.engine.Book;
+import org.shortfall.margin.rules.Holdings;
+import org.shortfall.margin.rules.Lot;
+import org.shortfall.margin.rules.Terms;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.Method;
+import org.shortfall.model.Quantity;
+import org.shortfall.protocol.service.Inventory;
+
+/**
+ * All that some accounts have had since a cut-off, which it can take back out of copies of them. Trades are netted as
+ * they come, so it grows with the holdings traded and not with the fills. It is for one thread at a time.
+ */
+public final class LaterPostings {
+    private final long cutOffNs;
+    private final IntPredicate chosen;
+    private final FrozenMarket market;
+    private final Map<Integer, Adjustment> adjustments;
+    private final Map<Integer, Long> settledNs;
+    private final Map<Integer, PaidDividends> dividends;
+    private final InstrumentNames names;
+
+    /** Each account here starts with nothing, and takes the later postings. */
+    private final Book net = new Book();
+
+    private final Map<Integer, List<Traded>> inOldShares = new HashMap<>();
+    private final Map<Integer, List<Traded>> amendments = new HashMap<>();
+    private final Map<Integer, List<Paid>> paidLate = new HashMap<>();
+    private boolean hasInstruments;
+
+    public LaterPostings(
+            long cutOffNs,
+            IntPredicate chosen,
+            FrozenMarket market,
+            Map<Integer, Adjustment> adjustments,
+            Map<Integer, Long> settledNs,
+            Map<Integer, PaidDividends> dividends,
+            InstrumentNames names) {
+        this.dividends = dividends;
+        this.names = names;
+        this.cutOffNs = cutOffNs;
+        this.chosen = chosen;
+        this.market = market;
+        this.adjustments = adjustments;
+        this.settledNs = settledNs;
+    }
+
+    public long cutOffNs() {
+        return cutOffNs;
+    }
+
+    /** For a posting from a replay, in which its instrument's id may still have had an earlier owner. */
+    public void add(Posting posting, InstrumentNames then) {
+        int instrument = switch (posting) {
+            case Traded trade -> trade.instrument();
+            case Amended amended -> amended.trade().instrument();
+            case Paid _, PaidLate _ -> Names.UNKNOWN;
+        };
+        if (instrument == Names.UNKNOWN || then.generationOf(instrument) == names.generationOf(instrument)) {
+            add(posting);
+        }
+    }
+
+    public void add(Posting posting) {
+        if (!posting.isAfter(cutOffNs) || !chosen.test(posting.account())) {
+            return;
+        }
+        if (!hasInstruments) {
+            hasInstruments = true;
+            market.catalogue()
+                    .forEach(each -> net.defineInstrument(
+                            each.id(), market.listing(each.id()).terms(), 0));
+        }
+        net.defineAccount(posting.account(), Method.RULES);
+        switch (posting) {
+            case Traded trade -> add(trade);
+            case Amended amended -> {
+                add(amended.trade());
+                amendments
+                        .computeIfAbsent(amended.account(), _ -> new ArrayList<>())
+                        .add(amended.trade());
+            }
+            case Paid paid -> net.addCash(paid.account(), paid.currency(), paid.amount());
+            case PaidLate(Paid paid, long _) -> {
+                net.addCash(paid.account(), paid.currency(), paid.amount());
+                if (!paid.isAfter(cutOffNs)) {
+                    paidLate.computeIfAbsent(paid.account(), _ -> new ArrayList<>())
+                            .add(paid);
+                }
+            }
+        }
+    }
+
+    private void add(Traded recorded) {
+        if (recorded.millionths() == 0) {
+            return;
+        }
+        Traded trade = new Traded(
+                recorded.account(),
+                recorded.book(),
+                names.survivor(recorded.instrument()),
+                recorded.millionths(),
+                recorded.price(),
+                recorded.timeNs());
+        SplitHistory splits = adjustmentOf(trade.instrument()).splits();
+        if (splits == null || splits.eraAt(trade.timeNs()) == splits.presentEra()) {
+            net.fill(trade.account(), trade.book(), trade.instrument(), trade.millionths(), trade.price());
+            addDividends(
+                    net,
+                    trade.account(),
+                    trade.instrument(),
+                    paid -> paid.onLot(Quantity.toBigDecimal(trade.millionths()), trade.timeNs()));
+        } else {
+            inOldShares.computeIfAbsent(trade.account(), _ -> new ArrayList<>()).add(trade);
+        }
+    }
+
+    /** The account's later busts and corrections, as a statement that knew of them would count them. */
+    public List<Inventory.Amendment> amendmentsOf(int account, Names books) {
+        Stream<Inventory.Amendment> cash = paidLate.getOrDefault(account, List.of()).stream()
+                .map(paid -> {
+                    String currency = nameOfCurrency(paid.currency());
+                    return new Inventory.Amendment("", currency, BigDecimal.ZERO, currency, paid.amount());
+                });
+        return Stream.concat(
+                        amendments.getOrDefault(account, List.of()).stream()
+                                .map(trade -> asOfTheCutOff(trade, books.name(trade.book()))),
+                        cash)
+                .toList();
+    }
+
+    private String nameOfCurrency(int currency) {
+        return currency == Terms.USD ? Instrument.BASE_CURRENCY : names.name(currency);
+    }
+
+    private Inventory.Amendment asOfTheCutOff(Traded trade, String book) {
+        int instrument = names.survivor(trade.instrument());
+        Terms terms = market.listing(instrument).terms();
+        Adjustment adjustment = adjustmentOf(instrument);
+        BigDecimal traded = Quantity.toBigDecimal(trade.millionths());
+        BigDecimal quantity =
+                adjustment.splits() == null ? traded : adjustment.splits().quantityAt(cutOffNs, traded, trade.timeNs());
+        BigDecimal cash =
+                traded.multiply(terms.multiplier().toBigDecimal()).multiply(Decimals.toBigDecimal(-trade.price()));
+        PaidDividends paid = dividends.get(instrument);
+        if (paid != null) {
+            cash = cash.add(paid.onLot(traded, trade.timeNs())).subtract(paid.onLot(quantity, cutOffNs));
+        }
+        if (adjustment.settlement() != null && wasSettled(instrument)) {
+            cash = cash.add(adjustment.settlement().proceeds(quantity));
+            quantity = BigDecimal.ZERO;
+        }
+        return new Inventory.Amendment(book, names.name(instrument), quantity, nameOfCurrency(terms.currency()), cash);
+    }
+
+    public boolean wasSettled(int instrument) {
+        return adjustmentOf(instrument).settlement() != null && settledNs.getOrDefault(instrument, 0L) <= cutOffNs;
+    }
+
+    /** Takes a copy of the account, which {@code scratch} knows as {@code copy}, back to the cut-off. */
+    public void undo(int account, Book scratch, int copy) {
+        for (Lot lot : scratch.history().settledLots(copy)) {
+            Settlement settlement = adjustmentOf(lot.instrument()).settlement();
+            if (settlement != null && !wasSettled(lot.instrument())) {
+                add(scratch, copy, lot, lot.quantity());
+                scratch.addCash(
+                        copy,
+                        settlement.currency(),
+                        settlement.proceeds(lot.quantity()).negate());
+            }
+        }
+        if (net.hasAccount(account)) {
+            undoPostings(account, scratch, copy);
+        }
+        undoSplits(scratch, copy);
+        if (!dividends.isEmpty()) {
+            scratch.holdings(copy)
+                    .lots()
+                    .forEach(lot -> addDividends(
+                            scratch,
+                            copy,
+                            lot.instrument(),
+                            paid -> paid.onLot(lot.quantity(), cutOffNs).negate()));
+        }
+    }
+
+    private void addDividends(Book book, int account, int instrument, Function<PaidDividends, BigDecimal> owed) {
+        PaidDividends paid = dividends.get(instrument);
+        if (paid != null) {
+            book.addCash(account, market.listing(instrument).terms().currency(), owed.apply(paid));
+        }
+    }
+
+    private void undoPostings(int account, Book scratch, int copy) {
+        Holdings later = net.holdings(account);
+        later.cash().forEach((currency, amount) -> scratch.addCash(copy, currency, amount.negate()));
+        later.lots().forEach(lot -> add(scratch, copy, lot, lot.quantity().negate()));
+        for (Traded trade : inOldShares.getOrDefault(account, List.of())) {
+            SplitHistory splits = adjustmentOf(trade.instrument()).splits();
+            int era = splits == null ? 0 : splits.eraAt(trade.timeNs());
+            List<BigDecimal> byEra = payouts(trade.instrument())
+                    .trade(scratch, copy, trade.book(), era, -trade.millionths(), trade.price());
+            addDividends(scratch, copy, trade.instrument(), paid -> paid.onTrade(byEra, trade.timeNs()));
+        }
+        // A later trade in an instrument that was already settled went straight into cash. Undoing it has left a lot,
+        // which must be settled in the same way.
+        for (Lot lot : scratch.holdings(copy).lots()) {
+            Settlement settlement = adjustmentOf(lot.instrument()).settlement();
+            if (settlement != null && wasSettled(lot.instrument())) {
+                settlement.close(scratch, copy, lot.book());
+            }
+        }
+    }
+
+    /** With every later trade gone, a lot that a later split converted is just what it was before that split. */
+    private void undoSplits(Book scratch, int copy) {
+        for (PastLot past : scratch.history().pastLots(copy)) {
+            SplitHistory splits = adjustmentOf(past.instrument()).splits();
+            if (splits != null && past.split() >= splits.eraAt(cutOffNs)) {
+                payouts(past.instrument()).takeBack(scratch, copy, past);
+                if (past.split() == splits.eraAt(cutOffNs)) {
+                    scratch.setQuantity(copy, past.book(), past.instrument(), past.quantity());
+                }
+            }
+        }
+    }
+
+    private static void add(Book scratch, int copy, Lot lot, BigDecimal change) {
+        BigDecimal held = scratch.quantity(copy, lot.book(), lot.instrument());
+        scratch.setQuantity(copy, lot.book(), lot.instrument(), held.add(change));
+    }
+
+    private Payouts payouts(int instrument) {
+        return new Payouts(
+                instrument,
+                market.listing(instrument).terms().currency(),
+                adjustmentOf(instrument).payouts());
+    }
+
+    private Adjustment adjustmentOf(int instrument) {
+        return adjustments.getOrDefault(instrument, Adjustment.NONE);
+    }
+}

@@ -1,0 +1,88 @@
+package org.shortfall.ledger.backoffice.statements;
+
+import java.math.BigDecimal;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.backoffice.bookings.Repeats;
+import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Wording;
+import org.shortfall.ledger.reports.Kept;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.margin.rules.Terms;
+import org.shortfall.model.Amendment;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Reason;
+import org.shortfall.model.Trade;
+
+/** Finds the busts and corrections that a statement may or may not have allowed for. Only the next one can tell. */
+public record StatedTrades(Sections state) {
+    /**
+     * Flags the account, and returns true, if the trade is from before its statement and either was never booked itself or
+     * had a break that this amendment would explain. Another break that is large enough may include it, so
+     * the amendment is then booked, and flagged.
+     *
+     * @param corrected null for a bust
+     */
+    public boolean doubt(Amendment amendment, Kept.Root root, @Nullable Trade corrected) {
+        int account = state.names.accounts().id(amendment.account());
+        Trade booked = root.booked();
+        long timeNs = root.original().timeNs();
+        if (!state.cutOffs.coversTrade(account, timeNs)) {
+            return false;
+        }
+        boolean isWithheld =
+                booked == null || state.suspense.holdsLike(booked) || explainsABreak(account, booked, corrected);
+        if (isWithheld || mayBeInABreak(account, Objects.requireNonNull(booked), corrected, timeNs)) {
+            StoredReason reason = Repeats.reason(
+                    isWithheld ? Reason.Cause.UNCHECKED_BUST : Reason.Cause.BUST_AFTER_STATEMENT,
+                    amendment.id(),
+                    amendment);
+            state.doubts.raise(account, reason.withDetail(Wording.MAY_BE_IN_STATEMENT, reason.detail()));
+        }
+        return isWithheld;
+    }
+
+    private boolean explainsABreak(int account, Trade booked, @Nullable Trade corrected) {
+        int instrument = instrumentOf(booked);
+        return state.bookedBreaks.include(
+                account, instrument, added(corrected, instrument) - added(booked, instrument), booked.timeNs());
+    }
+
+    /** A correction that changes the instrument takes one trade out and puts another in. */
+    private boolean mayBeInABreak(int account, Trade booked, @Nullable Trade corrected, long timeNs) {
+        BigDecimal dollars = corrected == null ? costOf(booked) : costOf(booked).subtract(costOf(corrected));
+        return Stream.of(booked, corrected == null ? booked : corrected)
+                .map(this::instrumentOf)
+                .anyMatch(instrument -> state.bookedBreaks.mayInclude(
+                        account,
+                        instrument,
+                        added(corrected, instrument) - added(booked, instrument),
+                        dollars,
+                        timeNs));
+    }
+
+    private long added(@Nullable Trade trade, int instrument) {
+        return trade != null && instrumentOf(trade) == instrument
+                ? trade.exactQuantity().millionths()
+                : 0;
+    }
+
+    private BigDecimal costOf(Trade trade) {
+        int instrument = instrumentOf(trade);
+        if (!state.instruments.isListed(instrument)) {
+            return BigDecimal.ZERO;
+        }
+        Terms terms = state.instruments.get(instrument).terms();
+        return state.bookedBreaks.inDollars(
+                terms.currency(),
+                trade.exactQuantity()
+                        .toBigDecimal()
+                        .multiply(terms.multiplier().toBigDecimal())
+                        .multiply(Decimals.toBigDecimal(trade.price())));
+    }
+
+    private int instrumentOf(Trade trade) {
+        return state.names.instruments().id(trade);
+    }
+}

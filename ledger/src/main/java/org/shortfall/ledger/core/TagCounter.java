@@ -1,0 +1,109 @@
+package org.shortfall.ledger.core;
+
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.shortfall.ledger.effects.Effects;
+import org.shortfall.ledger.snapshot.Items;
+import org.shortfall.ledger.snapshot.Section;
+import org.shortfall.model.Tag;
+import org.shortfall.model.Times;
+import org.shortfall.protocol.ByteReader;
+
+/** Counts the journal's inputs and epochs. While an input is being applied, it is counted already. */
+public final class TagCounter implements Section {
+    /** Leaders' clocks differ by less than this. A longer step back is a wrong clock that has been put right. */
+    public static final long MOST_HELD_BACK_NS = TimeUnit.MINUTES.toNanos(1);
+
+    private final Effects effects;
+    private final int shard;
+    private Runnable endInput = () -> {};
+    private long position;
+    private long epoch;
+    private LongSupplier epochTimeNs = () -> 0;
+    private boolean usesEntryTimes;
+    private long entryTimeNs;
+    private long timeNs;
+
+    public TagCounter(int shard, Effects effects) {
+        this.shard = shard;
+        this.effects = effects;
+    }
+
+    /** The step runs between any two inputs, and counts as part of the first. */
+    public void betweenInputs(Runnable step) {
+        endInput = step;
+    }
+
+    /** Until the entries' own times are used, a position has the time of the latest epoch. */
+    public void dateByEpochs(LongSupplier latestEpochNs) {
+        epochTimeNs = latestEpochNs;
+    }
+
+    void dateByEntries() {
+        usesEntryTimes = true;
+    }
+
+    /** Time stands still while a new leader's clock catches up with its predecessor's. */
+    public void nextEntry(long leadersTimeNs) {
+        long behindNs = timeNs() - leadersTimeNs;
+        entryTimeNs = behindNs > 0 && behindNs <= MOST_HELD_BACK_NS ? timeNs() : Times.toWholeMicros(leadersTimeNs);
+    }
+
+    public void nextInput() {
+        endInput();
+        effects.beforeInput(position);
+        count(1);
+    }
+
+    /** Runs the step that is due between inputs, if it has not been run. */
+    void endInput() {
+        endInput.run();
+    }
+
+    /** For inputs that leave nothing to be done between them, and that nobody watches. */
+    void count(int inputs) {
+        position += inputs;
+        timeNs = usesEntryTimes ? entryTimeNs : 0;
+    }
+
+    public void nextEpoch() {
+        nextInput();
+        epoch++;
+    }
+
+    public long position() {
+        return position;
+    }
+
+    public long timeNs() {
+        return timeNs != 0 ? timeNs : Times.toWholeMicros(epochTimeNs.getAsLong());
+    }
+
+    public Tag tag() {
+        return new Tag(shard, position, epoch, timeNs());
+    }
+
+    @Override
+    public Items freeze() {
+        Tag frozen = tag();
+        boolean withTimes = usesEntryTimes;
+        long positionNs = timeNs;
+        long entryNs = entryTimeNs;
+        return new Items(1, (out, _) -> {
+            out.varint(frozen.position()).varint(frozen.epoch());
+            if (withTimes) {
+                out.i64(positionNs).i64(entryNs);
+            }
+        });
+    }
+
+    @Override
+    public void restore(ByteReader item) {
+        position = item.varint();
+        epoch = item.varint();
+        if (item.remaining() > 0) {
+            timeNs = item.i64();
+            entryTimeNs = item.i64();
+        }
+    }
+}

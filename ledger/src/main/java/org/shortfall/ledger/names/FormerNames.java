@@ -1,0 +1,114 @@
+package org.shortfall.ledger.names;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.snapshot.Items;
+import org.shortfall.ledger.snapshot.Section;
+import org.shortfall.protocol.ByteReader;
+
+/**
+ * The spans of time that have ended, in each of which a name meant one instrument. After a split of 2 for 1 the old 300
+ * call has the symbol of the old 150 call, so only an input's time says which it means. Any thread may read it.
+ */
+public final class FormerNames implements Section {
+    /**
+     * From the end of its previous span until {@code untilNs}, the spelling meant this instrument, defined or not.
+     *
+     * @param buyer the stock that it was merged into, or {@link Names#UNKNOWN} for an option
+     * @param position where the journal ended the span, or zero if an input with no time is not to go by that
+     * @param isKept the instrument kept its terms, so its earlier quotes still count
+     */
+    public record Former(int spelling, int instrument, long untilNs, int buyer, long position, boolean isKept) {
+        public Former(int spelling, int instrument, long untilNs, int buyer, long position) {
+            this(spelling, instrument, untilNs, buyer, position, false);
+        }
+
+        /** Whether the names that followed it began only then. Before version 4 they held for all time. */
+        boolean isWholeSpan() {
+            return position != 0;
+        }
+    }
+
+    private final List<Former> all = new ArrayList<>();
+    private final Map<Integer, List<Former>> bySpelling = new ConcurrentHashMap<>();
+    private final Map<Integer, List<Former>> byInstrument = new ConcurrentHashMap<>();
+    private final Map<Integer, Long> boughtUntilNs = new ConcurrentHashMap<>();
+    private volatile long latestNs = Long.MIN_VALUE;
+    private Runnable onChanged = () -> {};
+
+    void onChanged(Runnable listener) {
+        onChanged = listener;
+    }
+
+    public boolean isEmpty() {
+        return latestNs == Long.MIN_VALUE;
+    }
+
+    /** When the latest span ended. */
+    public long latestNs() {
+        return latestNs;
+    }
+
+    public void add(Former name) {
+        all.add(name);
+        bySpelling.merge(name.spelling, List.of(name), FormerNames::join);
+        byInstrument.merge(name.instrument, List.of(name), FormerNames::join);
+        boughtUntilNs.merge(name.buyer, name.untilNs, Math::max);
+        latestNs = Math.max(latestNs, name.untilNs);
+        onChanged.run();
+    }
+
+    /** Oldest first. */
+    public List<Former> of(int spelling) {
+        return bySpelling.getOrDefault(spelling, List.of());
+    }
+
+    /** Null if the spelling had its present meaning by then. A live fill stops at the first comparison. */
+    @Nullable
+    Former ofSpelling(int spelling, long timeNs) {
+        return timeNs < latestNs ? at(of(spelling), timeNs) : null;
+    }
+
+    /** Null if the instrument has lost no name since. */
+    public @Nullable Former ofInstrument(int instrument, long timeNs) {
+        return timeNs < latestNs ? at(byInstrument.getOrDefault(instrument, List.of()), timeNs) : null;
+    }
+
+    /** Whether the stock has bought another that still had shares of its own at this time. */
+    public boolean hasBoughtSince(int stock, long timeNs) {
+        return timeNs < boughtUntilNs.getOrDefault(stock, Long.MIN_VALUE);
+    }
+
+    private static @Nullable Former at(List<Former> names, long timeNs) {
+        return names.stream().filter(name -> timeNs < name.untilNs).findFirst().orElse(null);
+    }
+
+    private static List<Former> join(List<Former> first, List<Former> second) {
+        return Stream.concat(first.stream(), second.stream()).toList();
+    }
+
+    @Override
+    public Items freeze() {
+        return Items.of(List.copyOf(all), (name, out) -> {
+            out.varint(name.spelling).varint(name.instrument).i64(name.untilNs).signed(name.buyer);
+            if (name.position != 0) {
+                out.varint(name.position).bool(name.isKept);
+            }
+        });
+    }
+
+    @Override
+    public void restore(ByteReader item) {
+        add(new Former(
+                (int) item.varint(),
+                (int) item.varint(),
+                item.i64(),
+                (int) item.signed(),
+                item.remaining() == 0 ? 0 : item.varint(),
+                item.remaining() != 0 && item.bool()));
+    }
+}
