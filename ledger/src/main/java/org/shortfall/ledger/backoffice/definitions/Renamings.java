@@ -245,7 +245,7 @@ public final class Renamings {
         effects.named(spelling, name, id);
     }
 
-    /** @param terms those that {@code into} has, or is about to have */
+    /** Null if there is none. The terms are those that {@code into} has, or is about to have. */
     public @Nullable String obstacleToMerging(int from, int into, Instrument terms) {
         String differs = differenceBetween(from, into, terms);
         return differs == null && hasActions(from)
