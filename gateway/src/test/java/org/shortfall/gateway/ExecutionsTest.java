@@ -32,14 +32,16 @@ import org.shortfall.model.Side;
 
 /** Executions in columns, from a caller to two shards. */
 class ExecutionsTest {
-    private static final LocalDate TODAY = LocalDate.now(ZoneOffset.UTC);
+
     private static final int ACCOUNTS = 6;
 
     private static HttpCluster cluster;
     private static ShortfallClient client;
+    private static LocalDate today;
 
     @BeforeAll
     static void start(@TempDir Path path) throws Exception {
+        today = LocalDate.now(ZoneOffset.UTC);
         cluster = new HttpCluster(path, 2, false);
         cluster.post("a1", "/v1/instruments", "[{'instrument':'ACME','kind':'stock','price':'10','feed':'manual'}]")
                 .ok();
@@ -64,7 +66,7 @@ class ExecutionsTest {
     private static void add(TradeColumns rows, String execId, String account) {
         rows.addExecution(
                 "venue",
-                TODAY.toEpochDay(),
+                today.toEpochDay(),
                 Utf8.of(execId),
                 Utf8.of(account),
                 Side.SELL,
@@ -105,14 +107,14 @@ class ExecutionsTest {
         assertThatThrownBy(() -> add(rows, "late", "A0")).isInstanceOf(IllegalStateException.class);
 
         String row =
-                "{'source':'venue','trade_date':'%s','exec_id':'%%s','account':'%%s','side':'sell',".formatted(TODAY)
+                "{'source':'venue','trade_date':'%s','exec_id':'%%s','account':'%%s','side':'sell',".formatted(today)
                         + "'instrument':'ACME','quantity':'0.5','price':'%s','time':'" + Instant.now() + "'}";
         String body = String.join(
                 ",", row.formatted("E6", "A0", "9"), row.formatted("E8", "A2", "8"), row.formatted("E6", "A1", "9"));
         assertThat(cluster.post("c2", "/v1/executions", "[" + body + "]").ok().findValuesAsText("status"))
                 .containsExactly("duplicate", "conflict", "saved");
 
-        ExecutionId bust = new ExecutionId("venue", TODAY, "X", "A0", Side.SELL);
+        ExecutionId bust = new ExecutionId("venue", today, "X", "A0", Side.SELL);
         assertThat(client.submit(new ExecutionBust(bust, "é42")).join().outcome())
                 .isEqualTo(Outcome.SAVED);
         // Of its 500 rows 30 are purchases of 1, and the rest but the busted one are sales of a half.
@@ -126,7 +128,7 @@ class ExecutionsTest {
     @Test
     void oneCallersFutureDateFailsNoOtherCall() {
         List<CompletableFuture<Ack>> calls = IntStream.range(0, 400)
-                .mapToObj(call -> client.submit(buy(call % 50 == 25 ? TODAY.plusYears(1) : TODAY, "F" + call)))
+                .mapToObj(call -> client.submit(buy(call % 50 == 25 ? today.plusYears(1) : today, "F" + call)))
                 .toList();
         for (int call = 0; call < calls.size(); call++) {
             if (call % 50 == 25) {
