@@ -73,9 +73,7 @@ Java, so that growth would not be touched in a pause, was not built. One shard w
 
 ## Not done
 
-- Unloading classes took 19 ms of one 31 ms remark on a busy machine. Turning it off would also stop marking from
-  freeing old compiled code.
-- A log entry is still copied several times on its way to a peer, and `Postings` keeps its references as longs.
+A log entry is still copied several times on its way to a peer, and `Postings` keeps its references as longs.
 
 ## A heap that shrank
 
@@ -90,3 +88,45 @@ That was not all. With the heap fixed, at scale 0.5, the first snapshot under lo
 Every node used about two more cores in that second, and later snapshots showed no such step: three minutes with several of them had 110 stale answers in all. So the
 cause is code that runs for the first time. I guessed at hot methods thrown away for branches that a snapshot takes first, and ran with `PerMethodTrapLimit=0`
 and `PerBytecodeTrapLimit=0`. That was the run with 28,000, and the step in CPU was the same. A flight recording [later confirmed](start-up.md#the-first-snapshot) the guess all the same.
+
+## A tight heap
+
+With the engine of 0.4.0 about 1.9 GB is live at the peak, in a heap of 3.5 GiB that must stay under 4. A load leaves another 0.9 GB of outgrown arrays. The fixed young
+generation then left mixed collections no room, and the heap grew inside them: pauses of 240 to 650 ms on every node, and six changes of leader in one load.
+
+Each row is one run on an 8-core virtual machine at `--scale 1`, within three minutes of a load. Builds and hosts differ between rows. Times are in ms.
+
+| Collector | Median pause | Longest | Paused, ms a minute | The heap grew |
+|---|---|---|---|---|
+| G1 as it was | 18 to 24 | 650 | 350 to 490 | In the load, and at a start |
+| A young generation of 5% | 14 | 65 | About 1,900 | No |
+| **Young of 4 to 22%, a reserve of 12%, 16 mixed collections a marking** | 20 to 24 | 64 | 530 to 640, with snapshots twice as often | No |
+| The same with 32 | 13 to 20 | 52 | 340 to 620, and the young generation was halved | No |
+| The same with 16, and a reserve of 7% | 20 | 152 | About 400 | Once, after three minutes |
+| Generational Shenandoah | Under 1 | 7 | 30 to 60 | It was fixed |
+
+So the chosen options end the long pauses and those elections, and do nothing for the usual ones. Not unloading classes took a remark from 13 to 22 ms down to 2 to 9.
+
+I expected Shenandoah to win now that the engine is flat arrays. It took 0.35 cores, and a fill 2 to 11% more CPU at the two metro sites. In seconds with no snapshot the median second's p99 at the leader's
+site was 65, the same as in G1's seconds with no pause, and 69 in those with one. In a snapshot's seconds it was 281 against 85, though the far node's host was disturbed in that run.
+Its old pool also threw `InternalError` when asked for its usage, which stopped a node. Under ZGC, with no huge pages or short references, a fill took 23% more CPU in one overloaded run.
+
+### What survives
+
+A pause that is only young takes 7 to 11 ms. A mixed one copies 50 to 170 MB and scans 50,000 to 90,000 cards. In a sample of 127 objects that had survived:
+
+| Source | Objects | Now |
+|---|---|---|
+| Shelves, each packed into a new array | 50 | Packed in place, if a quarter is then free. At an eighth, packing took 14% of the workers' time in a start |
+| Accounts' tables that grew; paired nets' blocks | 20; 19 | As they were |
+| Blocks of originals that the fill index kept | 19 | Copied into the index's own memory |
+
+Their gains were not measured apart. Together with the new options, a young pause copied 16 to 27 MB, where it had copied 52 in the one that I read.
+
+### What is left
+
+The old generation stays at 2.6 to 2.8 GB, as garbage in regions that are over three quarters live is left there. So nearly every collection is mixed. Less live data would end that, or
+2 GiB more heap. State outside the heap was not built: the arrays that are copied are those that grow, and they would need an allocator of their own.
+
+The benchmark's book grows by about 50 MB a minute, since an account keeps each lot that it has traded flat. A long run must therefore outgrow the first heap, and on these machines 32 MB
+of growth paused a node for 152 ms, which is an election. A way out is to let a marking commit more heap untouched, and have a thread touch it with `madvise`. It was not built.

@@ -104,12 +104,49 @@ takes 0.9. They wait until the log has caught up. Together, at `--scale 0.5` and
 
 The rehearsal may cost a start about 1.5 s: the second row's 11.2 s was 9.7 in a run without it. With it, a restarted leader's first snapshot gave 11 stale answers at its site, and without it 68,000.
 
+## At the whole peak
+
+With 0.4.0's engine a follower that was killed at `--scale 1` first served after 21 s, of which 1.2 were pauses that grew the heap. Its threads had used 110 s of CPU by then, and every core was busy.
+
+| Step | Limit from the job | Measured alone, cold; warm | In a node |
+|---|---|---|---|
+| The JVM, and checking the snapshot and journal | 0.3 s for 230 MB from the page cache | | 1.1 to 1.8 s. Touching the heap adds 2 to 4 s if the host has taken it back |
+| Loading 102 MB and 9 million lots | 0.2 s at 100 ns a lot on seven cores | 1.4; 0.5 | 2.0 to 2.6 |
+| Replaying half an interval and what arrives, 7 million fills | 0.9 s at 120 ns | 2.3 to 3 for 4.6 million fills | 4 to 6 |
+| The first valuation | 0.4 s at 300 ns a lot | 2.5; 1.4 | 1.9 to 2.5 |
+| Catching up again, cold epochs, and 250 ms of fresh prices | 0.3 | | 1.3 to 1.4 |
+
+The limit is about 2 s, but only for compiled code. The compilers take 14 to 20 s of CPU in a start, and the links, prices and clients another 10 or so. The replay is one thread's, which then waits
+for a core a third of the time.
+
+| Change | By itself |
+|---|---|
+| Value all accounts in one task, by underlying, with lists and holders sized once | CPU in `EngineBench`: 6.8 to 8.7 s, against 8.8 to 9.3 for 0.3.0. Cold, it gained nothing. A start allocates 0.8 GB less |
+| Value as the replay ends, and one worker's share as it begins | Served after 10.5, 12.4, 12.4 and 13.3 s, against 11.9, 13.1, 14.9 and 15.6, taking turns on two nodes |
+
+I expected the first to gain threefold, as each list is then fetched once. But the waits move to the accounts' tables, and the rest of the profile is flat. Cold, seven workers took twice the CPU of warm
+ones. I infer that they contend for the profiling counters, and the second change lets one worker run that code first.
+
+All three nodes were killed together once with both changes. One served after 8.6 s. The others' hosts took 7% of their CPU: one served after 16 s, and the other had fallen too far behind in earlier
+restarts to serve within 28. So the aim of 6 s is missed twofold, and a node on a slow host barely catches up.
+
+These were timed on a ledger alone, from a snapshot and 64 MiB of journal, one run each. It took 6.2 s with none of them.
+
+| Tried | Took, s |
+|---|---|
+| Up to nine compiler threads; lower thresholds; less time in profiled code | 5.8 to 6.1 |
+| No tiers; no optimizing compiler | 7.2; 7.5 |
+| A start-up cache with profiles of that very run; the same, valuing during the replay | 5.9; 4.7. It would need a rehearsal as large as the book |
+| Valuing a sample of accounts at intervals in the replay | 6.9 to 7.6, against 7.1 beside it |
+
 ## Not built
 
 | Idea | Why not |
 |---|---|
 | A new snapshot for the node that returns, so that it replays less | By the figures above, writing one takes about as long as replaying half an interval |
 | Snapshots twice as often | It would halve the replay, and double the spikes in every node's waits |
+| A snapshot that holds the engine | The engine is about 0.9 GB, and would be written every 22 s to save 2 s |
+| Replay on all workers | They already book the fills. What is left judges identities and marks in order |
 | Loading a snapshot while it is fetched | It would save up to 2 s. But the old ledger would have to go before the new one is known to be whole |
 | Touching the heap in the background | Java has no plain way to, and untouched pages would be touched inside pauses |
 | Method profiles in the start-up cache; a rehearsal before any input | [Neither](interface-timings.md#the-start-up-cache) showed [a gain](failover.md) |
