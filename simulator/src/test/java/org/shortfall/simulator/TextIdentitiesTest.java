@@ -51,6 +51,24 @@ class TextIdentitiesTest {
     }
 
     @Test
+    void theFarSiteFetchesManySegmentsInEachRoundTrip() {
+        Scenario.play(1, played -> {
+            DropCopy venue = start(played);
+            played.run(20_000);
+            venue.settle();
+            int segments = files(played.a, "reports").size();
+            assertThat(segments).isGreaterThan(80);
+            played.restart(played.c, played.c.disk::wipe);
+            played.simulation.await(
+                    "the first segment", () -> !files(played.c, "reports").isEmpty());
+            played.run(segments * 35L / 4);
+            assertThat(files(played.c, "reports")).hasSizeGreaterThanOrEqualTo(segments);
+            played.simulation.awaitServing();
+            venue.check();
+        });
+    }
+
+    @Test
     void aNodeWaitsForASegmentThatOnlyADarkPeerHas() {
         Scenario.play(1, played -> {
             DropCopy venue = start(played);

@@ -3,12 +3,13 @@ package org.shortfall.replica.index;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.shortfall.storage.Disk;
 import org.shortfall.storage.DiskFile;
 import org.shortfall.storage.PendingFile;
@@ -27,14 +28,12 @@ final class Refill {
     private record Refusal(int peer, String want) {}
 
     private static final class Incoming {
-        final String name;
         final PendingFile file;
         final long pieces;
         final BitSet arrived = new BitSet();
         int asked = 1;
 
-        Incoming(String name, PendingFile file, long fileBytes) {
-            this.name = name;
+        Incoming(PendingFile file, long fileBytes) {
             this.file = file;
             pieces = Math.ceilDiv(fileBytes, PIECE_BYTES);
         }
@@ -45,10 +44,16 @@ final class Refill {
     private final FileKind originals;
     private final IndexHost host;
     private final Set<Refusal> refusals = new HashSet<>();
-    private @Nullable Incoming incoming;
+
+    /** The refusals since the last silence. What a peer has refused is asked for again after the next. */
+    private final Set<Refusal> recentRefusals = new HashSet<>();
+
+    /** Wants whose first piece has been asked for, and has not come. */
+    private final Set<String> begun = new HashSet<>();
+
+    private final Map<String, Incoming> incoming = new LinkedHashMap<>();
     private boolean running;
-    private boolean awaitsPiece;
-    private int failures;
+    private int changesOfPeer;
 
     /** Counts the timers, of which only the latest is obeyed. */
     private long timers;
@@ -65,10 +70,9 @@ final class Refill {
         if (!running) {
             running = true;
             host.log("fills a gap in its fill index from its peers");
-            fetch();
-        } else if (!awaitsPiece && !reports.wanted().isEmpty()) {
-            fetch();
+            awaitProgress();
         }
+        fetch();
     }
 
     /** The peers that have yet to say that they lack some wanted file too. */
@@ -88,43 +92,45 @@ final class Refill {
                 .ifPresent(answer -> host.send(peer, answer.encode()));
     }
 
-    /** Only news hurries the next try, so that a gap which all three share is asked for just once a second. */
     void onLacks(int peer, String want) {
-        if (awaitsPiece && incoming == null && refusals.add(new Refusal(peer, want))) {
-            tryElsewhere();
+        if (peer == peer() && begun.remove(want)) {
+            refusals.add(new Refusal(peer, want));
+            recentRefusals.add(new Refusal(peer, want));
+            fetch();
         }
     }
 
     void onPiece(IndexMessage.Piece piece) {
-        if (awaitsPiece
-                && incoming == null
-                && piece.offset() == 0
-                && kindOf(piece.name()).isPresent()) {
-            incoming = new Incoming(piece.name(), new PendingFile(disk, piece.name()), piece.fileBytes());
+        String name = piece.name();
+        // A file of originals is not named like the gap that it was asked for.
+        if (piece.offset() == 0
+                && (originals.isKindOf(name) ? begun.removeIf(originals::isKindOf) : begun.remove(name))) {
+            incoming.computeIfAbsent(name, _ -> new Incoming(new PendingFile(disk, name), piece.fileBytes()));
             // A peer has gained files since it refused, or had never refused.
             refusals.clear();
         }
-        Incoming next = incoming;
-        if (next == null || !next.name.equals(piece.name())) {
+        Incoming next = incoming.get(name);
+        if (next == null) {
             return;
         }
         next.file.write(piece.offset(), ByteBuffer.wrap(piece.bytes()));
         next.arrived.set((int) (piece.offset() / PIECE_BYTES));
-        if (next.arrived.cardinality() < next.pieces) {
-            askForPieces(next);
-        } else if (kindOf(next.name).orElseThrow().take(next.name, next.file)) {
-            dropIncoming();
-            fetch();
-        } else {
-            tryElsewhere();
+        if (next.arrived.cardinality() >= next.pieces) {
+            incoming.remove(name);
+            try (PendingFile file = next.file) {
+                if (!kindOf(name).orElseThrow().take(name, file)) {
+                    recentRefusals.add(new Refusal(peer(), name));
+                }
+            }
         }
+        awaitProgress();
+        fetch();
     }
 
     void dropIncoming() {
-        if (incoming != null) {
-            incoming.file.close();
-            incoming = null;
-        }
+        incoming.values().forEach(next -> next.file.close());
+        incoming.clear();
+        begun.clear();
     }
 
     private Optional<FileKind> kindOf(String name) {
@@ -148,46 +154,64 @@ final class Refill {
         }
     }
 
-    /** Originals can wait until the replica has caught up, as its peers answer for them meanwhile. */
+    /** Fills the window: first with the files that have begun to arrive, and then with others, so no round trip is wasted. */
     private void fetch() {
-        List<String> wanted = host.isCaughtUp() ? allWanted() : reports.wanted();
-        awaitsPiece = !wanted.isEmpty();
-        if (awaitsPiece) {
-            ask(wanted.get(failures / host.peers().size() % wanted.size()), 0);
-            after(this::tryElsewhere);
-        } else if (allWanted().isEmpty()) {
+        boolean isCaughtUp = host.isCaughtUp();
+        int room = (isCaughtUp ? 1 : PIECES_IN_A_HURRY) - begun.size();
+        room -= incoming.values().stream()
+                .mapToInt(next -> next.asked - next.arrived.cardinality())
+                .sum();
+        for (var file : incoming.entrySet()) {
+            for (Incoming next = file.getValue(); room > 0 && next.asked < next.pieces; room--) {
+                ask(file.getKey(), (long) next.asked++ * PIECE_BYTES);
+            }
+        }
+        if (room <= 0) {
+            return;
+        }
+        // Originals can wait until the replica has caught up, as its peers answer for them meanwhile.
+        List<String> wanted = isCaughtUp ? allWanted() : reports.wanted();
+        for (int tried = 0; tried < host.peers().size(); tried++) {
+            for (String want : wanted) {
+                if (room > 0
+                        && !incoming.containsKey(want)
+                        && !recentRefusals.contains(new Refusal(peer(), want))
+                        && begun.add(want)) {
+                    room--;
+                    ask(want, 0);
+                }
+            }
+            if (!begun.isEmpty() || !incoming.isEmpty()) {
+                return;
+            }
+            changesOfPeer++;
+        }
+        if (running && allWanted().isEmpty()) {
             refusals.clear();
+            recentRefusals.clear();
             timers++;
             running = false;
             host.log("has a whole fill index again");
-        } else {
-            after(this::fetch);
         }
     }
 
-    private void askForPieces(Incoming next) {
-        int underWay = host.isCaughtUp() ? 1 : PIECES_IN_A_HURRY;
-        while (next.asked < Math.min(next.pieces, next.arrived.cardinality() + underWay)) {
-            ask(next.name, (long) next.asked++ * PIECE_BYTES);
-        }
-        after(this::tryElsewhere);
+    private int peer() {
+        return host.peers().get(changesOfPeer % host.peers().size());
     }
 
     private void ask(String name, long offset) {
-        host.send(host.peers().get(failures % host.peers().size()), new IndexMessage.Fetch(name, offset).encode());
+        host.send(peer(), new IndexMessage.Fetch(name, offset).encode());
     }
 
-    private void tryElsewhere() {
-        failures++;
-        dropIncoming();
-        fetch();
-    }
-
-    private void after(Runnable task) {
+    private void awaitProgress() {
         long timer = ++timers;
         host.after(PATIENCE_NS, () -> {
             if (timer == timers) {
-                task.run();
+                changesOfPeer++;
+                recentRefusals.clear();
+                dropIncoming();
+                awaitProgress();
+                fetch();
             }
         });
     }

@@ -15,8 +15,8 @@ import org.shortfall.storage.identities.SegmentFile;
 
 /** The segments of kept reports, and the stores of the ledgers that use them. Only the newest ledger's wants count. */
 final class ReportFiles implements FileKind {
-    /** If no peer has the first, others are fetched meanwhile. */
-    private static final int WANTED_AT_ONCE = 8;
+    /** More than a refill has under way, so that it never runs short. */
+    private static final int WANTED_AT_ONCE = 64;
 
     private final Disk disk;
     private final IndexHost host;
