@@ -78,8 +78,18 @@ Settings took turns of 4 s within a run, with the same bursts. Figures are the l
 | The same, with time slices of 0.1 ms for the other threads, so that they preempt | 13.0 | 70 | 102 | 21 |
 | The same, and workers never preempt (`SCHED_BATCH`) | 13.8 | 76 | 111 | 29 |
 
-In ten earlier runs, keeping to cores lowered the fills' p99 in eight. A lower priority for the workers, real-time priority for the others and spinning were all worse or no better. So were a lower priority for snapshots, the
-index and the compiler (52 against 45), and keeping those to the one free core (47).
+In ten earlier runs, keeping to cores lowered the fills' p99 in eight. A lower priority for the workers, real-time priority for the others and spinning were all worse or no better.
+
+A lower priority for the threads with long tasks at first showed no gain either (52 against 45). But the worst waits of later runs came while the `snapshots` or `index` thread was busy, which is too seldom for short
+turns to show. So it was tried again, with twelve turns of 5 s each way, on two sets of machines:
+
+| In ms | Usual priority | Lower |
+|---|---|---|
+| Fill to answer p99 at A; B; C | 63; 110; 159 and 100; 127; 126 | 56; 119; 132 and 79; 91; 104 |
+| Tick to shortfall p99 at A | 93 and 118 | 87 and 112 |
+| An epoch at the leader | 12.5 and 16.4 | 11.5 and 14.8 |
+
+Those runs used nice 19, and included `queries`. The node uses 10, so that an overload can't starve its snapshots, and leaves `queries` alone, as reads wait for it. That exact setting was not timed.
 
 Fewer workers, with the node's other threads kept off their cores, shortened an epoch by a fifth. But those threads then queued behind each other, or behind a core that the host had taken:
 

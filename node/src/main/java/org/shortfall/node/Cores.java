@@ -10,10 +10,12 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
 
-/** Where Linux may run the calling thread. Threads that it starts inherit that. On other systems nothing is known or changed. */
+/** Where Linux may run the calling thread, and how eagerly. Threads that it starts inherit that. On other systems nothing is known or changed. */
 final class Cores {
     private static final int MASK_LONGS = 16;
     private static final int CALLING_THREAD = 0;
+    private static final int PRIO_PROCESS = 0;
+    private static final int NICE = 10;
 
     private Cores() {}
 
@@ -34,16 +36,32 @@ final class Cores {
         }
     }
 
-    @SuppressWarnings("restricted")
+    /** Gives the calling thread a tenth of the usual share of a busy core. Other systems would lower the whole process. */
+    static void giveWay() {
+        if (!allowed().isEmpty()) {
+            var _ = call(
+                    "setpriority",
+                    FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT),
+                    PRIO_PROCESS,
+                    CALLING_THREAD,
+                    NICE);
+        }
+    }
+
     private static boolean call(String function, MemorySegment mask) {
+        FunctionDescriptor type = FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS);
+        return call(function, type, CALLING_THREAD, mask.byteSize(), mask);
+    }
+
+    @SuppressWarnings("restricted")
+    private static boolean call(String function, FunctionDescriptor type, Object... arguments) {
         Linker linker = Linker.nativeLinker();
         MemorySegment address = linker.defaultLookup().find(function).orElse(null);
         if (address == null) {
             return false;
         }
         try {
-            FunctionDescriptor type = FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS);
-            return (int) linker.downcallHandle(address, type).invokeExact(CALLING_THREAD, mask.byteSize(), mask) == 0;
+            return (int) linker.downcallHandle(address, type).invokeWithArguments(arguments) == 0;
         } catch (Throwable e) {
             throw new IllegalStateException("the call of " + function + " failed", e);
         }

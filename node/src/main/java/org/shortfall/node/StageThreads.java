@@ -45,16 +45,16 @@ final class StageThreads implements AutoCloseable {
         return new Stages(
                 guarded("sequencer", sequencer),
                 thread("journal"),
-                thread("snapshots"),
+                background("snapshots", sizing),
                 ledgerThread("ledger"),
                 IntStream.range(0, workers)
                         .mapToObj(i -> worker(i, sizing.workersCores()))
                         .toList(),
                 thread("prices"),
                 thread("queries"),
-                thread("breakdowns"),
-                thread("history"),
-                thread("index"),
+                background("breakdowns", sizing),
+                background("history", sizing),
+                background("index", sizing),
                 archive,
                 // Half as many as there are workers, so that the workers still have cores to run on.
                 task -> IntStream.range(0, Math.ceilDiv(workers, 2)).parallel().forEach(_ -> task.run()),
@@ -113,6 +113,15 @@ final class StageThreads implements AutoCloseable {
             worker.execute(() -> Cores.keepTo(cores.get(index)));
         }
         return worker;
+    }
+
+    /** A worker that keeps to a core can't leave it to a long task, so the task gives way. See journal/balancing.md. */
+    private Executor background(String stage, Sizing sizing) {
+        Executor thread = thread(stage);
+        if (!sizing.workersCores().isEmpty()) {
+            thread.execute(Cores::giveWay);
+        }
+        return thread;
     }
 
     private Executor ledgerThread(String stage) {

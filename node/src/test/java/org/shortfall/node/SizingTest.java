@@ -1,8 +1,10 @@
 package org.shortfall.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import java.io.File;
 import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -33,6 +35,24 @@ class SizingTest {
         });
         assertThat(kept.join()).isEqualTo(cores(last, last + 1));
         assertThat(Cores.allowed()).isEqualTo(allowed);
+    }
+
+    @Test
+    void onlyTheCallingThreadGivesWay() {
+        assumeFalse(Cores.allowed().isEmpty());
+        int before = nice();
+        CompletableFuture<Integer> after = new CompletableFuture<>();
+        Thread.ofPlatform().start(() -> {
+            Cores.giveWay();
+            after.complete(nice());
+        });
+        assertThat(after.join()).isGreaterThanOrEqualTo(10);
+        assertThat(nice()).isEqualTo(before);
+    }
+
+    private static int nice() {
+        String stat = contentOf(new File("/proc/thread-self/stat"));
+        return Integer.parseInt(stat.substring(stat.lastIndexOf(')')).split(" ", -1)[17]);
     }
 
     private static BitSet cores(int from, int to) {

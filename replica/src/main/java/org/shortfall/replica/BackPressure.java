@@ -30,7 +30,7 @@ final class BackPressure {
         beatAtNs = nowNs;
     }
 
-    /** @param appliedIndex negative while a snapshot loads, when slowing the shard would not help */
+    /** The applied index is negative while a snapshot loads, when slowing the shard would not help */
     void onProgress(long appliedIndex, long epochNs, long nowNs) {
         if (nowNs - beatAtNs < Timing.BEAT_NS) {
             return;
