@@ -173,6 +173,11 @@ public final class Sequencer {
         return voter.standing().term();
     }
 
+    /** Whether the log takes no more entries until it is told of a later snapshot. */
+    public boolean isLogFull() {
+        return voter.standing().logIsFull();
+    }
+
     public long commitIndex() {
         return voter.log().commitIndex();
     }

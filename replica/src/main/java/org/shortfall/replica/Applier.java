@@ -124,6 +124,9 @@ final class Applier {
                 && (entry = sequencer.nextCommitted()) != null) {
             give(entry, current);
         }
+        if (sequencer.isLogFull() && current.queue.givenIndex() >= sequencer.commitIndex()) {
+            snapshots.onLogFull(current.ledger);
+        }
         if (current.willLast && !current.preparing && current.queue.givenIndex() >= sequencer.commitIndex()) {
             current.preparing = true;
             current.ledger.prepare(() -> current.prepared = true);

@@ -38,6 +38,8 @@ final class SnapshotTaker {
     private final long everyBytes;
     private final Listener listener;
     private long bytesSinceLast;
+    private long appliedIndex;
+    private long appliedTerm;
     private boolean busy;
 
     /** While children's snapshots are being written no later one may be, or a restart would never come to the fork again. */
@@ -95,6 +97,7 @@ final class SnapshotTaker {
 
     void onRestored(Snapshot snapshot) {
         bytesSinceLast = 0;
+        appliedIndex = snapshot.index();
         latest = snapshot;
         previousSnapshotBytes = snapshot.sizeBytes();
         sinceBegun.set(new Growth());
@@ -121,6 +124,8 @@ final class SnapshotTaker {
 
     /** Call when {@code ledger} has been given all of this entry and nothing after it. */
     void onApplied(Entry entry, long inputBytes, Ledger ledger) {
+        appliedIndex = entry.index();
+        appliedTerm = entry.term();
         sinceBegun.add(entry.payload().length, inputBytes);
         sinceDurable.add(entry.payload().length, inputBytes);
         bytesSinceLast += ENTRY_OVERHEAD_BYTES + entry.payload().length;
@@ -134,10 +139,24 @@ final class SnapshotTaker {
                         || (early
                                 && sinceBegun.payloadBytes + SYNC_BYTES * sinceBegun.entries
                                         >= Footprint.EARLY_SNAPSHOT_EVERY_BYTES))) {
-            busy = true;
-            sinceBegun.set(new Growth());
-            ledger.snapshot(new FileSink(entry.index(), entry.term()));
+            begin(ledger);
         }
+    }
+
+    /**
+     * Call when {@code ledger} has been given all of a full log. A snapshot that falls due during another is skipped, and now no
+     * entry will come to bring the next.
+     */
+    void onLogFull(Ledger ledger) {
+        if (!busy && unwrittenForks == 0 && appliedIndex > latest.index()) {
+            begin(ledger);
+        }
+    }
+
+    private void begin(Ledger ledger) {
+        busy = true;
+        sinceBegun.set(new Growth());
+        ledger.snapshot(new FileSink(appliedIndex, appliedTerm));
     }
 
     /**

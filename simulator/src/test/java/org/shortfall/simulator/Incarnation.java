@@ -48,7 +48,7 @@ final class Incarnation implements Clock {
         return new Stages(
                 computing(),
                 onDisk(),
-                onDisk(),
+                onDisk(() -> Math.max(machine.diskStalledUntilNs, machine.snapshotsHungUntilNs)),
                 computing(this::costOfLastTaskNs),
                 workers,
                 computing(),
@@ -90,7 +90,11 @@ final class Incarnation implements Clock {
     }
 
     private Executor onDisk() {
-        return new Lane(() -> timeline.between(200 * US, MS) + machine.diskDelayNs, () -> machine.diskStalledUntilNs);
+        return onDisk(() -> machine.diskStalledUntilNs);
+    }
+
+    private Executor onDisk(LongSupplier stalledUntilNs) {
+        return new Lane(() -> timeline.between(200 * US, MS) + machine.diskDelayNs, stalledUntilNs);
     }
 
     private final class Lane implements Executor {

@@ -47,6 +47,8 @@ final class Machine implements Environment {
     long diskDelayNs;
     long diskStalledUntilNs;
     long archiveHungUntilNs;
+    long snapshotsHungUntilNs;
+    long maxLogBytes = 8192 * KIB;
     boolean keepsLeastHistory;
     /** It is used from the next start. */
     SimulatedDisk archive;
@@ -127,7 +129,7 @@ final class Machine implements Environment {
     private ReplicaSettings settings() {
         // The pair forms early, so that short runs meet it often.
         Settings sequencer = new Settings(
-                site, List.of(1, 1, 0), 64 * KIB, 64 * KIB, 8192 * KIB, 2 * KIB, 1024 * KIB, 500 * Timeline.MS);
+                site, List.of(1, 1, 0), 64 * KIB, 64 * KIB, maxLogBytes, 2 * KIB, 1024 * KIB, 500 * Timeline.MS);
         return new ReplicaSettings(
                 1,
                 NAMES.get(site),
