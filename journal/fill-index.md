@@ -90,9 +90,3 @@ its partner has. Java clients do not wait for this, as the answers are right mea
 
 Shards don't wait for each other, so two senders can save one number in two shards at the same moment. Both fills are
 booked. A client settles a number before it sends it to a second shard, which catches one sender's mistake.
-
-## Scratch space
-
-Each source with a bust took 768 KiB of scratch files, so a log now starts on the heap. Dropped logs waited for a
-collection that never came. Truncating their file freed the disk but left it mapped, 792 MiB after ten reads of the past.
-They are now unmapped through an `Arena`, and the same run holds 42 MiB.

@@ -24,8 +24,8 @@ are unlinked at once and never synced, since the snapshot and the journal are th
 In the whole ledger, 5 million fills went in at 684,000 a second and left 31 MB on the heap. A batch of 250 took 1.5 ms at
 p99 and 101 ms at worst; the cause of that one was not looked into.
 
-The cost is that every snapshot carries every kept record, 39 bytes each, and a restart indexes them again at about 2.5
-million a second. Sealed days could be files that snapshots share and transfers send once. That was not built.
+The cost was that every snapshot carried every kept record, and a restart indexed them again. The log's bytes remain, but it now lives in
+[segments on disk](identity-store.md), with another index.
 
 Retention counts distinct trade dates, not days, so that weekends cost nothing and an old day can be loaded into a new
 cluster. It needs no clock in the ledger. A few mistyped future dates would push the real ones out, so a node refuses a
