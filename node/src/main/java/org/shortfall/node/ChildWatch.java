@@ -6,7 +6,7 @@ import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.protocol.service.Query;
-import org.shortfall.replica.Forks;
+import org.shortfall.replica.files.Forks;
 
 /** Drops the files that a node keeps for its shard's children, once each of their nodes has been seen to run. */
 final class ChildWatch implements AutoCloseable {

@@ -30,7 +30,43 @@ import org.shortfall.protocol.Epoch;
 import org.shortfall.protocol.service.Objections;
 import org.shortfall.protocol.service.Query;
 import org.shortfall.protocol.service.ShardService;
+import org.shortfall.replica.answers.Answers;
+import org.shortfall.replica.answers.FreshReplies;
+import org.shortfall.replica.answers.LateTickDoubts;
+import org.shortfall.replica.answers.ReadGates;
+import org.shortfall.replica.answers.ShortfallStream;
+import org.shortfall.replica.applying.Applier;
+import org.shortfall.replica.applying.DamageGuard;
+import org.shortfall.replica.applying.EpochEncoder;
+import org.shortfall.replica.applying.Ledgers;
+import org.shortfall.replica.applying.WarmUp;
+import org.shortfall.replica.files.Forks;
+import org.shortfall.replica.files.JournalWriter;
+import org.shortfall.replica.files.Recovered;
+import org.shortfall.replica.files.SequencerHost;
+import org.shortfall.replica.files.SnapshotTaker;
+import org.shortfall.replica.files.SnapshotTransfers;
 import org.shortfall.replica.index.FillIndex;
+import org.shortfall.replica.inputs.Admission;
+import org.shortfall.replica.inputs.BackPressure;
+import org.shortfall.replica.inputs.Comparer;
+import org.shortfall.replica.inputs.Intake;
+import org.shortfall.replica.inputs.Pace;
+import org.shortfall.replica.inputs.RepeatFilter;
+import org.shortfall.replica.inputs.Submission;
+import org.shortfall.replica.inputs.Submissions;
+import org.shortfall.replica.inputs.Vetting;
+import org.shortfall.replica.peers.IndexLinks;
+import org.shortfall.replica.peers.MemberVersions;
+import org.shortfall.replica.peers.PeerRouter;
+import org.shortfall.replica.peers.StateHashes;
+import org.shortfall.replica.peers.Topic;
+import org.shortfall.replica.peers.UnreadableMessages;
+import org.shortfall.replica.queries.Commands;
+import org.shortfall.replica.queries.HistoryReach;
+import org.shortfall.replica.queries.PastQueries;
+import org.shortfall.replica.queries.Queries;
+import org.shortfall.replica.queries.StatusReport;
 import org.shortfall.replica.room.DiskRoom;
 import org.shortfall.replica.room.HeapRoom;
 import org.shortfall.replica.room.ShardRoom;
@@ -507,12 +543,12 @@ public final class Replica {
         }
 
         @Override
-        Sequencer sequencer() {
+        public Sequencer sequencer() {
             return sequencer;
         }
 
         @Override
-        void onSnapshotReceived(Snapshot snapshot) {
+        public void onSnapshotReceived(Snapshot snapshot) {
             report.count("snapshots_received");
             applier.restore(snapshot);
             // Some pending inputs may be in the part of the journal that the snapshot replaced. This replica will never

@@ -23,7 +23,7 @@ public record ReplicaSettings(
     /** About 6,000 fills. Eight such shares hold most bursts of the benchmark whole, and twice as much made overloads stale. */
     public static final long WINDOW_BYTES_PER_CORE = 64 << 10;
 
-    int self() {
+    public int self() {
         return sequencer.self();
     }
 }

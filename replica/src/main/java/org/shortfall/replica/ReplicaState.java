@@ -15,7 +15,7 @@ import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.Reply;
 
 /** How far this replica has come, as any thread may see it. Written on the sequencer's thread. */
-final class ReplicaState {
+public final class ReplicaState {
     private static final long NEVER = Long.MIN_VALUE;
 
     private volatile @Nullable Ledger latest;
@@ -29,13 +29,12 @@ final class ReplicaState {
     private volatile boolean awaitsOtherShards;
 
     /** The newest whole ledger, or null while a snapshot loads. Its names are good even while it is too far behind to answer. */
-    @Nullable
-    Ledger latest() {
+    public @Nullable Ledger latest() {
         return latest;
     }
 
     /** Gives {@link #latest} to {@code next}, or fails the call if a snapshot has begun to load since it was taken. */
-    void withLatest(Reply<?> reply, Consumer<Ledger> next) {
+    public void withLatest(Reply<?> reply, Consumer<Ledger> next) {
         Ledger ledger = latest;
         if (ledger == null) {
             reply.fail(Failure.unavailable("this node is loading a snapshot; send the inputs again"));
@@ -45,8 +44,7 @@ final class ReplicaState {
     }
 
     /** The ledger to answer from; null while this replica catches up, doubts its own state, or has another slot table than its shard. */
-    @Nullable
-    Ledger readable() {
+    public @Nullable Ledger readable() {
         Ledger ledger = readable;
         return ledger != null && ledger.ownership().isSettledAt(slotsVersion) ? ledger : null;
     }
@@ -57,11 +55,11 @@ final class ReplicaState {
         return atNs == NEVER ? Answer.UNKNOWN_AGE : TimeUnit.NANOSECONDS.toMillis(nowNs - atNs);
     }
 
-    boolean isInTouch(long nowNs) {
+    public boolean isInTouch(long nowNs) {
         return outOfTouchMs(nowNs) <= Limits.FRESH_MS;
     }
 
-    boolean isLeftBehind(long nowNs) {
+    public boolean isLeftBehind(long nowNs) {
         return TimeUnit.MILLISECONDS.toNanos(outOfTouchMs(nowNs)) >= Timing.LEFT_BEHIND_NS;
     }
 
@@ -81,25 +79,25 @@ final class ReplicaState {
         return new Grant(roles, undecided || isCutOff(nowNs) ? Grant.Knowledge.BEHIND : Grant.Knowledge.CURRENT);
     }
 
-    boolean isCurrent(long nowNs) {
+    public boolean isCurrent(long nowNs) {
         return readable() != null && isInTouch(nowNs);
     }
 
-    boolean isServing(long nowNs) {
+    public boolean isServing(long nowNs) {
         return warm && !retired && !leftOut && !awaitsOtherShards && isCurrent(nowNs);
     }
 
     /** See {@link WarmUp}. */
-    boolean isWarm() {
+    public boolean isWarm() {
         return warm;
     }
 
-    void setWarm() {
+    public void setWarm() {
         warm = true;
     }
 
     /** See {@link PropagationLag}. */
-    boolean awaitsOtherShards() {
+    public boolean awaitsOtherShards() {
         return awaitsOtherShards;
     }
 
@@ -112,7 +110,7 @@ final class ReplicaState {
         leftOut = isLeftOut;
     }
 
-    boolean isRetired() {
+    public boolean isRetired() {
         return retired;
     }
 
@@ -120,34 +118,34 @@ final class ReplicaState {
         retired = true;
     }
 
-    void setLatest(Ledger ledger) {
+    public void setLatest(Ledger ledger) {
         latest = ledger;
         revoked = ledger.revocations();
     }
 
     /** A heap that is over half full has no room for the old ledger beside the one that a snapshot is loading. */
-    void dropLatest() {
+    public void dropLatest() {
         readable = null;
         latest = null;
     }
 
-    void setReadable(boolean isReadable) {
+    public void setReadable(boolean isReadable) {
         readable = isReadable ? latest : null;
         warm = warm && isReadable;
     }
 
     /** Whether the ledger holds the accounts that this node's slot table gives its shard, and no others. */
-    boolean hasOwnAccounts() {
+    public boolean hasOwnAccounts() {
         Ledger ledger = latest;
         return ledger == null || ledger.ownership().isSettledAt(slotsVersion);
     }
 
     /** Any thread may call it. */
-    void setSlotsVersion(int version) {
+    public void setSlotsVersion(int version) {
         slotsVersion = version;
     }
 
-    void setCurrentAt(long atNs) {
+    public void setCurrentAt(long atNs) {
         currentAtNs = atNs;
     }
 }

@@ -36,6 +36,15 @@ import org.shortfall.protocol.service.Reply;
 import org.shortfall.protocol.service.ShardService;
 import org.shortfall.protocol.service.StreamSink;
 import org.shortfall.protocol.wire.Wire;
+import org.shortfall.replica.answers.FreshReplies;
+import org.shortfall.replica.answers.ReadGates;
+import org.shortfall.replica.answers.ShortfallStream;
+import org.shortfall.replica.inputs.Comparer;
+import org.shortfall.replica.inputs.Priority;
+import org.shortfall.replica.inputs.RepeatFilter;
+import org.shortfall.replica.inputs.Submissions;
+import org.shortfall.replica.inputs.Vetting;
+import org.shortfall.replica.queries.Queries;
 import org.shortfall.replica.room.ShardRoom;
 
 /** Takes a client session's calls to the stage that answers them. */

@@ -1,0 +1,177 @@
+package org.shortfall.replica.files;
+
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.BinaryOperator;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.Ledger;
+import org.shortfall.ledger.backoffice.firm.Ownership;
+import org.shortfall.model.Movement;
+import org.shortfall.protocol.Fork;
+import org.shortfall.protocol.service.AccountAt;
+import org.shortfall.protocol.service.Failure;
+import org.shortfall.protocol.service.ForkFileList;
+import org.shortfall.protocol.service.Query;
+import org.shortfall.protocol.service.Reply;
+import org.shortfall.replica.ReplicaState;
+import org.shortfall.replica.Stages;
+import org.shortfall.replica.inputs.Submissions;
+import org.shortfall.replica.queries.QueryException;
+import org.shortfall.storage.ForkFiles;
+import org.shortfall.storage.StorageException;
+
+/** Brings the shard to the slot table that this node has, and is the way between a forked shard and its parent. */
+public final class Forks {
+    private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final int PIECE_BYTES = 4 << 20;
+
+    private final ReplicaState progress;
+    private final Submissions submissions;
+    private final ForkFiles files;
+    private final Stages stages;
+    private volatile @Nullable Fork wanted;
+    private volatile BiFunction<Integer, Query<?>, CompletableFuture<?>> otherShards = (shard, _) ->
+            CompletableFuture.failedFuture(new IllegalStateException("there is no way to shard " + shard));
+    private boolean submitted;
+    private long lastTryNs;
+
+    public Forks(ReplicaState progress, Submissions submissions, ForkFiles files, Stages stages, long nowNs) {
+        this.progress = progress;
+        this.submissions = submissions;
+        this.files = files;
+        this.stages = stages;
+        lastTryNs = nowNs - RETRY_NS;
+    }
+
+    /** The node has this table, and the replica answers only while its shard has the same. Safe on any thread. */
+    public void adopt(Fork table) {
+        progress.setSlotsVersion(table.version());
+        wanted = table;
+    }
+
+    /** {@code ask} puts a query to a shard. Safe on any thread. */
+    public void reachOtherShardsBy(BiFunction<Integer, Query<?>, CompletableFuture<?>> ask) {
+        otherShards = ask;
+    }
+
+    /** Whether the files for this version's children are still kept. It reads the disk. */
+    public boolean keepsFilesOf(int version) {
+        return files.version() == version;
+    }
+
+    /** Call once every child's node has fetched them. */
+    public void dropFilesOf(int version) {
+        stages.index().execute(() -> {
+            if (keepsFilesOf(version)) {
+                files.clear();
+            }
+        });
+    }
+
+    /** Any node may journal the fork. Its first copy begins it, and whichever body follows finishes it. */
+    public void review(long nowNs) {
+        Fork fork = wanted;
+        Ledger ledger = progress.latest();
+        if (fork == null || ledger == null || submitted || nowNs - lastTryNs < RETRY_NS) {
+            return;
+        }
+        Ownership ownership = ledger.ownership();
+        if (!ownership.isSettledAt(fork.version()) && ownership.version() <= fork.version()) {
+            submitted = true;
+            lastTryNs = nowNs;
+            Runnable ended = () -> stages.sequencer().execute(() -> submitted = false);
+            submissions.add(fork.encode(), Reply.of(_ -> ended.run(), _ -> ended.run()), nowNs);
+        }
+    }
+
+    public void list(Query.ForkFiles query, Reply<Object> reply) {
+        fromFiles(reply, () -> new ForkFileList(files.names(query.version())));
+    }
+
+    public void read(Query.ForkFile query, Reply<Object> reply) {
+        fromFiles(reply, () -> files.read(query.version(), query.name(), query.offset(), PIECE_BYTES));
+    }
+
+    private void fromFiles(Reply<Object> reply, Supplier<Object> work) {
+        stages.history().execute(() -> {
+            try {
+                reply.succeed(work.get());
+            } catch (StorageException e) {
+                reply.fail(new Failure(Failure.Cause.NOT_FOUND, String.valueOf(e.getMessage())));
+            }
+        });
+    }
+
+    /** A child has no history from before its fork, so the parent answers for those positions. Says whether it will. */
+    public boolean passesToParent(Query<?> query, Ledger ledger, Reply<Object> reply) {
+        Ownership.Origin origin = ledger.ownership().origin();
+        CompletableFuture<?> passed =
+                origin == null ? null : pass(query, origin, ledger.applied().shard());
+        if (origin == null || passed == null) {
+            return false;
+        }
+        var _ = passed.whenComplete((result, failure) -> {
+            if (failure == null) {
+                reply.succeed(result);
+            } else {
+                reply.fail(new Failure(
+                        Failure.Cause.NOT_FOUND,
+                        "that position is from before this shard was forked from shard %d, which says: %s"
+                                .formatted(
+                                        origin.parent(),
+                                        Objects.requireNonNullElse(failure.getCause(), failure)
+                                                .getMessage())));
+            }
+        });
+        return true;
+    }
+
+    /** A span across the fork is asked in two halves. Null if the query is all about this shard's own history. */
+    private @Nullable CompletableFuture<?> pass(Query<?> query, Ownership.Origin origin, int shard) {
+        long fork = origin.position();
+        int parent = origin.parent();
+        return switch (query) {
+            case Query.PositionAt(long timeNs) -> timeNs < origin.timeNs() ? ask(parent, query) : null;
+            case Query.Why(String account, long from, long to)
+            when from < fork && fork < to ->
+                joined(
+                        ask(parent, new Query.Why(account, from, fork)),
+                        ask(shard, new Query.Why(account, fork, to)),
+                        Movement::followedBy);
+            case Query.ActivityOf(String account, long from, long to, int limit)
+            when from < fork && fork < to ->
+                joined(
+                        ask(parent, new Query.ActivityOf(account, from, fork, limit)),
+                        ask(shard, new Query.ActivityOf(account, fork, to, limit)),
+                        (first, second) -> first.followedBy(second, limit));
+            default -> lastPositionOf(query) <= fork ? ask(parent, query) : null;
+        };
+    }
+
+    /** An account that was opened after the fork has no first half. */
+    private static <R> CompletableFuture<R> joined(
+            CompletableFuture<R> first, CompletableFuture<R> second, BinaryOperator<R> join) {
+        return first.thenCombine(second, join)
+                .exceptionallyCompose(failure ->
+                        QueryException.isNoSuchAccount(failure) ? second : CompletableFuture.failedFuture(failure));
+    }
+
+    private <R> CompletableFuture<R> ask(int shard, Query<R> query) {
+        return otherShards.apply(shard, query).thenApply(query.resultType()::cast);
+    }
+
+    private static long lastPositionOf(Query<?> query) {
+        return switch (query) {
+            case Query.AsOf asOf ->
+                asOf.wanted().stream().mapToLong(AccountAt::position).max().orElse(Long.MAX_VALUE);
+            case Query.Why why -> Math.max(why.from(), why.to());
+            case Query.ActivityOf activity -> Math.max(activity.from(), activity.to());
+            case Query.ExportAt(long position) -> position;
+            case Query.WhatIf whatIf -> Objects.requireNonNullElse(whatIf.position(), Long.MAX_VALUE);
+            default -> Long.MAX_VALUE;
+        };
+    }
+}

@@ -1,0 +1,144 @@
+package org.shortfall.replica.inputs;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.shortfall.model.Timing;
+
+/**
+ * How many bytes of clients' inputs the leader may journal now. An epoch must wait for every input ahead of it in the
+ * journal, so inputs that the workers have no time for wait outside, where epochs pass them.
+ *
+ * <p>There is one bound: the journal may be a window ahead of the workers. Those are the leader's own, so a burst goes at
+ * their pace, and a slow follower delays only its own clients. In an overload inputs must wait anyway, and a follower that is
+ * even a little slower would turn stale. So then its workers count too, as they always do for a backlog.
+ * journal/overload.md has the alternatives.
+ */
+public final class Admission {
+    /** A follower that lags with under one part in this many of a window to apply does not lag because of inputs. */
+    private static final int FEW_INPUTS = 4;
+
+    /** For a follower that keeps up. The far one's word is a round trip old, and one window in that time would be too few. */
+    private static final int WINDOWS_ON_THE_WAY = 4;
+
+    private record Proposal(long bytesBefore, long atNs) {}
+
+    private record Follower(Pace pace, long heardAtNs, long laggedAtNs) {}
+
+    /** The entries with inputs that some member may not have applied, by index. */
+    private final NavigableMap<Long, Proposal> proposals = new TreeMap<>();
+
+    private final Map<Integer, Follower> followers = new HashMap<>();
+
+    private final long windowBytes;
+    private long proposedBytes;
+    private long appliedIndex;
+    private long nowNs;
+    private long noneWaitedAtNs;
+
+    public Admission(long windowBytes, long nowNs) {
+        this.windowBytes = windowBytes;
+        this.nowNs = nowNs;
+        noneWaitedAtNs = nowNs;
+    }
+
+    /**
+     * How long a round must be for the shard to keep moving. While inputs wait, epochs may take two thirds of the slowest
+     * member's time. And a follower that lags although it has few inputs needs fewer epochs.
+     *
+     * @param epochNs the work that the leader's last epoch took
+     */
+    public long leastRoundNs(long waitingBytes, long epochNs) {
+        long mostWorkNs = epochNs;
+        long mostLagNs = 0;
+        for (Follower follower : followers.values()) {
+            Pace pace = follower.pace;
+            if (pace.isLagging() && Priority.LIVE.waitsFor(pace.lagNs())) {
+                mostWorkNs = Math.max(mostWorkNs, pace.epochNs());
+                if (bytesAfter(pace.appliedIndex()) <= windowBytes / FEW_INPUTS) {
+                    mostLagNs = Math.max(mostLagNs, pace.lagNs() - waitNs(appliedIndex));
+                }
+            }
+        }
+        return Math.max(mostLagNs, waitingBytes > windowBytes / FEW_INPUTS ? 3 * mostWorkNs / 2 : 0);
+    }
+
+    /**
+     * An entry is forgotten once the leader has applied it and has waited long enough for the followers. So a follower,
+     * however slow, lets a window go in each {@link Timing#PATIENCE_NS}. If it can't take that much, it falls behind.
+     */
+    public void onProgress(long newAppliedIndex, long newNowNs) {
+        appliedIndex = newAppliedIndex;
+        nowNs = newNowNs;
+        followers.values().removeIf(follower -> nowNs - follower.heardAtNs >= Timing.SILENCE_NS);
+        while (!proposals.isEmpty()
+                && proposals.firstKey() <= appliedIndex
+                && waitNs(Long.MIN_VALUE) >= Timing.PATIENCE_NS) {
+            proposals.pollFirstEntry();
+        }
+    }
+
+    public void onPace(int member, Pace pace, long heardAtNs) {
+        Follower known = followers.get(member);
+        // Reports can overtake each other.
+        if (known == null || pace.appliedIndex() >= known.pace.appliedIndex()) {
+            long laggedAtNs = known == null ? heardAtNs - WINDOWS_ON_THE_WAY * Timing.PATIENCE_NS : known.laggedAtNs;
+            followers.put(member, new Follower(pace, heardAtNs, pace.isLagging() ? heardAtNs : laggedAtNs));
+        }
+    }
+
+    void onProposed(long index, long inputBytes, long atNs) {
+        if (inputBytes > 0) {
+            proposals.put(index, new Proposal(proposedBytes, atNs));
+            proposedBytes += inputBytes;
+        }
+    }
+
+    /** Every live input has been journaled, so whatever came before was only a burst. */
+    void onNoneWaiting() {
+        noneWaitedAtNs = nowNs;
+    }
+
+    void onLeaderChanged() {
+        proposals.clear();
+        followers.clear();
+    }
+
+    /** While this is above zero, one more batch of any size may go. A backlog leaves half of the window to live inputs. */
+    long roomBytes(Priority priority) {
+        long ownBytes = priority == Priority.LIVE ? windowBytes : windowBytes / 2;
+        long roomBytes = ownBytes - bytesAfter(appliedIndex);
+        if (priority == Priority.BACKLOG || isOverloaded()) {
+            for (Follower follower : followers.values()) {
+                Pace pace = follower.pace;
+                if (priority.waitsFor(pace.lagNs())) {
+                    roomBytes = Math.min(roomBytes, windowOf(follower) - bytesAfter(pace.appliedIndex()));
+                }
+            }
+        }
+        return roomBytes;
+    }
+
+    /** It widens slowly, from one window after a lag and from two in a new overload, or a narrow link would fill before its follower could say so. */
+    private long windowOf(Follower follower) {
+        long keptUpNs = Math.min(follower.heardAtNs - follower.laggedAtNs, Timing.PATIENCE_NS + nowNs - noneWaitedAtNs);
+        double windows = 1 + (double) keptUpNs / Timing.PATIENCE_NS;
+        return (long) (Math.min(windows, WINDOWS_ON_THE_WAY) * windowBytes);
+    }
+
+    private boolean isOverloaded() {
+        return nowNs - noneWaitedAtNs >= Timing.BURST_NS;
+    }
+
+    private long bytesAfter(long index) {
+        Map.Entry<Long, Proposal> first = proposals.higherEntry(index);
+        return first == null ? 0 : proposedBytes - first.getValue().bytesBefore;
+    }
+
+    /** How long ago the first inputs after this index were proposed. */
+    private long waitNs(long index) {
+        Map.Entry<Long, Proposal> first = proposals.higherEntry(index);
+        return first == null ? 0 : Math.max(0, nowNs - first.getValue().atNs);
+    }
+}

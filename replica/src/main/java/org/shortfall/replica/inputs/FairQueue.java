@@ -1,0 +1,88 @@
+package org.shortfall.replica.inputs;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.TreeMap;
+import org.shortfall.protocol.InputBatch;
+
+/**
+ * The batches that wait at the leader, in a line for each client's connection. A line keeps its order, and has the
+ * priority of its first batch. Lines of one priority get equal shares of bytes, so a flood delays only its sender.
+ */
+final class FairQueue {
+    private record Sender(long origin, long connection) {}
+
+    private static final class Line {
+        final Sender sender;
+        final TreeMap<Long, Submission> byRequest = new TreeMap<>();
+        long servedBytes;
+
+        Line(Sender sender) {
+            this.sender = sender;
+        }
+    }
+
+    private static final class Turns {
+        final Queue<Line> lines = new PriorityQueue<>(Comparator.comparingLong(line -> line.servedBytes));
+        long leastServedBytes;
+    }
+
+    private final Map<Sender, Line> lines = new HashMap<>();
+    private final Turns live = new Turns();
+    private final Turns backlog = new Turns();
+    private long sizeBytes;
+
+    boolean has(Priority priority) {
+        return !turnsOf(priority).lines.isEmpty();
+    }
+
+    long sizeBytes() {
+        return sizeBytes;
+    }
+
+    /** Queues a batch in the order of its origin's request numbers. A copy of one that is already queued is dropped. */
+    void add(Submission submission) {
+        InputBatch batch = submission.batch();
+        Line line = lines.computeIfAbsent(new Sender(batch.origin(), submission.connection()), Line::new);
+        if (line.byRequest.putIfAbsent(batch.request(), submission) == null) {
+            sizeBytes += batch.sizeBytes();
+            if (line.byRequest.size() == 1) {
+                awaitTurn(line, 0);
+            }
+        }
+    }
+
+    InputBatch remove(Priority priority) {
+        Turns turns = turnsOf(priority);
+        Line line = turns.lines.remove();
+        InputBatch batch = line.byRequest.pollFirstEntry().getValue().batch();
+        turns.leastServedBytes = line.servedBytes;
+        sizeBytes -= batch.sizeBytes();
+        if (line.byRequest.isEmpty()) {
+            lines.remove(line.sender);
+        } else {
+            awaitTurn(line, batch.sizeBytes());
+        }
+        return batch;
+    }
+
+    void clear() {
+        lines.clear();
+        live.lines.clear();
+        backlog.lines.clear();
+        sizeBytes = 0;
+    }
+
+    private void awaitTurn(Line line, long justServedBytes) {
+        Turns turns = turnsOf(line.byRequest.firstEntry().getValue().priority());
+        line.servedBytes = turns.leastServedBytes + justServedBytes;
+        turns.lines.add(line);
+    }
+
+    private Turns turnsOf(Priority priority) {
+        return priority == Priority.LIVE ? live : backlog;
+    }
+}

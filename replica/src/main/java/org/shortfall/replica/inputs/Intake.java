@@ -1,0 +1,156 @@
+package org.shortfall.replica.inputs;
+
+import static org.shortfall.replica.inputs.Priority.BACKLOG;
+import static org.shortfall.replica.inputs.Priority.LIVE;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.consensus.Sequencer;
+import org.shortfall.model.Clock;
+import org.shortfall.model.Spacing;
+import org.shortfall.model.Timing;
+import org.shortfall.model.Version;
+import org.shortfall.protocol.Activation;
+import org.shortfall.protocol.EntryTime;
+import org.shortfall.protocol.InputBatch;
+import org.shortfall.replica.peers.MemberVersions;
+
+/** The leader's queue of batches, packed into entries. Epochs go at once, and inputs as {@link Admission} allows. */
+public final class Intake {
+    private static final int ENTRY_BYTES = 256 << 10;
+    // Each entry costs about ten packets and three fsyncs, whatever its size.
+    private static final long ENTRY_SPACING_NS = 3 * Timing.SPACING_NS / 2;
+    /** A backlog gets one byte for this many of live inputs. With none, a late site would wait out any overload. */
+    private static final int LIVE_BYTES_PER_BACKLOG_BYTE = 15;
+
+    private static final long MOST_WAITING_BYTES = 4 * Submissions.MOST_PENDING_BYTES;
+
+    private final Sequencer sequencer;
+    private final Admission admission;
+    private final MemberVersions versions;
+    private final Clock clock;
+    private final Deque<InputBatch> epochs = new ArrayDeque<>();
+    private final FairQueue inputs = new FairQueue();
+    private final Spacing spacing;
+    /** Prices are at their oldest after an election, and inputs ahead of the term's first epoch would be valued at them. */
+    private boolean termHasEpoch;
+
+    /** While this is positive, the backlog's next batch goes as if it were live. */
+    private long backlogsDueBytes;
+
+    /** A leader can't tell what its predecessors' last entries hold, so each term activates the version again. */
+    private Version activatedInTerm = Version.V1;
+
+    public Intake(Sequencer sequencer, Admission admission, MemberVersions versions, Clock clock, Spacing.Timer timer) {
+        this.sequencer = sequencer;
+        this.admission = admission;
+        this.versions = versions;
+        this.clock = clock;
+        spacing = new Spacing(clock, timer, this::proposeNow);
+    }
+
+    /** A batch that is dropped here is sent again by its origin, or by its client. */
+    public void offer(Submission submission) {
+        if (sequencer.isLeader() && inputs.sizeBytes() < MOST_WAITING_BYTES) {
+            inputs.add(submission);
+        }
+    }
+
+    /** An epoch builds on those before it in its term, so none may be dropped while the term lasts. */
+    public void addEpoch(long term, byte[] epoch) {
+        if (sequencer.isLeader() && sequencer.term() == term) {
+            epochs.add(new InputBatch(InputBatch.NO_ORIGIN, 0, ByteBuffer.wrap(epoch)));
+        }
+    }
+
+    public void onLeaderChanged() {
+        epochs.clear();
+        inputs.clear();
+        termHasEpoch = false;
+        activatedInTerm = Version.V1;
+        admission.onLeaderChanged();
+    }
+
+    void dropInputs() {
+        inputs.clear();
+    }
+
+    public long waitingBytes() {
+        return inputs.sizeBytes();
+    }
+
+    public void propose() {
+        noteIfNoneWaits();
+        if (canPropose()) {
+            spacing.request();
+        }
+    }
+
+    private void noteIfNoneWaits() {
+        if (!inputs.has(LIVE)) {
+            admission.onNoneWaiting();
+        }
+    }
+
+    private boolean canPropose() {
+        return (!epochs.isEmpty() || nextPriority(0) != null) && sequencer.canPropose();
+    }
+
+    /** Whose batch may join an entry that has this many bytes of inputs. */
+    private @Nullable Priority nextPriority(long takenBytes) {
+        if (!termHasEpoch || takenBytes >= ENTRY_BYTES || takenBytes >= admission.roomBytes(LIVE)) {
+            return null;
+        } else if (inputs.has(BACKLOG) && backlogsDueBytes > 0) {
+            return BACKLOG;
+        } else if (inputs.has(LIVE)) {
+            return LIVE;
+        }
+        return inputs.has(BACKLOG) && takenBytes < admission.roomBytes(BACKLOG) ? BACKLOG : null;
+    }
+
+    private InputBatch take(Priority priority) {
+        InputBatch batch = inputs.remove(priority);
+        if (priority == BACKLOG) {
+            backlogsDueBytes = Math.max(0, backlogsDueBytes) - (long) LIVE_BYTES_PER_BACKLOG_BYTE * batch.sizeBytes();
+        } else if (inputs.has(BACKLOG)) {
+            backlogsDueBytes += batch.sizeBytes();
+        }
+        return batch;
+    }
+
+    private long proposeNow() {
+        while (canPropose()) {
+            proposeEntry(clock.monotonicNs());
+        }
+        noteIfNoneWaits();
+        return ENTRY_SPACING_NS;
+    }
+
+    /** Within an entry the inputs come first, so that their answers don't wait for its epoch. */
+    private void proposeEntry(long nowNs) {
+        List<InputBatch> batches = new ArrayList<>();
+        batches.add(new InputBatch(InputBatch.NO_ORIGIN, 0, ByteBuffer.wrap(new EntryTime(clock.wallNs()).encode())));
+        if (!activatedInTerm.has(versions.shared())) {
+            activatedInTerm = versions.shared();
+            batches.add(
+                    new InputBatch(InputBatch.NO_ORIGIN, 0, ByteBuffer.wrap(new Activation(activatedInTerm).encode())));
+        }
+        long inputBytes = 0;
+        for (Priority next; (next = nextPriority(inputBytes)) != null; ) {
+            batches.add(take(next));
+            inputBytes += batches.getLast().sizeBytes();
+        }
+        if (!epochs.isEmpty()) {
+            batches.add(epochs.remove());
+            termHasEpoch = true;
+        }
+        if (sequencer.propose(InputBatch.pack(batches)) != Sequencer.Proposal.ACCEPTED) {
+            throw new IllegalStateException("the sequencer refused an entry that it had room for");
+        }
+        admission.onProposed(sequencer.lastIndex(), inputBytes, nowNs);
+    }
+}

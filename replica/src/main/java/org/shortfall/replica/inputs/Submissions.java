@@ -1,0 +1,185 @@
+package org.shortfall.replica.inputs;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.consensus.Sequencer;
+import org.shortfall.ledger.Applied;
+import org.shortfall.model.Clock;
+import org.shortfall.model.Spacing;
+import org.shortfall.model.Timing;
+import org.shortfall.protocol.InputBatch;
+import org.shortfall.protocol.service.Failure;
+import org.shortfall.protocol.service.Reply;
+import org.shortfall.protocol.service.ShardService;
+import org.shortfall.replica.Environment;
+import org.shortfall.replica.peers.Topic;
+
+/**
+ * The bodies that this node's clients wait on: sent to each new leader until this replica finds them in the committed
+ * journal.
+ */
+public final class Submissions {
+    static final long MOST_PENDING_BYTES = 32 << 20;
+    // Added to each body's size, so that the bound on pending bytes also bounds the memory that many tiny bodies take.
+    private static final int OVERHEAD_BYTES = 256;
+
+    /** A client's body, with the reply that it waits for. */
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    public record Call(
+            byte[] body, long connection, Priority priority, long batchId, boolean withAnswers, Reply<Applied> reply) {}
+
+    /** A call whose body has not been seen in the journal yet. */
+    private record Pending(Call call, Submission submission, long deadlineNs) {
+        long request() {
+            return submission.batch().request();
+        }
+    }
+
+    private final long origin;
+    private final int self;
+    private final Intake intake;
+    private final Environment environment;
+    private final SequencedMap<Long, Pending> pending = new LinkedHashMap<>();
+    private final Deque<Pending> unsent = new ArrayDeque<>();
+    private final Spacing forwarding;
+    private long pendingBytes;
+    private long lastRequest;
+    private boolean oldestWasClaimed;
+    private long movedAtNs;
+    private int leader = Sequencer.NOBODY;
+
+    public Submissions(long origin, int self, Intake intake, Clock clock, Environment environment) {
+        this.origin = origin;
+        this.self = self;
+        this.intake = intake;
+        this.environment = environment;
+        forwarding = new Spacing(clock, environment::after, () -> {
+            sendNow();
+            return Timing.SPACING_NS;
+        });
+    }
+
+    /** For a body of the node's own making. */
+    public void add(byte[] body, Reply<Applied> reply, long nowNs) {
+        add(new Call(body, ShardService.NO_CONNECTION, Priority.LIVE, InputBatch.NO_BATCH, false, reply), nowNs);
+    }
+
+    void add(Call call, long nowNs) {
+        if (pendingBytes > MOST_PENDING_BYTES) {
+            call.reply.fail(
+                    Failure.unavailable("this node has too many inputs waiting for the journal; send them again"));
+            return;
+        }
+        if (pending.isEmpty()) {
+            movedAtNs = nowNs;
+        }
+        InputBatch batch = new InputBatch(origin, ++lastRequest, call.batchId, ByteBuffer.wrap(call.body));
+        Pending added =
+                new Pending(call, new Submission(batch, call.connection, call.priority), nowNs + Timing.STUCK_NS);
+        pending.put(batch.request(), added);
+        pendingBytes += OVERHEAD_BYTES + call.body.length;
+        unsent.add(added);
+    }
+
+    /**
+     * Removes and returns the call at this node that waits for this committed batch. Returns null if there is none, as
+     * for a second copy of the batch.
+     */
+    public @Nullable Call claim(InputBatch batch) {
+        if (batch.origin() != origin || pending.isEmpty()) {
+            return null;
+        }
+        oldestWasClaimed |= pending.firstEntry().getKey() == batch.request();
+        return remove(batch.request());
+    }
+
+    private @Nullable Call remove(long request) {
+        Pending claimed = pending.remove(request);
+        if (claimed == null) {
+            return null;
+        }
+        pendingBytes -= OVERHEAD_BYTES + claimed.call.body.length;
+        return claimed.call;
+    }
+
+    public void onLeaderChanged(int newLeader) {
+        leader = newLeader;
+        sendAllAgain();
+    }
+
+    public void onMessagesLost(int member) {
+        if (member == leader) {
+            sendAllAgain();
+        }
+    }
+
+    /**
+     * Fails every pending call. Inputs that were admitted before the shard ran short of room could still use up its
+     * reserve, so their clients must send them again to be checked.
+     */
+    public void withdrawAll() {
+        intake.dropInputs();
+        unsent.clear();
+        List<Pending> withdrawn = List.copyOf(pending.values());
+        pending.clear();
+        pendingBytes = 0;
+        withdrawn.forEach(each -> each.call.reply.fail(
+                Failure.unavailable("the shard ran short of room while the inputs waited; their outcome is unknown")));
+    }
+
+    public void sendAllAgain() {
+        unsent.clear();
+        unsent.addAll(pending.values());
+    }
+
+    public void send() {
+        if (leader == self) {
+            sendNow();
+        } else if (!unsent.isEmpty() && leader != Sequencer.NOBODY) {
+            forwarding.request();
+        }
+    }
+
+    private void sendNow() {
+        while (!unsent.isEmpty()) {
+            Pending next = unsent.element();
+            if (pending.containsKey(next.request()) && !sendToLeader(next.submission)) {
+                return;
+            }
+            unsent.remove();
+        }
+    }
+
+    private boolean sendToLeader(Submission submission) {
+        if (leader == self) {
+            intake.offer(submission);
+            return true;
+        }
+        return leader != Sequencer.NOBODY && environment.send(leader, Topic.BATCHES.wrap(submission.encode()), false);
+    }
+
+    /**
+     * Fails the calls that have waited too long, but only if the queue has stopped moving. Failing calls in a long
+     * queue that is moving would only make their clients send everything again.
+     */
+    public void expire(long nowNs) {
+        if (oldestWasClaimed) {
+            oldestWasClaimed = false;
+            movedAtNs = nowNs;
+        }
+        while (!pending.isEmpty()) {
+            Pending oldest = pending.values().iterator().next();
+            if (nowNs - oldest.deadlineNs() < 0 || nowNs - movedAtNs < Timing.STUCK_NS) {
+                return;
+            }
+            remove(oldest.request());
+            oldest.call.reply.fail(
+                    Failure.unavailable("no majority confirmed the inputs in time; their outcome is unknown"));
+        }
+    }
+}

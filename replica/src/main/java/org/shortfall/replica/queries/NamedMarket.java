@@ -1,0 +1,71 @@
+package org.shortfall.replica.queries;
+
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import org.shortfall.ledger.instruments.FrozenMarket;
+import org.shortfall.ledger.names.NameTables;
+import org.shortfall.ledger.names.Names;
+import org.shortfall.margin.rules.Market;
+import org.shortfall.margin.rules.ShockedMarket;
+import org.shortfall.margin.rules.Terms;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Kind;
+
+/** Finds what a caller has named in a market, and refuses what is not there. */
+record NamedMarket(FrozenMarket market, NameTables names) {
+    Market shocked(long stockMove, Map<String, Long> prices) {
+        Map<Integer, Long> marks = new HashMap<>();
+        // Another case or an alias names the same instrument.
+        Map<Integer, String> typed = new HashMap<>();
+        new TreeMap<>(prices).forEach((name, price) -> {
+            int instrument = listed(name);
+            Long other = marks.put(instrument, admitted(name, price));
+            String otherName = typed.put(instrument, name);
+            if (other != null && !other.equals(price)) {
+                throw new InvalidInputException(
+                        otherName + " and " + name + " are one instrument, which is given two prices");
+            }
+        });
+        return new ShockedMarket(market, stockMove, marks);
+    }
+
+    int currency(String code) {
+        if (code.equalsIgnoreCase(Instrument.BASE_CURRENCY)) {
+            return Terms.USD;
+        } else if (terms(listed(code)).kind() != Kind.FX) {
+            throw new InvalidInputException(code + " is not a currency");
+        }
+        return listed(code);
+    }
+
+    long admitted(String instrument, long price) {
+        if (!terms(listed(instrument)).kind().admitsPrice(price)) {
+            throw new InvalidInputException(
+                    "only a future can have a negative price, and " + instrument + " is not one");
+        }
+        return price;
+    }
+
+    /** Symbols are nearly always in capitals, and are seldom typed so. A name that is known as it was typed wins. */
+    static int idOf(String typed, NameTables names) {
+        int id = names.instruments().id(typed);
+        return id == Names.UNKNOWN ? names.instruments().id(typed.toUpperCase(Locale.ROOT)) : id;
+    }
+
+    int listed(String name) {
+        int id = idOf(name, names);
+        if (!market.isListed(id)) {
+            throw new InvalidInputException("there is no instrument " + name);
+        } else if (!market.canValue(id)) {
+            throw new InvalidInputException("the underlying or the currency of " + name + " is not defined yet");
+        }
+        return id;
+    }
+
+    Terms terms(int instrument) {
+        return market.listing(instrument).terms();
+    }
+}

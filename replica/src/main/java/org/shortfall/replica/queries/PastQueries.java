@@ -1,0 +1,146 @@
+package org.shortfall.replica.queries;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.audit.Audit;
+import org.shortfall.audit.LentThreads;
+import org.shortfall.audit.NotRecordedException;
+import org.shortfall.ledger.AccountCopy;
+import org.shortfall.ledger.Census;
+import org.shortfall.ledger.TaggedValuation;
+import org.shortfall.ledger.backoffice.statements.LaterPostings;
+import org.shortfall.model.Activity;
+import org.shortfall.model.Answer;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Movement;
+import org.shortfall.model.Reason;
+import org.shortfall.model.Tag;
+import org.shortfall.model.Times;
+import org.shortfall.protocol.service.AccountAt;
+import org.shortfall.protocol.service.Failure;
+import org.shortfall.protocol.service.Forecast;
+import org.shortfall.protocol.service.Listing;
+import org.shortfall.protocol.service.Query;
+import org.shortfall.replica.room.ShardRoom;
+import org.shortfall.storage.StorageException;
+
+/** Questions about earlier positions, answered by replaying the node's files. Such answers are always stale. */
+public record PastQueries(Supplier<Audit> files, ShardRoom room) {
+    Listing asOf(Query.AsOf query, Tag applied) {
+        query.wanted().forEach(wanted -> requireReached(wanted.position(), applied));
+        List<@Nullable TaggedValuation> values = replay(audit -> audit.asOf(query.wanted()));
+        List<Answer> answers = new ArrayList<>();
+        for (AccountAt wanted : query.wanted()) {
+            TaggedValuation value = values.get(answers.size());
+            if (value == null) {
+                throw QueryException.noSuchAccount(wanted.account() + " at position " + wanted.position());
+            }
+            answers.add(stale(value));
+        }
+        return listing(applied, answers);
+    }
+
+    Listing export(long position, LentThreads lentThreads, Tag applied) {
+        requireReached(position, applied);
+        Census census = replay(audit -> audit.recompute(position, lentThreads));
+        return listing(
+                census.tag(), census.accounts().stream().map(PastQueries::stale).toList());
+    }
+
+    private static Listing listing(Tag tag, List<Answer> answers) {
+        return Listing.of(
+                tag,
+                answers,
+                answers.size(),
+                Answer.UNKNOWN_AGE,
+                Reason.summary(answers.stream().flatMap(answer -> answer.reasons().stream())));
+    }
+
+    /** A caller's clock may be a little ahead of the node's. */
+    Tag positionAt(long timeNs, long nowNs, Tag applied) {
+        if (timeNs != Long.MAX_VALUE && timeNs > Math.max(nowNs, applied.timeNs()) + TimeUnit.MINUTES.toNanos(1)) {
+            throw new InvalidInputException(Times.format(timeNs) + " is in the future");
+        }
+        return timeNs >= applied.timeNs() ? applied : replay(audit -> audit.positionAt(timeNs));
+    }
+
+    Activity activity(Query.ActivityOf query, Tag applied) {
+        requireReached(query.from(), applied);
+        requireReached(query.to(), applied);
+        return replay(audit ->
+                        Optional.ofNullable(audit.activity(query.account(), query.from(), query.to(), query.limit())))
+                .orElseThrow(() -> QueryException.noSuchAccount(query.account() + " at position " + query.to()));
+    }
+
+    Movement why(Query.Why query, Tag applied) {
+        requireReached(query.from(), applied);
+        requireReached(query.to(), applied);
+        return replay(audit -> Optional.ofNullable(audit.why(query.account(), query.from(), query.to())))
+                .orElseThrow(() -> QueryException.noSuchAccount(query.account() + " at position " + query.to()));
+    }
+
+    Forecast whatIf(Query.WhatIf query, long position, Tag applied) {
+        requireReached(position, applied);
+        AccountCopy copy = replay(audit -> Optional.ofNullable(audit.copy(query.account(), position)))
+                .orElse(null);
+        return Forecasts.of(query, copy, PastQueries::stale);
+    }
+
+    private static Answer stale(TaggedValuation value) {
+        return Answer.ofThePast(value.account(), value.margin(), value.tag());
+    }
+
+    /** The position has only just been applied, so the files may show it as committed only on a second reading. */
+    LaterPostings gather(Supplier<LaterPostings> empty, long position) {
+
+        try {
+            return replay(audit -> audit.gather(empty, position));
+        } catch (QueryException e) {
+            if (e.failure().cause() != Failure.Cause.UNAVAILABLE) {
+                throw e;
+            }
+            return replay(audit -> audit.gather(empty, position));
+        }
+    }
+
+    private static void requireReached(long position, Tag applied) {
+        if (position < 0 || position > applied.position()) {
+            throw new QueryException(
+                    Failure.Cause.NOT_FOUND,
+                    "shard " + applied.shard() + " has no position " + position + ": it has reached "
+                            + applied.position());
+        }
+    }
+
+    /** A replay holds a second copy of the state but for its accounts, so it is stopped before it uses up the node's room. */
+    private void requireRoom(BooleanSupplier diskAllows) {
+        boolean heapAllows = room.heap().canKeepLending();
+        if (!heapAllows || !diskAllows.getAsBoolean()) {
+            throw new QueryException(
+                    Failure.Cause.FAILED,
+                    "this node's %s has no room for a replay; run 'shortfall recompute --position' on its files"
+                            .formatted(heapAllows ? "disk" : "heap"));
+        }
+    }
+
+    private <T> T replay(Function<Audit, T> question) {
+        BooleanSupplier diskAllows = room.disk().lend();
+        try {
+            return question.apply(files.get().withCheckpoint(() -> requireRoom(diskAllows)));
+        } catch (NotRecordedException e) {
+            throw new QueryException(Failure.Cause.UNAVAILABLE, String.valueOf(e.getMessage()));
+        } catch (StorageException e) {
+            if (e.isMissingFile()) {
+                throw new QueryException(
+                        Failure.Cause.UNAVAILABLE, "this node dropped some history as it was being read");
+            }
+            throw new QueryException(Failure.Cause.NOT_FOUND, String.valueOf(e.getMessage()));
+        }
+    }
+}

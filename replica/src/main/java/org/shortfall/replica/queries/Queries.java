@@ -1,0 +1,393 @@
+package org.shortfall.replica.queries;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.AccountCopies;
+import org.shortfall.ledger.AccountCopy;
+import org.shortfall.ledger.Census;
+import org.shortfall.ledger.Ledger;
+import org.shortfall.ledger.TaggedValuation;
+import org.shortfall.ledger.backoffice.bookings.Suspended;
+import org.shortfall.ledger.effects.ListedInstrument;
+import org.shortfall.ledger.instruments.FrozenMarket;
+import org.shortfall.ledger.names.InstrumentNames;
+import org.shortfall.ledger.names.Names;
+import org.shortfall.model.Answer;
+import org.shortfall.model.Clock;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Input;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Times;
+import org.shortfall.prices.PriceDesk;
+import org.shortfall.protocol.service.Catalogue;
+import org.shortfall.protocol.service.Failure;
+import org.shortfall.protocol.service.Gate;
+import org.shortfall.protocol.service.HolderList;
+import org.shortfall.protocol.service.Listing;
+import org.shortfall.protocol.service.NameSearch;
+import org.shortfall.protocol.service.Objections;
+import org.shortfall.protocol.service.Query;
+import org.shortfall.protocol.service.Reply;
+import org.shortfall.protocol.service.SightingList;
+import org.shortfall.protocol.service.Stress;
+import org.shortfall.protocol.service.SuspenseList;
+import org.shortfall.protocol.service.TermsNews;
+import org.shortfall.protocol.service.TokenList;
+import org.shortfall.replica.Stages;
+import org.shortfall.replica.answers.Answers;
+import org.shortfall.replica.answers.ReadGates;
+import org.shortfall.replica.files.Forks;
+import org.shortfall.replica.room.HeapRoom;
+
+/**
+ * Answers the rare calls. Light ones share an executor. Heavy ones take turns on two others, one for stresses, doubts and
+ * those that may read the files, so that they hold up no list. A query that fails, or has no room, fails alone.
+ */
+public final class Queries {
+    private static final int MOST_RUNNING = 64;
+
+    private final ReadGates gates;
+    private final Answers answers;
+    private final PriceDesk desk;
+    private final Clock clock;
+    private final PastQueries past;
+    private final StatusReport report;
+    private final Commands commands;
+    private final Forks forks;
+    private final Stages stages;
+    private final Consumer<String> log;
+    private final HeapRoom heap;
+    private final Semaphore room = new Semaphore(MOST_RUNNING);
+    private final QueryTurns breakdowns = new QueryTurns();
+    private final QueryTurns replays = new QueryTurns();
+
+    public Queries(
+            ReadGates gates,
+            Answers answers,
+            PriceDesk desk,
+            Clock clock,
+            PastQueries past,
+            HeapRoom heap,
+            StatusReport report,
+            Commands commands,
+            Forks forks,
+            Stages stages,
+            Consumer<String> log) {
+        this.log = log;
+        this.gates = gates;
+        this.answers = answers;
+        this.desk = desk;
+        this.clock = clock;
+        this.past = past;
+        this.heap = heap;
+        this.report = report;
+        this.commands = commands;
+        this.forks = forks;
+        this.stages = stages;
+    }
+
+    public void answer(Query<?> query, Gate gate, Reply<Object> reply) {
+        switch (query) {
+            case Query.Status _ -> stages.sequencer().execute(() -> report.status(reply::succeed));
+            case Query.Time _ -> reply.succeed(desk.agreedClock().settledNs().orElse(0));
+            case Query.Attest attest -> stages.sequencer().execute(() -> commands.attest(attest, reply));
+            case Query.ForkFiles files -> forks.list(files, reply);
+            case Query.ForkFile file -> forks.read(file, reply);
+            default -> gates.pass(gate, reply.after(opening -> start(query, opening, reply)));
+        }
+    }
+
+    private void read(Query<?> query, Call call) {
+        Ledger ledger = call.ledger;
+        switch (query) {
+            case Query.Propagation(long after) ->
+                ledger.propagationStatus(
+                        call.then(status -> status.awaiting(ledger.propagation().instrumentsAfter(after))));
+            case Query.Revoked(String hash) -> call.finish(() -> ledger.isRevoked(hash));
+            case Query.Tokens _ -> ledger.apiTokens(call.then(TokenList::new));
+            case Query.Export _ ->
+                call.afterLateTicks(() -> ledger.census(all -> call.finish(() -> {
+                    requireHeap(HeapCosts.ofRows(all.accounts().size()));
+                    return call.listing(all, Integer.MAX_VALUE);
+                })));
+            case Query.Shortfalls shortfalls -> call.afterLateTicks(() -> shortfalls(shortfalls, call));
+            case Query.AccountNames(NameSearch search, int limit) ->
+                call.finish(() -> search.among(accountNames(ledger), limit));
+            case Query.Detail detail ->
+                call.afterLateTicks(() -> ledger.copy(
+                        detail.account(), call.then(copy -> AccountDetails.of(detail, ifRoom(copy), call::answer))));
+            case Query.Holdings held
+            when held.cutOffNs() < ledger.earliestCutOffNs() ->
+                call.finish(() -> {
+                    throw new InvalidInputException(
+                            "contracts that were held until " + Times.toInstant(ledger.earliestCutOffNs())
+                                    + " have been forgotten, so use a later statement");
+                });
+            case Query.Holdings held ->
+                ledger.frozenHoldings(
+                        held.accounts(), held.cutOffNs(), call.then(taken -> taken.inventory(past::gather)));
+            case Query.WhatIf whatIf -> whatIf(whatIf, call);
+            case Query.Shock shock ->
+                call.afterLateTicks(() -> ledger.copyEveryone(call.then(copies -> stress(shock, copies, call))));
+            case Query.HoldersOf holders ->
+                call.afterLateTicks(() -> {
+                    int instrument = NamedMarket.idOf(holders.instrument(), ledger.names());
+                    ledger.copyHolders(instrument, call.then(copies -> holders(holders, instrument, copies, call)));
+                });
+            case Query.Actions _ -> ledger.actions(call.then(list -> list));
+            case Query.Reported reported -> ledger.sightings(reported.ids(), call.then(SightingList::new));
+            case Query.ReportedForAnyone any ->
+                ledger.sightings(any.source(), any.tradeDate(), any.execIds(), call.then(SightingList::new));
+            case Query.Instruments _ -> ledger.market(call.then(market -> catalogue(market, ledger)));
+            case Query.Vet(List<Input> inputs) -> ledger.objections(inputs, call.then(Objections::new));
+            case Query.Terms(List<String> instruments) -> call.finish(() -> terms(instruments, ledger));
+            case Query.TermsSince(long copiedAt) -> ledger.termsNews(copiedAt, call.then(news -> news));
+            case Query.Suspense(int limit) -> ledger.suspense(Math.max(0, limit), call.then(Queries::suspense));
+            case Query.Doubts doubts -> {
+                Answers.Aging aging = answers.now(call.unordered);
+                ledger.doubts(
+                        doubts,
+                        aging.lateFeeds(ledger.applied().epoch()),
+                        call.then(open -> open.list(aging.ofNode())));
+            }
+            case Query.AsOf asOf -> call.finish(() -> past.asOf(asOf, ledger.applied()));
+            case Query.PositionAt(long timeNs) ->
+                call.finish(() -> past.positionAt(timeNs, clock.wallNs(), ledger.applied()));
+            case Query.ExportAt(long position) ->
+                call.finish(() -> past.export(position, stages.lentThreads(), ledger.applied()));
+            case Query.ActivityOf activity -> call.finish(() -> past.activity(activity, ledger.applied()));
+            case Query.Why why -> call.finish(() -> past.why(why, ledger.applied()));
+            case Query.Status _, Query.Time _, Query.Attest _, Query.ForkFiles _, Query.ForkFile _ ->
+                throw new IllegalArgumentException(query + " reads no ledger");
+        }
+    }
+
+    private static void shortfalls(Query.Shortfalls query, Call call) {
+        Consumer<Census> listed = call.then(worst -> call.listing(worst, Math.max(0, query.limit())));
+        if (query.within() == 0) {
+            call.ledger.shortfalls(listed);
+        } else {
+            call.ledger.shortfallsWithin(Decimals.toBigDecimal(query.within()), listed);
+        }
+    }
+
+    private void whatIf(Query.WhatIf query, Call call) {
+        Long position = query.position();
+        if (position == null) {
+            call.afterLateTicks(() -> call.ledger.copy(
+                    query.account(), call.then(copy -> Forecasts.of(query, ifRoom(copy), call::answer))));
+        } else {
+            call.finish(() -> past.whatIf(query, position, call.ledger.applied()));
+        }
+    }
+
+    private Stress stress(Query.Shock shock, AccountCopies copies, Call call) {
+        return copies.use(accounts -> {
+            requireHeap(HeapCosts.ofRows(
+                    accounts.size() + copies.names().instruments().size()));
+            Listing actual = call.listing(copies.census(), Integer.MAX_VALUE);
+            return new StressRun(shock, new NamedMarket(copies.market(), copies.names()))
+                    .over(actual, accounts, shock.limit(), stages.lentThreads());
+        });
+    }
+
+    private HolderList holders(Query.HoldersOf query, int instrument, AccountCopies copies, Call call) {
+        return copies.use(accounts -> {
+            NamedMarket named = new NamedMarket(copies.market(), copies.names());
+            if (named.listed(query.instrument()) != instrument) {
+                throw new QueryException(
+                        Failure.Cause.UNAVAILABLE, query.instrument() + " was defined during the call");
+            }
+            requireHeap(HeapCosts.ofRows(accounts.size()));
+            return new HolderSearch(named, instrument)
+                    .among(call.listing(copies.census(), Integer.MAX_VALUE), accounts, query.limit());
+        });
+    }
+
+    private @Nullable AccountCopy ifRoom(@Nullable AccountCopy copy) {
+        requireHeap(copy == null ? 0 : HeapCosts.ofValuing(copy));
+        return copy;
+    }
+
+    private void requireHeap(long bytes) {
+        if (!heap.canLend(bytes)) {
+            throw new QueryException(
+                    Failure.Cause.FAILED,
+                    "this node's heap has no room for the answer, which needs about " + (bytes >> 20) + " MiB");
+        }
+    }
+
+    private Catalogue catalogue(FrozenMarket market, Ledger ledger) {
+        InstrumentNames names = ledger.names().instruments();
+        requireHeap(HeapCosts.ofRows(names.size()));
+        return new Catalogue(
+                market.catalogue().stream()
+                        .filter(listing -> names.survives(listing.id()))
+                        .map(ListedInstrument::terms)
+                        .toList(),
+                names.aliases(),
+                ledger.pastMeanings().all());
+    }
+
+    /** Reports that name no account are filed under the empty name, and a name stays when its account moves. */
+    private static Stream<String> accountNames(Ledger ledger) {
+        Names names = ledger.names().accounts();
+        return IntStream.range(0, names.size())
+                .mapToObj(names::name)
+                .filter(name -> !name.isEmpty() && ledger.ownership().owns(name));
+    }
+
+    private static Catalogue terms(List<String> instruments, Ledger ledger) {
+        Map<String, Instrument> found = new LinkedHashMap<>();
+        Map<String, String> aliases = new HashMap<>();
+        for (String name : instruments) {
+            Instrument terms = ledger.terms(ledger.names().instruments().id(name));
+            if (terms != null) {
+                found.put(terms.instrument(), terms);
+                if (!name.equals(terms.instrument())) {
+                    aliases.put(name, terms.instrument());
+                }
+            }
+        }
+        return new Catalogue(
+                List.copyOf(found.values()), aliases, ledger.pastMeanings().of(instruments));
+    }
+
+    private static SuspenseList suspense(List<Suspended> waiting) {
+        return new SuspenseList(waiting.stream()
+                .map(each -> new SuspenseList.Item(each.position(), each.input(), each.waitsFor()))
+                .toList());
+    }
+
+    private void start(Query<?> query, ReadGates.Opening opening, Reply<Object> reply) {
+        if (forks.passesToParent(query, opening.ledger(), reply)) {
+            return;
+        }
+        // Each batch of a drop copy asks this, so the usual answer waits for no thread.
+        if (query instanceof Query.TermsSince(long copiedAt)
+                && !opening.ledger().hasTermsNews(copiedAt)) {
+            reply.succeed(new TermsNews(copiedAt, List.of()));
+            return;
+        }
+        if (!(query instanceof Query.Heavy)) {
+            if (room.tryAcquire()) {
+                read(query, new Call(opening, reply, stages.queries(), room::release));
+            } else {
+                reply.fail(Failure.unavailable("this node is already working on " + MOST_RUNNING + " queries"));
+            }
+            return;
+        }
+        QueryTurns turns = mayTakeSeconds(query) ? replays : breakdowns;
+        Call call =
+                new Call(opening, reply, mayTakeSeconds(query) ? stages.history() : stages.breakdowns(), turns::end);
+        if (!turns.ask(subjectOf(query), () -> read(query, call))) {
+            reply.fail(
+                    Failure.unavailable(QueryTurns.MOST_WAITING + " heavy queries are already waiting at this node"));
+        }
+    }
+
+    private static boolean mayTakeSeconds(Query<?> query) {
+        return switch (query) {
+            case Query.AsOf _,
+                    Query.Why _,
+                    Query.PositionAt _,
+                    Query.ExportAt _,
+                    Query.ActivityOf _,
+                    Query.Holdings _,
+                    Query.Shock _ -> true;
+            case Query.WhatIf whatIf -> whatIf.position() != null;
+            case Query.Doubts doubts -> doubts.account() == null;
+            default -> false;
+        };
+    }
+
+    private static String subjectOf(Query<?> query) {
+        return switch (query) {
+            case Query.Detail detail -> detail.account();
+            case Query.WhatIf whatIf -> whatIf.account();
+            case Query.Doubts doubts when doubts.account() != null -> doubts.account();
+            default -> query.getClass().getName();
+        };
+    }
+
+    private final class Call {
+        final Ledger ledger;
+        private final boolean unordered;
+        private final Reply<Object> reply;
+        private final Executor executor;
+        private final Runnable onEnded;
+        private final long askedAtNs = clock.monotonicNs();
+        private long valuedSinceNs = askedAtNs;
+        private Answers.@Nullable Aging firstAging;
+
+        Call(ReadGates.Opening opening, Reply<Object> reply, Executor executor, Runnable onEnded) {
+            ledger = opening.ledger();
+            unordered = opening.unordered();
+            this.reply = reply;
+            this.executor = executor;
+            this.onEnded = onEnded;
+        }
+
+        /** A list speaks for every account, so any late tick that was left to wait would make it stale. */
+        void afterLateTicks(Runnable value) {
+            desk.afterLateTicks(askedAtNs, () -> {
+                valuedSinceNs = clock.monotonicNs();
+                value.run();
+            });
+        }
+
+        private Answers.Aging aging() {
+            Answers.Aging aging = answers.afterWait(askedAtNs, valuedSinceNs, unordered);
+            firstAging = Objects.requireNonNullElse(firstAging, aging);
+            return aging;
+        }
+
+        Answer answer(TaggedValuation value) {
+            return aging().answer(value);
+        }
+
+        Listing listing(Census census, int limit) {
+            return aging().listing(census, limit);
+        }
+
+        <T extends @Nullable Object> Consumer<T> then(Function<T, Object> work) {
+            return found -> finish(() -> work.apply(found));
+        }
+
+        void finish(Supplier<Object> work) {
+            executor.execute(() -> {
+                try {
+                    Object result = work.get();
+                    requireHeap(HeapCosts.ofSending(result));
+                    reply.succeed(result, firstAging == null ? askedAtNs : firstAging.agedAtNs);
+                } catch (QueryException e) {
+                    reply.fail(e.failure());
+                } catch (InvalidInputException e) {
+                    reply.fail(Failure.invalid(String.valueOf(e.getMessage())));
+                } catch (RuntimeException | StackOverflowError | InternalError e) {
+                    // The work only reads copies and files, so the replica is as sound as before.
+                    stages.sequencer().execute(() -> log.accept("a query failed: " + e + " at " + originOf(e)));
+                    reply.fail(new Failure(Failure.Cause.FAILED, "this node could not answer: " + e));
+                } finally {
+                    onEnded.run();
+                }
+            });
+        }
+
+        private static List<StackTraceElement> originOf(Throwable fault) {
+            return Stream.of(fault.getStackTrace()).limit(5).toList();
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package org.shortfall.replica.queries;
+
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.List;
+import org.shortfall.audit.LentThreads;
+import org.shortfall.margin.accounts.FrozenAccount;
+import org.shortfall.margin.engine.Appraiser;
+import org.shortfall.model.Answer;
+import org.shortfall.model.Margin;
+import org.shortfall.protocol.service.Forecast;
+import org.shortfall.protocol.service.Listing;
+import org.shortfall.protocol.service.Query;
+import org.shortfall.protocol.service.Stress;
+
+/** Values every account in the market that a what-if would use. */
+final class StressRun {
+    private final Appraiser appraiser;
+
+    StressRun(Query.Shock shock, NamedMarket named) {
+        appraiser = new Appraiser(
+                named.shocked(shock.stockMove(), shock.prices()), named.market().valuable());
+    }
+
+    /** {@code actual} has an answer for each of the accounts. */
+    Stress over(Listing actual, List<FrozenAccount> accounts, int limit, LentThreads lentThreads) {
+        Forecast[] all = new Forecast[accounts.size()];
+        lentThreads.share(
+                all.length, () -> row -> all[row] = forecast(actual.answers().get(row), accounts.get(row)));
+        return new Stress(
+                Arrays.stream(all).sorted(Stress.WORST_FIRST).limit(limit).toList(),
+                actual.withoutAnswers(),
+                (int) Arrays.stream(all)
+                        .filter(each -> each.supposed().inShortfall())
+                        .count(),
+                Arrays.stream(all)
+                        .map(each -> each.supposed().shortfall())
+                        .reduce(BigDecimal.valueOf(0, 2), BigDecimal::add));
+    }
+
+    /** A shock raises no doubt and ends none. */
+    private Forecast forecast(Answer actual, FrozenAccount account) {
+        Margin real = actual.margin();
+        Margin shocked = appraiser.value(account);
+        return new Forecast(
+                actual,
+                new Margin(
+                        shocked.equity(), shocked.requirement(), real.incomplete(), real.overridden(), real.reasons()));
+    }
+}
