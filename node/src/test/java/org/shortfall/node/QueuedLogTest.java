@@ -17,6 +17,7 @@ class QueuedLogTest {
     void aReaderThatStallsHoldsNobodyUpAndThenHearsWhatItMissed() {
         CompletableFuture<Boolean> reading = new CompletableFuture<>();
         ByteArrayOutputStream read = new ByteArrayOutputStream() {
+            @SuppressWarnings("UnsynchronizedOverridesSynchronized") // The size is read while this waits.
             @Override
             public void write(byte[] bytes, int offset, int length) {
                 reading.join();
