@@ -37,7 +37,10 @@ public final class Node implements AutoCloseable {
     private Node(ClusterFolder cluster, NodeConfig config) {
         this.cluster = cluster;
         this.config = config;
-        this.running = startReplica();
+        // The replay can find damage, and ask for a rebuild, before the replica's constructor has returned.
+        synchronized (this) {
+            running = startReplica();
+        }
         certificates = new CertificateWatch(Tls.expiry(cluster, config));
         LOG.info("{} runs Shortfall {}", config.name(), Build.VERSION);
     }
