@@ -7,7 +7,7 @@ fills a second it has 330 ns for each, beside the marks and a snapshot every 3 s
 `SequenceSet.block`, a `TreeMap` and the hash map of fingerprint pages. `LedgerBench` could not confirm that, as it has
 one source and no repeats.
 
-`FrontSpeed` now gives the apply thread alone the benchmark's own fills and epochs. With `10` it is one shard of ten on the wide
+`FrontSpeed`, which [small-core.md](small-core.md) has since replaced, gave the apply thread alone the benchmark's own fills and epochs. With `10` it is one shard of ten on the wide
 book, and sees one number in ten. "Cold" walks 64 MB after every 3,000 fills or marks. It prints a checksum of each
 snapshot's bytes, which was the same before and after. Figures are ns, from two alternating runs on a shared machine.
 
