@@ -51,7 +51,7 @@ final class Metrics {
         others.add(GaugeWithCallback.builder()
                 .name(PREFIX + "certificate_expiry_timestamp_seconds")
                 .help("When this node's certificate or its authority's expires")
-                .callback(sample -> sample.call(expiry.getEpochSecond()))
+                .callback(sample -> sample.call((double) expiry.getEpochSecond()))
                 .build());
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
 class RowRingTest {
@@ -35,7 +36,7 @@ class RowRingTest {
         CompletableFuture<Void> reader = CompletableFuture.runAsync(() -> {
             while (ring.released() < rows) {
                 readUntil(handedOver.get());
-                Thread.yield();
+                LockSupport.parkNanos(1);
             }
         });
         while (ring.written() < rows) {

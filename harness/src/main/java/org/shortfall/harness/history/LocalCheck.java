@@ -76,7 +76,8 @@ public record LocalCheck(
 
     /** Four seeds in a row send the benchmark's fills by each route. */
     private FillRoute route() {
-        return FillRoute.values()[Math.floorMod(options.seed(), FillRoute.values().length)];
+        List<FillRoute> routes = List.of(FillRoute.values());
+        return routes.get(Math.floorMod(options.seed(), routes.size()));
     }
 
     private CheckReport run(LocalCluster cluster) throws IOException {

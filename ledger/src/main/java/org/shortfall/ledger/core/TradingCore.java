@@ -52,7 +52,7 @@ public final class TradingCore {
         instruments = clearance.instruments();
     }
 
-    /** @param refusals gives null for a row that may be referred to the judge */
+    /** Judges each row in turn. {@code refusals} gives null for a row that may be referred to the judge. */
     public void take(FillRows rows, FillJudge judge, IntFunction<@Nullable Verdict> refusals, Verdicts verdicts) {
         boolean isWatched = effects.watchesEachInput();
         boolean hasReferred = false;

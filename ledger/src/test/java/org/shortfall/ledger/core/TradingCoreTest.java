@@ -120,7 +120,8 @@ class TradingCoreTest {
     private void compare(List<Body> journal, int seed) {
         Shard withCore = new Shard(true);
         Shard without = new Shard(false);
-        Version version = seed % 2 == 0 ? Version.CURRENT : Version.values()[seed / 2 % Version.values().length];
+        List<Version> versions = List.of(Version.values());
+        Version version = seed % 2 == 0 ? Version.CURRENT : versions.get(seed / 2 % versions.size());
         for (Body body : Stream.concat(Stream.of(new Activation(version)), journal.stream())
                 .toList()) {
             assertThat(withCore.apply(body)).as("seed %d", seed).isEqualTo(without.apply(body));
