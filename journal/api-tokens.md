@@ -37,3 +37,13 @@ A node that is catching up refuses Prometheus's token, and looks down. With no l
 
 A token with only `fills` could not run `load fills`, which checks its file against the instruments. Any role may now
 list those.
+
+## At a node that is not serving
+
+| A node that is | Treats an issued token so |
+|---|---|
+| Catching up, as after a restart | 503, or `UNAVAILABLE`, for every call. The Java client goes to another site |
+| Cut off for more than a second | Reads only. Its own data is older than any revocation that it missed, and for an HTTP call it first asks every shard that it can reach |
+
+`admin.token` works at a node that is not serving, for `status` and `attest`, unless that node has applied its revocation. After
+a restart with no leader, that means that the revocation is in its latest snapshot.

@@ -65,3 +65,14 @@ shortcuts. It caught 11. The two that it missed were real holes:
 - With the budget never renewed, no day was long enough to wrap. `smallMovesAddUpPastSixtyFourBits` now catches that.
 
 On a quarter of the standard book, the engine and the reference agreed on all 30,000 accounts.
+
+## What takes the slow path
+
+An account's positions in one *family* can offset each other: an underlying with its options, a class, or a group. Under `rules` a fill costs
+time in proportion to the account's positions in that family. In a few cases the family is still exact but far slower, at a few
+microseconds for each of those positions, on each fill and in each epoch that moves one of them:
+
+- a net quantity above 17 billion, or under `rules` that many units;
+- a charge for strategies that could pass 2.8 billion, or a sum of gains that could pass 23 billion;
+- under `rules`, an option position that is not a whole number of units;
+- under `portfolio` or in a scan, a multiplier with which one share's or contract's gain has over 8 decimals.

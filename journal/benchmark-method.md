@@ -58,6 +58,29 @@ Samples are recomputed by the as-of query, also in a local run, where the data f
 same code over the same files, and one path is less to keep right. Large accounts are sampled least, as each costs a
 full recomputation.
 
+## What counts as wrong
+
+`wrong` adds up:
+
+- accounts whose final export, at any site, differs from what the generator's own fills and closing ticks make it;
+- sampled answers that differ from a recomputation at their tag, from a node's files;
+- answers that differ between two sites at one tag;
+- answers that are older than the token that another site gave;
+- inputs refused or in conflict, answers that are missing or incomplete, and calls that the client gave up on;
+- with `--day patchy`, answers for a probe account that are called fresh and lack a step of its stock from over 300 ms before.
+
+With `--day doubts` an answer may be incomplete for the suspect stocks only. The final export must flag exactly the accounts that use them.
+With `--day crash` it may be `lagging_option` for an index option that never ticks.
+
+The report also has these fields:
+
+| JSON field | Is |
+|---|---|
+| `exports`, `stale_exports` | An export is one list at one tag, and is counted apart from other answers |
+| `nodes.NAME.stolen_share`, `clock_offset_ms` | The same for each node. Its clock is compared with the nodes' median, before and after the run |
+| `unfinished_waits` | Those with no fresh answer or event 1.5 s after the end. Each counts with its length so far |
+| `timeline` | Each site by the second, and by 20 ms around gaps |
+
 ## What the first runs changed
 
 - **I blamed the cold start for a backlog that never cleared.** The first seconds after a load are slow, so the warm-up
@@ -104,6 +127,34 @@ The product had been tuned to this benchmark's traffic. The default now draws it
 
 The first run on three sites showed what no test had: [late ticks](late-ticks.md) that flooded the books, a [heap](garbage.md#a-heap-that-shrank) that
 grew in pauses of most of a second, and exports that can't be fresh.
+
+## The shape of the workload
+
+Accounts and instruments are drawn with a Zipf skew, and the largest account takes 8% of
+the fills at scale 1. One fill in twenty also enters at a second site.
+
+The seed draws the rest within these ranges. `traffic` in the JSON gives the draw.
+
+| | Default | `--tidy` |
+|---|---|---|
+| Options | Chains on stocks, indexes and futures, held as verticals, calendars, straddles, strangles, condors, butterflies, or with their stock. Marks follow the underlying along a convex curve. A tenth of the chains have loan value. A loaded book lasts a month, and no figure depends on the date | Unrelated strikes with no expiry, held singly. Marks follow by their opening delta |
+| Classes and groups | Two funds for each index, five indexes in a group; four months of each future, mostly held as spreads | None |
+| Feeds | 1, 2, 4 or 8; 12 above scale 1 | 4; 12 above scale 1 |
+| Ticks, at each site apart | 0.1 to 1% are late by 1 ms to 5 s, and 0.01 to 0.1% never come. Handlers vouch by the clock. The probes' ticks are on time | All on time |
+| Instruments with no tick after the opening image | 2 to 10% | None |
+| Bursts of fills and ticks together | 3 to 5 a second, each 3 to 10 times the mean rate for 5 to 20 ms | One 10 ms slot in 25, at 2 to 3.5 times |
+| The busiest site's share of fills | 40 to 70% | A third |
+| Resent history | Every minute or two a source resends its last 1 to 3 minutes, at 3 to 6 times its rate | None |
+| A read of every account | Every 2 to 5 s, by name, at the sites in turn. An export follows every tenth | None |
+| Reads with a token from another site | One at a time at each site, 10 ms apart or more | None |
+
+| Option | Does |
+|---|---|
+| `--day patchy` | For 10 s, an eighth of the instruments tick only at the far site, and the metro sites' handlers don't notice. Then for 10 s the metro sites' feeds lag by 600 ms. The two spells meet in the middle of the run |
+| `--day doubts` | The 20 most held stocks are suspect throughout, and 100 instruments that nobody holds are never priced. The next run ends these doubts |
+| `--day terms` | In the middle of the run, at once: new rates and groups for every stock, house multipliers for a quarter of the accounts, and for each unit of scale 200 splits, 1,000 changes of symbol and 10,000 expiries. No other run can follow on that cluster |
+| `--via http` | The same by HTTP, and the ticks too. A fill's account is then read by the Java client, with the reply's token |
+| `--via fix` | The same by six FIX sessions, two at each site. Each report is an order of its own, and names an option by its terms unless two have the same. A TestRequest shows that it is saved. The read that follows asks the leader first, and an answer flagged for a session's gap counts as stale |
 
 ## Telling a spoiled run
 

@@ -99,3 +99,24 @@ For each node a publisher keeps the set of instruments that changed, and reads t
 eight parts in flight at most, a slow node gets fewer ticks and never a backlog, and an image is just the full set. One
 shared queue of encoded messages would encode once for all shards, but a lagging node would overflow it and need an
 image, 1.2 million ticks on the wide book, when it could least take one. That was not built.
+
+## The client's timings
+
+| Event | The client |
+|---|---|
+| The node is silent for 30 to 45 ms beyond its round trip, or for half as long as inputs had already been waiting (250 ms at most) | Moves to the nearest site that is serving, and sends what is unanswered again, in order |
+| The connection breaks, or the node says that it is not serving | Moves at once |
+| The node turns one call down | Tries that call at the other sites |
+| Home has been well for 200 ms | Moves back |
+
+A client keeps a connection to every node. It pings the nodes in use every 10 ms and the others every 200 ms; when idle,
+all of them once a second.
+
+The client sends a shard about 130 ms of work ahead, and holds the rest. Calls that arrive together share a frame, and a lone one is sent at once. After a frame of
+inputs the next call waits for up to 1 ms, or up to 2 ms if frames went to two or more
+shards. Reads from many callers at once are gathered for up to 1 ms too.
+
+A feed's publisher keeps
+each instrument's latest tick and sends the changes every 2 ms (`feed(name, interval)`). Past 2.5 million changes a
+second, counted once for each shard, it waits at least 8 ms. A slow node gets fewer ticks, and a node that missed a
+message or restarted gets an image.

@@ -48,6 +48,19 @@ Bytes on the far links, from three local processes behind a delaying proxy, each
 | Cut, no hand-over | 24.1 | 8.1 | 4.0 | 12.0 |
 | **Cut, as built** | **4.0** | **12.0** | **4.0** | **12.0** |
 
+## As built
+
+Each replica sends both peers a beacon every 8 ms, which names the latest beacon that it has had from the other. If a peer's
+beacons reach the third member but not this one, the link has failed, and every message for that peer goes by way of the
+third: about 70 ms after the metro link is cut. Silence alone starts no detour. The direct link is used again once it has
+worked for 200 ms.
+
+A leader is replaced after 82 ms of silence. That grows to one and a half times any longer pause that a leader has lately come back from, and
+shrinks again within about half a minute.
+
+A leader that has needed a detour for half a second hands over to the member that reaches both others, unless a follower is still catching up. Each link then carries
+the journal once, as it did before, and a fill takes one far round trip at every site.
+
 ## What it does not do
 
 - The doubled traffic lasts half a second. A far link with no room for it makes B stale for that time.

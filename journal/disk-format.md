@@ -57,3 +57,8 @@ the simulated disk showed the hole in the first version: the journal now blanks 
 
 `CrashTest` crashes a workload of appends, snapshots, a peer's snapshot, trimming and archiving at each of its disk
 operations, with and without power loss, on a disk that drops, tears, garbles and reorders whatever is unsynced.
+
+## Other files in a data folder
+
+`spare-N` are dropped segments, kept for reuse. `lock` keeps a second process out. `damaged-identity` and `diverged-identity` are the identity file, renamed while the
+folder is being [set aside](setting-aside.md). The next start finishes that.

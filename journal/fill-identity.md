@@ -32,6 +32,15 @@ things did, both by reasoning rather than by trial:
 The last column shows why settling exists: a shard that sees one number in ten pays 10 bits a fill in any of the bitmaps,
 which is 44 GB a day at 400,000 fills a second.
 
+## What a source costs
+
+| A source's numbers in one shard | Memory |
+|---|---|
+| Settled, or consecutive | About 100 bytes for each unbroken range, plus up to 8 KiB at each end |
+| Unsettled, with gaps | 1 bit for each number spanned or 2 bytes for each number seen, whichever is less |
+| Unsettled and more than 65,536 apart, such as hashes | About 120 bytes each, so number such a source's fills, or close it often |
+| Closed | The source's name |
+
 ## The conflict window
 
 This is the first version's window, which old journals still replay through. [The fill index](fill-index.md) replaced it.

@@ -51,6 +51,16 @@ All figures here are from a shared 32-core AMD EPYC machine with a load of 15 to
 124 ns a fill against 82 to 168 with `1 3000000`, and 113 to 226 against 154 to 225 with `10 4000000`. It has no index
 behind it. On a node that adds two queued tasks for every 4,096 fills, and the index's own thread.
 
+## What is kept where
+
+| Originals | Where |
+|---|---|
+| The latest 262,144, less up to 4,096 | In memory and in snapshots: 8 MiB |
+| At least the latest 536,870,912 | In each node's [fill index](../docs/storage.md#the-fill-index), on disk |
+
+The node that took the input looks it up before it replies, and asks its peers where its own index has a gap. Anything
+but a true repeat that needed the index is journaled a second time, with what was found, so it takes two journal positions.
+
 ## The files
 
 A file is a hash table that is written once, and files are never merged. Each keeps its sources' lowest and highest

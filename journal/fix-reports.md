@@ -74,3 +74,15 @@ be older than the bust. Reports still on their way to the cluster count too.
 
 CME's pages on trade cancels say that ExecRefID holds only the last nine characters of the ExecID. Nothing here has been
 run against CME itself.
+
+## Tying a spread's two forms
+
+- A leg in the other form is paired with a booked one of the same instrument, quantity and price. It flags its account while it has no
+  pair, as it does if the node restarts between the two forms.
+- A leg is rejected if the other form has just booked its figures under another OrderID. That needs 442=2, and no restart in between: otherwise nothing ties the two, and both are booked.
+- Legs should have 442=2. Since any fill of an order may be a leg that doesn't, the first is also saved under the name `fill of order ID`.
+- A summary's legs are saved as `ExecID/1`, `ExecID/2` and so on. A bust or correction of the summary applies to them all, and is rejected
+  unless all are booked or paired.
+- A leg needs LegLastPx (637), LegSide (624), and LegLastQty (1418), LegRatioQty (623), or for a whole order LegQty (687).
+- Side C reverses the legs. For Side 2, their prices must show whether they are as defined or as traded.
+- A summary with no leg prices flags its account until a leg of its order is reported.

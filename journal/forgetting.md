@@ -49,6 +49,25 @@ forgotten are refused. A contract with no date has no such guard.
 
 A closed source keeps its name, about 100 bytes. Without it a late repeat would be booked again.
 
+## What is given back, and when
+
+| What | When |
+|---|---|
+| An option or future | Once it is settled, and contracts of eight later expiry dates have been too |
+| Its name, in a client and in that client's connections | At the client's next moment with no call in flight. A [feed's publisher](../docs/java-client.md#feeds) keeps its instruments until it is closed |
+| A trade date's identities, and their files | When an eighth date arrives, and no kept snapshot names them |
+| A source's numbers and amendments | When it is closed. Its name stays, so that a late repeat is refused |
+| A feed | With its last instrument. One that no instrument names leaves `status` after ten silent minutes |
+| A replay's temporary files | When it ends |
+
+Contracts with no `expiry`, or settled out of order, count as one date for each 16,384. A contract is kept while another instrument
+names it as its underlying or class, and for good if it has had another name. An option that a split renamed
+thus keeps about 3 KB of each node's heap. A forgotten contract's room goes to the next instrument that is defined.
+
+A node's heap is level once its buffers have filled: the recent journal, the [fill index](../docs/storage.md#the-fill-index)'s newest million fingerprints,
+the outcomes of the last 65,536 batches, and the stream's last 262,144 changes. It still grows with the book: a position that is traded flat keeps about 35 bytes
+until its instrument is forgotten.
+
 ## Contracts with other names
 
 These are still kept for good. With 4,000 calls a day that a split renamed before they were settled, a follower's live heap went from 248 MiB on day 15 to 368 on

@@ -50,6 +50,20 @@ than its feeds have proved.
 **A future tick that got in** would block its instrument until that date. An epoch can take the date off such marks. The
 leader does so only when a live feed agrees with its clock, because to a slow clock every mark looks future.
 
+## Each fault of a clock
+
+Nodes ping each other every 50 ms, or 500 while no price moves. The comparison can't see an error below half the far round trip.
+
+| Fault | Effect |
+|---|---|
+| Clocks stepped back, at one node or all | None: wall time is held to the monotonic clock |
+| One clock slow from the start | Its peers outvote it |
+| A clock fast, or stepped forward | That node's answers are stale until it is corrected; it admits no future tick |
+| A clock fast while a site is dark | The dark site's last vote still counts, but allows for 30 ms more drift each minute. That is added to the other survivor's ages, up to the fast clock's error and a round trip |
+| Two or three clocks slow from the start | Ticks are refused as future, so answers are stale. A feed that lags by the same amount would pass as fresh |
+| A wrong clock is corrected | The node follows the step after 10 s, as far as the feeds' watermarks of the last 5 minutes allow |
+| Wrong clocks admitted a future tick | Once they are right, all answers are stale for about a second, while an epoch removes the tick's date and the sites ask for images |
+
 ## What the tests found
 
 Three real desks run over a fake sequencer, and every simulated millisecond each site's age is compared with the ticks

@@ -158,7 +158,15 @@ answers are then close to stale whatever is flagged. So while an epoch has waite
 The rest age their feed, so no age is understated. A test pins that count. What it gains in the workers' time, and costs in stale answers, has not been measured by itself. With it, a far node that was confined to four cores at the peak
 gave 1.2 to 1.4% stale answers and kept up, and the other sites gave almost none ([overload.md](overload.md#a-slow-follower)).
 
-## What remains
+## The rule as it stands
 
-A feed that once named an instrument and then stops, as after a change of symbol that nobody sent, still vouches for it.
-That can't be told from a quiet instrument without comparing images.
+A site sends the leader any tick that the journal lacks as soon as the journal's watermark is 10 ms past it, and the leader
+puts it in its next epoch. So ticks that only some sites lose or delay make nothing stale.
+
+At a site that has the tick, an answer that lacks it counts its age from it. If the tick came well behind the watermark, or has waited long,
+only its holders' ages count from it. Otherwise its whole feed's age does, with the reason `late_feed`. The same happens when thousands of ticks are late
+at once, or the node lags.
+
+A read, an acknowledgement or a list that would be stale only for late ticks waits up to 120 ms for their commit, and then for the node to apply
+it. It is then answered afresh. A tick that first comes during such a call counts as coming after it. The stream does not wait: its
+events and heartbeats are stale meanwhile.

@@ -92,3 +92,24 @@ otherwise asks for a resend. With 5% of messages lost, the worst age in simulati
 
 A first sketch resent each overdue batch separately. During a partition every batch would have grown to the whole book, so
 a resend now merges all of them into one and backs off to a second.
+
+## When a site relays, and when the leader cuts
+
+| The leader's copy of a feed | What another site does |
+|---|---|
+| Is dead, or lags by more than 25 ms plus a round | The leader sees that from the site's watermarks, and asks for the feed. The site then sends all its ticks at once, until the leader has caught up. If both other sites can, the nearer does |
+| Lost some ticks, with no gap in its numbers | The site sends them as [late ticks](../docs/prices.md#late-ticks) |
+| Seems whole, but the site's own ledger is too far behind to tell | The site sends every tick, until its ledger has caught up |
+
+After a change of leader a site waits up to 50 ms for the first epoch. A node that has just started, or has been cut off,
+stops relaying once 262,144 of its ticks are outstanding, until it has caught up.
+
+The leader cuts an epoch as it takes office, before it admits any input. After that it cuts one only when a mark or
+watermark has changed, other inputs were journaled, a split is due, or expiry dates end for the day.
+
+A *round* is the time from one epoch to the next. `status` shows it as the epoch interval.
+It lasts 5 to 50 ms, and grows with the work that an epoch causes.
+It can be longer in an overload, or while a link or a follower lags. Ticks are conflated meanwhile, and never queue.
+
+An epoch has the marks of every feed, and fills wait while it is applied. Over 65,536 marks are split into several epochs, and the
+watermarks come with the last.

@@ -46,3 +46,9 @@ accounts and only then drops half, so skipping those as it loads is the first th
 
 A running Java client does not follow the change. A child serves nothing until it has fetched the whole fill index, which can be 5 GB;
 it could start from the snapshot and fetch the index behind it, as a node does from its peers.
+
+## The pause at 9 million positions
+
+With the benchmark's 9 million positions and no traffic, one shard's growth to two left moved accounts unreadable for 13 to 15 s, and the
+others for 3 to 5 s. That is three runs, polling over HTTP, with all six nodes on one busy 32-core machine and the new ones started as
+`reshard` returned.

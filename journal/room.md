@@ -65,3 +65,16 @@ that fitted. It now looks at the heap as it goes.
 
 I had expected the first change to be enough. The copies were garbage at once, but each was 10 MB that a young collection had to move first. A single
 upstream subscription for the gateway would also save the node's encoding, but it needs its own history for cursors, and was not built.
+
+## The bounds on queries and readers
+
+A node runs one heavy query that reads only memory and one
+that may read its files, on threads of their own, while up to 64 of each wait. Accounts are served round robin, so a queue for one delays another
+by a single call. Reads, lists and fills never wait behind them.
+
+A query fails alone, with `UNAVAILABLE` or 503, if its answer would take more than half of the heap's reserve. A replay stops if it
+reaches the reserve of the heap or the disk. The Java client does not try such a query at another node, nor a heavy one that was running when its
+node failed.
+
+Messages that wait for slow readers share a sixteenth of the heap at each port. When that is full, whoever has kept one waiting longest, and for over a second, is
+disconnected. A subscriber resumes from its cursor.

@@ -39,3 +39,8 @@ the replica does not condemn its folder.
 A crash after the verdict and before that one rename is durable forgets the verdict, as does a restart while only two
 replicas disagree. The node is then where any diverged node is between two snapshots: wrong until the next comparison.
 Reporting the hash of the snapshot that a node starts from would shorten that to half a second.
+
+## What is kept
+
+`damaged/` and `diverged/` each hold only the latest such folder, and `recompute` can read `diverged/`. At a start that finds less free space than one of
+them takes, it is cut down to its two newest snapshots and the journal since.

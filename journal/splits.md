@@ -67,6 +67,18 @@ Terms carry no date, so the original `instruments` file would put the old strike
 again doubles nothing", and ignoring strikes after a split would make a wrong one permanent. The ledger instead recognises the
 figures that a split replaced, and converts them. It can't recognise a vector that was already superseded before the split.
 
+## What a split leaves unchanged, and what it costs
+
+Equity does not move, in any decimal. 100 shares at 100 become 700 at 14.28571428, and cash holds the missing 0.000004
+until the first tick in the new shares. The requirement can move: rules such as the 5.00 floor on short stock are per
+share, and a charge per share rounds up, which can add a cent. An option that is valued at its
+[floor](../docs/margin-rules.md#the-value-of-an-option) follows the converted mark, and so can move in the last decimals.
+
+A split or a batch of expiries searches every account once, which takes longer the more hold it. Accounts keep about
+10 bytes for each lot and split, for good.
+
+Feeds are conflated: a tick that a later one replaces before an epoch is cut never reaches the journal, and can't price fractions.
+
 ## Evidence
 
 `SplitOrderTest` plays 120 random days with up to three splits, in time order and shuffled, through snapshots and different

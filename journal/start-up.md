@@ -139,6 +139,13 @@ These were timed on a ledger alone, from a snapshot and 64 MiB of journal, one r
 | A start-up cache with profiles of that very run; the same, valuing during the replay | 5.9; 4.7. It would need a rehearsal as large as the book |
 | Valuing a sample of accounts at intervals in the replay | 6.9 to 7.6, against 7.1 beside it |
 
+## The rules for catching up
+
+A snapshot comes after each 128 MiB of journal, where an entry counts 1 KiB more than its size. The log since the latest snapshot stays in memory, and a replica that is further behind
+fetches the snapshot file. One that is 500 ms and 200 entries behind skips the valuation of epochs until it has caught up. It invites clients again
+once it has been fresh for 250 ms. After a start, the workers value their accounts as the replay ends. A process's first fills bring a snapshot that is thrown away, so that its first real one runs compiled code.
+For the same reason, a node with four cores or more takes a small made-up book through a crash as it starts.
+
 ## Not built
 
 | Idea | Why not |

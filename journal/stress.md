@@ -39,3 +39,13 @@ about twice as long. Over a quarter of the CPU is on one thread, which ages the 
 
 A large stress is always marked stale, since its prices are over 250 ms old on arrival. Leaving that flag off would have been the
 only exception to the freshness promise, so it stays, with the reason `slow_call`.
+
+## Over HTTP
+
+| 9 million positions in one shard, four threads | Seconds |
+|---|---|
+| A stress of -20%, with no traffic | 1.4 to 1.6; 2.7 for a node's first |
+| The same, beside 100,000 fills and 375,000 ticks a second | 1.9 to 2.6 |
+
+These are five calls each over HTTP, for the first rows, on the accounts of `bench load --scale 1`. All three nodes shared a 32-core machine
+with other work, whose load average was 15 to 25. A stress has not been timed beside the whole peak.

@@ -114,6 +114,21 @@ or clock, so seeded tests stall and break their lanes at will.
 - Sending overdue segments again is no help to p99 by itself (6.8 on the metro link, against TCP's 5.0). It is kept
   because it bounds the worst case and is what makes a lane replaceable.
 
+## As built
+
+Two peers hold 12 to 70 TCP connections, more for a longer round trip, so that a lost packet delays little else. On
+loopback they hold two.
+
+| | |
+|---|---|
+| Extra bytes, round trip under 10 ms | a second copy of small messages, and a quarter to a half more for large ones |
+| Extra bytes, longer round trip | about a third more |
+| Extra bytes while the round trip shows a queue | none |
+| In flight to one peer | 4 MiB at most, which is about 110 MB/s at 35 ms |
+| Largest message | 16 MiB |
+| A peer is given up, and what was queued for it dropped | after 3 s of silence |
+| Clients of one node | 4,096, each on one connection |
+
 ## Left open
 
 - At MTU 1,500 the far p99 is still 15 to 25 ms over the floor. Two parities for each group might close that.

@@ -24,6 +24,55 @@ These were weighed by argument. Only the chosen ones were built.
 An age is judged as of the call's start. The promise holds at its end, but a checker that is descheduled before it looks
 would blame the product. For the Java client the end counts too, less 500 ms, which still covers the longer pauses.
 
+## What the checker judges
+
+The simulator and the checker judge answers the same way. A probe account's n-th fill buys 3^n units of a stock that is
+worth 1 and charged in full, so its requirement, in base 3, counts each fill. It also holds one share whose n-th price ends
+in n, so its equity names the tick. Nothing is taken from the product's own account of itself.
+
+| Promise | Is broken if |
+|---|---|
+| Saved | An answer lacks a fill that was acknowledged at or before its tag, or counts one twice; a repeat is called `saved`; an altered repeat is not called `conflict` |
+| Exact | An answer is not the value of fills and a tick that were sent; answers from any sites don't fit one journal; a node's recomputation differs |
+| Ordered | A client sees an older tag or misses its own fill, as it moves between sites and between Java and HTTP; a read with no token, or the token of an acknowledgement or a repeat, misses what anyone had been told |
+| Fresh | An answer that is not stale lacks a tick published over 250 ms before, or understates its age by over 20 ms; a heartbeat is fresh while a feed is silent |
+| Minority | A site acknowledges a fill, or answers a read with no token, wholly within a partition |
+| Honest | An answer, an export, the list of doubts or the stream lacks a staged doubt at a tag where it was open, or has it elsewhere; a bystander is flagged; a flag has no reason, or one about another's instrument or feed |
+| Stream | A change is repeated or out of order, or a crossing that any client saw is missed with no `gap` |
+| Heals | Some node is not acknowledging and fresh within `--patience` (60 s) of a fault's end, or during a fault that it should outlast |
+| Sound | A valid call fails other than as unavailable, or a local node ends by itself |
+
+Fills come out of order, at two sites at once, and again much later. Two in five have text ids. Two of the checker's three feeds die, lag, skip,
+repeat, or lose and delay ticks while vouching by the clock, in spells of 1.5 s, at some sites or all. A tick that was kept
+back counts from when every site has it. Subscribers stall, hang up and resume elsewhere, and clients vanish with
+calls in flight. Ages are judged as of a call's start, or for the Java client 500 ms before its end if that is later. The
+ages of server-sent events are not judged.
+
+Doubts are staged all along, each on an instrument and accounts of its own in every shard: an undefined instrument, a bust
+before its trade, a rejected report, an altered repeat, a fill far from the mark, an interrupted load, a misprint, a missed
+expiry and a wrong feed. Each has a bystander, which holds the same instrument or is flat in it. One of each kind that makes
+answers incomplete stays open through every fault and the cold start.
+
+A run ends with a cold start, after which it reads every probe account at every site and sends every fill again. The seed picks the load's route:
+numbered, text ids, HTTP or FIX. Gaps of 100 ms or more in acknowledgements and in fresh answers are measured by a call to every node each 10 ms.
+
+## The faults
+
+| `--faults` | Does |
+|---|---|
+| `kill`, `pause`, `kill_all`, `rolling_restart` | SIGKILL or SIGSTOP to one node; SIGKILL to all; SIGTERM to each site in turn |
+| `overload` | Lets one node run only in short slices, so that it serves while it lags |
+| `partition`, `one_way`, `partial`, `flapping` | Cuts a site off, wholly, in one direction, from one other site, or repeatedly. During `partial` all three must serve |
+| `empty_disk`, `old_backup`, `torn_tail`, `journal_bit`, `snapshot_bit`, `index_bit`, `index_lost` | Kills a node and damages its files |
+| `restart_in_the_dark` | Restarts a node just as another site is cut off, too soon for a pair |
+| `second_fault_in_the_dark` | Cuts a site off, and then restarts nodes at the others in turn, with any disk. Both sites must serve again each time |
+| `dark_after_rebuild` | Cuts a site off as soon as a node at another has rebuilt. The other two must serve |
+| `old_backup_in_the_dark` | Two sites save fills; then one is cut off and the other restored from before them |
+
+`WanProxy` sits between a loopback cluster's sites, for `demo`, `bench` and the fault tests. It adds a round trip of 2 ms (jitter 0.5 ms)
+between the metro sites and 35 ms (3 ms) to the far one, and can cut a link or a site silently, one way or both. It writes its own routes into
+`cluster.toml` while it runs. It loses no packets and carries no HTTP.
+
 ## What it found
 
 Four long runs on a heavily shared machine (load 50 to 140 on 32 cores), seeds 2 to 5, on one and two shards, 200 to 540 s
@@ -42,6 +91,18 @@ assumed to cover it, with 2,000 seeds and a test named for power loss. A stage's
 killed the process at once, along with the early acknowledgement that was still queued for the sequencer. Now the disk call
 hangs, the other stages run on for up to 20 ms, and only then does the power go. There is also a fault that does this at all
 three sites, because the restart rule rightly forgives one disk that lost its tail. Three tests catch the bug now.
+
+| Bug | The checker reports |
+|---|---|
+| `ack-before-fsync` | Not run: it takes a power cut |
+| `unverified-vote` | Saved, Exact, Ordered, Stream, Heals |
+| `snapshot-forgets-duplicates` | Saved, Honest |
+| `snapshot-hides-doubts` | Honest |
+| `read-ignores-token` | Saved, Ordered |
+| `read-without-leader` | Ordered, Minority |
+| `dead-feed-called-fresh` | Fresh |
+| `stream-skips-on-resume` | Stream, Honest |
+| `never-pairs`, `no-detour` | Heals |
 
 ## Tests that had been loosened
 
