@@ -13,9 +13,11 @@ Each file has one decision: the problem, the options that were tried, and why on
 - [rolling-restart.md](rolling-restart.md): When a restarted node calls itself ready.
 - [transport.md](transport.md): Several TCP connections to each peer, with copies or parity.
 - [client-protocol.md](client-protocol.md): What passes between a client and a node.
-- [overload.md](overload.md): What waits, and where, when a shard can't keep up.
+- [overload.md](overload.md): One fixed window on inputs, slow followers, the length of a round, and the adaptive windows that came before.
 - [resharding.md](resharding.md): Adding shards by forking one.
+- [firm-wide-inputs.md](firm-wide-inputs.md): One order, across shards, for terms and corporate actions.
 - [api-tokens.md](api-tokens.md): Revoking a token at three sites.
+- [outages.md](outages.md): When an archive, a log, a link or a name server hangs.
 
 ## State and storage
 
@@ -31,10 +33,13 @@ Each file has one decision: the problem, the options that were tried, and why on
 - [fill-identity.md](fill-identity.md): Telling a new fill from a repeat.
 - [fill-index.md](fill-index.md): Comparing a repeat with an old original.
 - [text-identities.md](text-identities.md): Identities that are text, with busts and corrections.
+- [identity-store.md](identity-store.md): A day of text identities on disk, and why not RocksDB.
 - [fix-reports.md](fix-reports.md): What a FIX report means.
 - [fix-sessions.md](fix-sessions.md): Who keeps a FIX counterparty's sequence numbers.
+- [silent-sessions.md](silent-sessions.md): How the survivors flag a drop copy that died with its site.
 - [csv-loading.md](csv-loading.md): Loading a large file, or none of it.
 - [reconcile.md](reconcile.md): Reconciling a statement at its cut-off.
+- [booked-once.md](booked-once.md): Repeated and unpaid dividends, inputs with no time, and booking what a cut-off held back.
 
 ## Prices
 
@@ -56,6 +61,9 @@ Each file has one decision: the problem, the options that were tried, and why on
 - [engine.md](engine.md): Pushing marks to every account, or pulling them for the small ones.
 - [families.md](families.md): Charging version 2's rules incrementally.
 - [nets.md](nets.md): Nets that a fill changes in constant time, and the hardware's limits on an epoch.
+- [fills-in-a-worker.md](fills-in-a-worker.md): Booking fills in staged passes.
+- [epochs.md](epochs.md): What an epoch costs, what each change saved, and why the Vector API was not kept.
+- [other-engines.md](other-engines.md): Engines that do not push, and the netting at anchored marks that was too inexact.
 - [stress.md](stress.md): Stressing the whole firm beside live traffic.
 
 ## Corporate actions
@@ -68,12 +76,16 @@ Each file has one decision: the problem, the options that were tried, and why on
 ## Speed
 
 - [ledger-threads.md](ledger-threads.md): How the ledger's work is shared among threads.
+- [small-core.md](small-core.md): A trading core apart from the back office, and why a fill's cost only halved.
 - [partitions.md](partitions.md): Dividing the workers by account, or by risk family.
-- [balancing.md](balancing.md): Moving accounts between workers, and how many workers to start.
+- [balancing.md](balancing.md): How many workers to start, keeping them to cores, and why accounts no longer move between them.
 - [cost-of-a-fill.md](cost-of-a-fill.md): What a fill costs outside the engine, and what did not make it cheaper.
 - [front.md](front.md): The apply thread at 3 million fills a second.
 - [answer-path.md](answer-path.md): The cost of an answer, by Java and by HTTP.
+- [fix-speed.md](fix-speed.md): What a FIX report costs, and how its contracts are kept current.
+- [stream-subscribers.md](stream-subscribers.md): Encoding the stream once, and lists on slow links.
 - [wait-to-know.md](wait-to-know.md): Shortening the wait from a fill to its answer.
+- [passing-epochs.md](passing-epochs.md): Why fills still wait behind an epoch.
 - [start-up.md](start-up.md): From a start, or an outage, to fresh answers.
 - [stalls.md](stalls.md): Why all three nodes stopped at once.
 - [garbage.md](garbage.md): Collector pauses.
@@ -85,6 +97,7 @@ Each file has one decision: the problem, the options that were tried, and why on
 
 - [verification.md](verification.md): Checking the promises from outside.
 - [fuzzing.md](fuzzing.md): Fuzzing inputs and queries together.
+- [published-margins.md](published-margins.md): Checking the rules against figures that others have published.
 - [benchmark-method.md](benchmark-method.md): How the benchmark makes its load and judges a run.
 - [interface-timings.md](interface-timings.md): Timing every interface.
 - [figures-of-0.1.md](figures-of-0.1.md): The figures of release 0.1.0, to compare with.

@@ -62,3 +62,5 @@ operations, with and without power loss, on a disk that drops, tears, garbles an
 
 `spare-N` are dropped segments, kept for reuse. `lock` keeps a second process out. `damaged-identity` and `diverged-identity` are the identity file, renamed while the
 folder is being [set aside](setting-aside.md). The next start finishes that.
+
+Older snapshots are thinned to one for about each 256 MiB of journal, and the journal always starts at one.

@@ -75,4 +75,4 @@ itself: see [the apply thread](front.md).
 
 Facts are never refused, yet every queue is bounded, so one has to give way. At a million waiting inputs the shard refuses
 the next and leaves its identity free. Pushing back instead would deadlock, as the definition that empties suspense comes
-through the same journal.
+through the same journal. A definition applies all that waited for it in one step, and the shard takes nothing else meanwhile.

@@ -18,7 +18,7 @@ The old generation's use bounds the live heap from above, and costs nothing to r
 marking and then allocates until G1 has run the young collections that clear what it found. Without that an idle, refusing node would never collect,
 and so never find that it has room again. The price is that a refusal is not a function of the journal. It need not be: it happens before the journal.
 
-Counts of names have stated limits too, but they only keep ids far inside their types. The limit on balances was removed instead of enforced,
+Counts of names have stated limits too, but they only keep ids far inside their types. Batches that are on their way together can pass one by a little, since whatever is in a journal always applies. The limit on balances was removed instead of enforced,
 since the gate can't know which fill opens one.
 
 ## Whose shortage counts
