@@ -1,11 +1,11 @@
 # One order for firm-wide inputs
 
-Terms, corporate actions and tokens concern every shard, and shards share no journal. When a client sent them to each shard in turn, shards could disagree for good on a
+Terms, corporate actions and tokens concern every shard, and shards share no journal. In release 0.1.0, shards could disagree for good on a
 rate or a split, and the late copy of a call could undo a later change. [The manual](../docs/firm-wide-inputs.md) says what a user sees. This is how it works, and why.
 
 ## Shard 1 decides, and carries
 
-1. The client sends them to shard 1, whose journal is their order and decides each outcome.
+1. The client sends such inputs to shard 1, whose journal is their order and decides each outcome.
 2. What is `saved` or `duplicate` enters that shard's outbox in numbered batches. What is `refused` or a `conflict` changes no
    shard.
 3. Shard 1's leader sends the batches to each other shard, which journals each once, by its number. This goes on through

@@ -64,6 +64,22 @@ records never wait.
 A first rule took a bounce to be at most four times the present band. Each option that is priced alone narrows its underlying's band,
 so the options on indexes priced under 30 were still anchored 4,900 times a second. The limit now comes from the stress move.
 
+## The bands as built
+
+An option is priced again, in the same input or
+epoch and at that one's marks, when:
+
+| Event | Prices again |
+|---|---|
+| The underlying moves by a hundredth of its smaller move (0.15% by default) or of a future's range, or of a stated volatility x the root of the years left if that is less | Every option on it |
+| The option's mark moves by 3% of itself, 3% of the smaller move or 20% of its time value, whichever is least | That option, unless it has a stated volatility |
+| The date changes | Options with a stated volatility or rates |
+| Terms change | That option, or every option on that underlying |
+| A supplied vector begins or ceases to stand | That option, or every option on that underlying |
+
+A feed's move of up to two cents, and up to 4% of the smaller move, is usually a bounce between bid and ask. It is taken up
+within a second instead. A crash is never spread over epochs.
+
 ## What the apply thread pays
 
 | | ns a mark, the median second of four alternating runs |
