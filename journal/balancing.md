@@ -89,7 +89,7 @@ turns to show. So it was tried again, with twelve turns of 5 s each way, on two 
 | Tick to shortfall p99 at A | 93 and 118 | 87 and 112 |
 | An epoch at the leader | 12.5 and 16.4 | 11.5 and 14.8 |
 
-Those runs used nice 19, and included `queries`. The node uses 10, so that an overload can't starve its snapshots, and leaves `queries` alone, as reads wait for it. That exact setting was not timed.
+Those runs used nice 19, and included `queries`. The node uses 10, so that an overload can't starve its snapshots, and leaves `queries` alone, as reads wait for it. That exact setting was not compared.
 
 Fewer workers, with the node's other threads kept off their cores, shortened an epoch by a fifth. But those threads then queued behind each other, or behind a core that the host had taken:
 

@@ -90,6 +90,9 @@ One run each at `--scale 1`, from c1858206 to 594eaf75, with a trace switched on
 So a slow follower no longer costs the others anything, but these runs miss the aims for staleness, and for the auction and the crash. An overload's rate is held down by a backlog's half window too, and the whole one
 doubled a tick's p99. The sequencer took 0.3 cores, the clients' threads 0.3 to 0.4 and the prices 0.15. Under half of the sequencer's is Java, so fewer packets are the only large gain left there, and halving the sends saved 0.1 to 0.3 cores with no gain in the waits.
 
+Two runs of c0e7ecd7 had no trace, were checked, and had nothing wrong. C's clock was about 20 ms out. At the peak for a minute, the leader's site had a p99 of 73 for fills and 88 for ticks, no leader changed, and 0.07% of
+answers were stale, all at B. With C killed and started again they were 104, 112 and 0.18%. The leader began a new term as C came back, which I did not trace, and C's heap grew in pauses of up to 950.
+
 ## The leader's adaptive window
 
 | Window | Verdict |
