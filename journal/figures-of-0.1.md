@@ -2,7 +2,7 @@
 
 These are with version 1's margin rules, on the workload that is now `bench --tidy`. They are kept to compare with, and hold the only runs of
 other replicated logs. Times are in ms, and three figures with slashes are p50 / p99 / p99.9. They are of commit `25da27f` unless they say otherwise, on
-the [hardware](../docs/performance.md#hardware) of today's figures. "The one machine" is a 32-core AMD EPYC that runs all nodes and the load.
+the [hardware](figures-of-0.3.md#hardware) of release 0.3.0's figures. "The one machine" is a 32-core AMD EPYC that runs all nodes and the load.
 
 ## At peak
 
