@@ -81,6 +81,7 @@ Each file has one decision: the problem, the options that were tried, and why on
 - [balancing.md](balancing.md): How many workers to start, keeping them to cores, and why accounts no longer move between them.
 - [cost-of-a-fill.md](cost-of-a-fill.md): What a fill costs outside the engine, and what did not make it cheaper.
 - [front.md](front.md): The apply thread at 3 million fills a second.
+- [executions.md](executions.md): Executions as columns, an order's fill as one row, and a reader of its own for posted rows.
 - [answer-path.md](answer-path.md): The cost of an answer, by Java and by HTTP.
 - [fix-speed.md](fix-speed.md): What a FIX report costs, and how its contracts are kept current.
 - [stream-subscribers.md](stream-subscribers.md): Encoding the stream once, and lists on slow links.
