@@ -273,3 +273,74 @@ emptied one node's `cluster.toml`, and the shard rightly waited for it. The same
 
 At `bf98049`, `check` ran with seeds 917431 and 917862 for 62 faults, and every promise held. Reading the client's repeated read found two flaws that
 remain: it can take twice its timeout, and if the node dies between the two requests, a read that allows stale answers can fail instead.
+
+## Text identities, and the rebuilt paths of 0.4.0
+
+The ledger's path, flow control, starts and the store of text identities were rebuilt together. The checker could not have seen most
+faults of the store: it sent only numbered fills, and its "empty" and restored disks kept their fill index, because it touched no subfolder.
+
+Now two probes in five send executions, with ExecIDs long enough to reach the disk within seconds. The seed picks the route of the benchmark's
+load, and two faults damage the index. With look-ups on disk cut out on purpose, it reported fills saved twice within a minute.
+
+| Promise | `check` judges | Checked otherwise |
+|---|---|---|
+| Saved, Exact | Numbered fills and executions, by Java and HTTP; the benchmark's final figures by each route, FIX too | Busts, corrections, the seven kept dates and a reshard: the client below. Cash, suspense and closed sources: the simulator only |
+| Ordered, Fresh, Minority, Stream | All but the ages of server-sent events | Power cuts and clock steps: real machines |
+| Honest | Nine kinds of doubt | Silent drop copies: `DarkDropCopyIT` |
+| Heals | Every fault, within `--patience` | The cases that wait, `attest` and the archive: the simulator and integration tests only |
+
+A throwaway HTTP client sent executions with rising and random ids, repeats, altered repeats, busts and corrections, and compared every outcome and equity
+with its own sums. Each run had 16 faults, 13 trade dates and a reshard with three kills in it, and ended by sending everything again after a cold start.
+Two runs of about 315,000 executions each had no wrong outcome or figure. A third was void, as the client took a refusal's 422 for an error.
+
+| `check`, on a machine at a load of up to 145 | Seeds | Faults | Result |
+|---|---|---|---|
+| Before the mends below | 41001, 41002, 41003, 41011, 41015 | | Each broke something, as follows |
+| At 328d064, without `index_bit` | 41005, 41006 | 40 | Held |
+| At df9e01a and 491dbd1, two of them on two shards | 41011, 41021 to 41023 | 71 | Held |
+
+No run gave a wrong figure. Four faults were the product's, and all four broke Heals.
+
+| Found | Cause | Mend |
+|---|---|---|
+| A node with one flipped bit in a segment called itself ready, and ended 40 s later at a client's repeat | Segments are checked only when read, and the reader stopped the process | The replica starts again in the process, and fetches the file |
+| It still ended if the start's own replay met the damage | The rebuild was asked for before the node had its replica | The rebuild waits for the start. It is a race, and has no test |
+| The far site served nothing for over 60 s after its disk was emptied | One file was fetched in each round trip, and the checker's segments are small | Pieces of several files are under way at once |
+| On real machines a restarted follower sat idle with a full log, until it was killed after 134 s | The snapshot that a start throws away starved behind the replay. Those that fell due meanwhile were skipped, and with the log full no entry came to bring the next | A full log brings a snapshot. Without that, `FullLogTest` stops a whole shard after a cold start |
+
+Three were the checker's own. An account's terms timed out while the opening position behind them was saved, which rightly flagged the
+account. The benchmark's FIX sessions could resend only their last half second, so a node that one returned to rightly took it for a new
+numbering. And a gap that is open at a node when its session moves on stays until an operator dismisses it, though the session catches up
+elsewhere. That is as documented, and errs on the safe side, but a desk will meet it in a failover.
+
+### On three sites
+
+Each node and load host was an 8-core virtual machine, and the checker had a seventh. Faults were drawn from a seed onto a fixed timetable, which
+did not wait for the shard to heal. A damaged disk became a plain kill unless the other nodes then said that they were verified.
+
+| | Rehearsal, 9d4a49f | Text ids, df9e01a |
+|---|---|---|
+| Load | `--scale 1`, 635 s | The same with `--ids text --fills 150k`, 300 s |
+| Faults | 57, with a restart about every 20 s | 12, of which five were power cuts |
+| Fills a second | 276,000 of 400,000 | 150,000 of 150,000 |
+| Stale answers | 13% | 4.8% |
+| Longest with no acknowledgement at any site; at one site | 17 s; 162 s | 17 s; 240 s |
+| `wrong` | 0 in 260 million fills | 0 in 47 million |
+| `check` | Heals broken, by the full log | Every promise held |
+
+A node that restarts before it has written a snapshot replays the same journal again, and more. In the rehearsal one wrote none for three minutes and
+another for nearly four, because a snapshot's slices queue behind the replay. With text ids, one node that was restarted every 30 to 60 s hardly served for four minutes.
+
+### Tests that were replaced
+
+Someone who had written neither the tests nor the code compared each with the one before.
+
+| Test | Verdict |
+|---|---|
+| `theLogStopsGrowingWhileNoSnapshotIsTaken` | As strict. It stalls all three, since a leader alone now hands over, which has a test of its own |
+| `DoubtsApiTest`, `SymbolChangeTest`, `EpochPacerTest` | As strict: exact figures for new rules |
+| `BrokerExportsTest` | Two columns were renamed because the old names gained meanings. One `endsWith` became `contains`, and the exact ending is now held for one case only |
+| `AdmissionTest` | Rewritten for another design. Its bounds on a slow follower's lag and a stopped one's share are now only in `FlowControlTest`, whose assertions did not change. Its fills no longer raise doubts, which cost no simulated time |
+| `noFlippedBitGivesAWrongAnswer` | As strict. It counts a write at the start as noticed damage, and with no bit flipped counts none |
+| The simulator's excuse for two slow clocks | Wider: a node's pause now counts as lag. It still needs two slow starts, which the promise excludes, and is capped by the clocks' error |
+| `--day terms` | Looser during the run: `awaited_delivery` passes for any expiring option, in the money or not, and is then confirmed. The final export must still have no flag |
