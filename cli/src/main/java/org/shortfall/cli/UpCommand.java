@@ -1,6 +1,7 @@
 package org.shortfall.cli;
 
 import java.io.IOException;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -75,12 +76,23 @@ final class UpCommand extends Subcommand {
     private void awaitReady(ShortfallClient client) throws InterruptedException {
         while (nodes.stream().anyMatch(node -> node.process().isAlive())) {
             Thread.sleep(POLL);
-            boolean ready = client.status().join().stream().allMatch(NodeReport::isServing);
+            boolean ready = client.status().join().stream()
+                    .allMatch(report -> report.isServing() && listensForHttp(report.node()));
             requireNoneFailed();
             if (ready) {
                 out().println("The cluster is ready. Stop it with Ctrl-C.");
                 return;
             }
+        }
+    }
+
+    /** A node opens this port last, and may serve Java clients before then. */
+    private static boolean listensForHttp(NodeConfig node) {
+        try (Socket socket = new Socket()) {
+            socket.connect(node.httpAddress().resolve(), (int) POLL.toMillis());
+            return true;
+        } catch (IOException notYet) {
+            return false;
         }
     }
 
