@@ -318,15 +318,22 @@ elsewhere. That is as documented, and errs on the safe side, but a desk will mee
 Each node and load host was an 8-core virtual machine, and the checker had a seventh. Faults were drawn from a seed onto a fixed timetable, which
 did not wait for the shard to heal. A damaged disk became a plain kill unless the other nodes then said that they were verified.
 
-| | Rehearsal, 9d4a49f | Text ids, df9e01a |
-|---|---|---|
-| Load | `--scale 1`, 635 s | The same with `--ids text --fills 150k`, 300 s |
-| Faults | 57, with a restart about every 20 s | 12, of which five were power cuts |
-| Fills a second | 276,000 of 400,000 | 150,000 of 150,000 |
-| Stale answers | 13% | 4.8% |
-| Longest with no acknowledgement at any site; at one site | 17 s; 162 s | 17 s; 240 s |
-| `wrong` | 0 in 260 million fills | 0 in 47 million |
-| `check` | Heals broken, by the full log | Every promise held |
+| | Rehearsal, 9d4a49f | Text ids, df9e01a | Final, 28fd5cc |
+|---|---|---|---|
+| Load | `--scale 1`, 635 s | The same with `--ids text --fills 150k`, 300 s | `--scale 1`, 1,120 s |
+| Faults | 57, with a restart about every 20 s | 12, of which five were power cuts | 107 |
+| Fills a second | 276,000 of 400,000 | 150,000 of 150,000 | 368,000 of 400,000 |
+| Stale answers | 13% | 4.8% | 3.0% |
+| Longest with no acknowledgement at any site; at one site | 17 s; 162 s | 17 s; 240 s | 19 s; 100 s |
+| `wrong` | 0 in 260 million fills | 0 in 47 million | 0 in 454 million |
+| `check` | Heals broken, by the full log | Every promise held | Every promise held |
+
+The final run had 55 pauses, 18 partitions, 8 power cuts (two of all three nodes), 8 kills or stops, 6 emptied, restored or damaged disks, and 12 clock steps, spells of
+loss, slow disks or lost cores. Eight of these were second faults in the dark. Four of the kills were to have damaged a disk too. The checker judged 803,000 answers, 59,914 saved fills,
+169,501 stream changes and 12 partitions. No node ended by itself. A log filled three times, and each time the node went on.
+
+The peak was not held. Every fill was saved in the end, but fill to answer had a median of 4 to 7 s at the metro sites and 40 s at the far one, which sent half of the fills, and a p99 of
+67 to 69 s and 251 s. 6,978 waits were unfinished. The run counts as disturbed, since one clock ended 16 ms out. Only 263 of the benchmark's 2,652 samples were still in the history of an 8 GiB disk.
 
 A node that restarts before it has written a snapshot replays the same journal again, and more. In the rehearsal one wrote none for three minutes and
 another for nearly four, because a snapshot's slices queue behind the replay. With text ids, one node that was restarted every 30 to 60 s hardly served for four minutes.
