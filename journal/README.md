@@ -105,5 +105,6 @@ Each file has one decision: the problem, the options that were tried, and why on
 - [figures-before-the-new-nets.md](figures-before-the-new-nets.md): The figures with five workers and the old nets, also on two nodes a site.
 - [figures-of-0.2.md](figures-of-0.2.md): The figures of release 0.2.0, with its runs under random faults.
 - [figures-of-0.3.md](figures-of-0.3.md): The figures of release 0.3.0, with the peers beside it.
+- [figures-of-0.4.md](figures-of-0.4.md): Every run behind today's figures, and those beside 0.3.0.
 
 [prototypes/](prototypes) has the code of options that were tried and not chosen.

@@ -70,4 +70,8 @@ The three changes stay. They don't close the gap: by these figures a node needs 
 1. **Fewer lists.** A small account's position in a rare instrument costs a list of its own in its worker. [Valuing small accounts on demand](engine.md) lost on the usual book, but was not tried on this one.
 2. **Late ticks in a node that lags.** Its lost ticks grow old and flag their holders, and finding each account's flags then takes up to 18% of its workers' time, which adds to the lag.
 3. **[One journal of prices](shared-price-journal.md)** for all shards. Twenty can't meet the aim for the far link without it. It would not help the workers.
-4. **A benchmark option for a shard's true share**, as the two books only bound it.
+
+## The true share, under version 4
+
+`--scale 10 --share 20` now gives that shape. In one run of `c40a7948` on three sites the shard took 15,000 of its 200,000 fills a second, every answer was stale, and a tick's p99 was 1,032 ms.
+The nodes' heaps grew to 8 or 9 GiB in pauses of up to 1.8 s, and the leader changed four times. So epochs at 0.55 of their cost are not enough. The run's final answers were not checked.

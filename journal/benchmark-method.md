@@ -207,6 +207,6 @@ too. The floor uses one TCP connection for each hop, so under loss it has stalls
 
 ## The commits of the published runs
 
-In [performance.md](../docs/performance.md), seeds 9501 to 9516 ran at `c41c2c62`. The other rows at half of the peak are of `2668ff96` and the builds around it, the peers' row of `4d73d1d6`,
+In [the figures of 0.3.0](figures-of-0.3.md), seeds 9501 to 9516 ran at `c41c2c62`. The other rows at half of the peak are of `2668ff96` and the builds around it, the peers' row of `4d73d1d6`,
 and the steady runs of `2424539f` before its rebase. In [the earlier figures](figures-before-the-new-nets.md), seeds 8101 to 8108 ran at `7279fd42`, and seeds 7311 to 7314 at builds from `202e7334` on.
 Release 0.2.0 is `864bc48e`.

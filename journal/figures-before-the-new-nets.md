@@ -1,7 +1,7 @@
 # Figures from before the new nets
 
 These are of `7279fd42` and the builds just before it: five workers, [the old nets](families.md), feeds that took turns, and credits for a follower that lagged.
-The machines and commands were those of [performance.md](../docs/performance.md), but with 3 ms from A to B. Times are in ms, and two figures with a slash are p50 / p99.
+The machines and commands were those of [release 0.3.0](figures-of-0.3.md), but with 3 ms from A to B. Times are in ms, and two figures with a slash are p50 / p99.
 
 ## Half of the peak, on one node a site
 
