@@ -22,6 +22,10 @@ That 0.8 MiB was no leak. `MonthIT` first showed 28 MB in 31 days: 14 of it the 
 months to fill, and most of the rest one more day's ids at rest, and the stream's history with a reason worded for each account. With three million fills
 first and fewer contracts and accounts, the three nodes went from 168, 170 and 167 MB to 167, 172 and 169.
 
+`MonthIT` later failed once on a busy machine, with 4.55 MB against its limit of 4 MiB. In twelve more runs a node grew by 1.2 to 3.8 MB. Heap dumps of the largest put 1.2 MB in the workers' `FillLog`s,
+0.6 in `Shelves.spare`, 0.5 in a `RowRing` that a reader still held, 0.3 in the stream's history and 0.3 in the identity store's `Ceilings`. The first three grow with a worker's lag or its largest shelf, and not with the days.
+The last two were not followed further. A warm-up over twenty accounts, to reach every worker, left 1.4 to 2.5 MB in five runs. A reviewer found that test slightly less strict, so it was not kept, and the failure can come again.
+
 ## When
 
 My first idea was seven days after the settlement, by the journal's time, and only once no kept report named the contract. Both differ between shards. If
