@@ -11,7 +11,7 @@ import java.time.LocalDate;
 import java.util.*;
 import java.util.stream.IntStream;
 import org.shortfall.ledger.*;
-import org.shortfall.ledger.state.PriceChain;
+import org.shortfall.ledger.marks.PriceChain;
 import org.shortfall.model.*;
 import org.shortfall.protocol.*;
 import org.shortfall.storage.StorageOptions;
@@ -87,6 +87,8 @@ public class TradingDays {
         statements();
         dropCopies();
         adjustments();
+        sessions();
+        reusedNamesAndJumps();
         files.snapshot();
         expiries();
         trade(15, 0.003);
@@ -108,6 +110,8 @@ public class TradingDays {
                 commit(new Activation(Version.V2));
             } else if (at == 150) {
                 commit(new Activation(Version.V3));
+            } else if (at == 190) {
+                commit(new Activation(Version.V4));
             }
             commit(bodies.get(at));
         }
@@ -284,6 +288,42 @@ public class TradingDays {
         send(new Fill("oms", ++sequence, "renamed", "", names.get(0), 1, price(4), beforeNs), fill("renamed", names.get(1), 1, 2));
     }
 
+    /** One drop copy logs out, one is renumbered at another node, and one falls silent. Orders are booked in both forms. */
+    static void sessions() {
+        List<Long> seen = List.of(Long.MAX_VALUE);
+        for (String session : List.of("LEAVES", "MOVES", "DROPS")) {
+            send(new SessionReport("venue", session, "a1", SessionReport.State.LOGGED_ON, 1, seen));
+            send(new SessionReport("venue", session, "a1", SessionReport.State.CAUGHT_UP, 40, seen));
+        }
+        send(new SessionReport("venue", "LEAVES", "a1", SessionReport.State.LOGGED_OUT, 42, seen));
+        ExecutionId leg = execution("L1", Side.BUY);
+        send(new OrderFill(new Execution(leg, "", "STK", Quantity.of(2), price(marks.get("STK")), nowNs), "O1"),
+                new Execution(OrderFill.fromSummaries(leg, "O2"), "", "STK", Quantity.of(0), price(marks.get("STK")), nowNs));
+        send(new OrderFill(new Execution(execution("L2", Side.BUY), "", "STK", Quantity.of(3), price(marks.get("STK")), nowNs), "O2"));
+        trade(30, 0.0005);
+        send(new SessionReport("venue", "MOVES", "b1", SessionReport.State.LOGGED_ON, 1, seen));
+        send(new SessionReport("venue", "MOVES", "b1", SessionReport.State.CAUGHT_UP, 3, seen));
+        files.snapshot();
+        send(new GapDismissal("DROPS", "kim", "checked"), new GapDismissal("reset-MOVES", "kim", "checked"));
+        long heldAt = send(new Fill("oms", ++sequence, "late", "", "STK", 6, price(100), nowNs - 3 * HOUR)).tag().position();
+        send(new Booking("late", heldAt, "kim", "the opening lacks it"));
+    }
+
+    /** Also a dividend that is sent twice, and a second price for one time. */
+    static void reusedNamesAndJumps() {
+        send(Instrument.stock("OLDCO", price(40)), Instrument.stock("FRESH", price(15)), fill("trader", "OLDCO", 30, 40));
+        long beforeNs = nowNs;
+        nowNs += 2 * SECOND;
+        epoch("STK");
+        send(new SymbolChange("OLDCO", "GONE"), new SymbolChange("FRESH", "OLDCO", nowNs - SECOND));
+        send(new Fill("oms", ++sequence, "trader", "", "OLDCO", 5, price(40), beforeNs), fill("trader", "OLDCO", 7, 15));
+        send(new Dividend("actions", 9200, "GONE", price(0.25), nowNs), new Dividend("actions", 9201, "GONE", price(0.25), nowNs));
+        nowNs += SECOND;
+        send(new Tick("STK-M-C120", price(marks.get("STK-M-C120") + 30), nowNs), new Tick("GONE", price(39), nowNs), new Tick("GONE", price(39.5), nowNs),
+                new Tick("IDX", price(4400), nowNs));
+        trade(6, 0.001);
+    }
+
     static ExecutionId execution(String execId, Side side) {
         return new ExecutionId("venue", MONDAY, execId, "p-trader", side);
     }
@@ -315,8 +355,8 @@ public class TradingDays {
         long stamp = commit(new StampRequest(nowNs)).number();
         commit(new Records(1, stamp + 1, true, List.of(InstrumentChange.ofRates("STK", RatesChange.of(price(0.4), null)))));
         commit(new Records(2, stamp, true, List.of(InstrumentChange.ofRates("STK", RatesChange.of(price(0.3), null)))));
-        commit(new Carried(2, 1, 0, Version.V3, List.of(new PriceOverride("NOTE", price(90), "kim", "no quotes", nowNs))));
-        commit(new Carried(2, 2, 1, Version.V3, List.of(new Split("actions", 9005, "ODD", 2, 1, SECOND, nowNs),
+        commit(new Carried(2, 1, 0, Version.V4, List.of(new PriceOverride("NOTE", price(90), "kim", "no quotes", nowNs))));
+        commit(new Carried(2, 2, 1, Version.V4, List.of(new Split("actions", 9005, "ODD", 2, 1, SECOND, nowNs),
                 new Split("actions", 9006, "LOW", 2, 1, SECOND, nowNs), new Dividend("actions", 9007, "LEV", price(0.1), SECOND))));
         commit(new Fork(2, 1, List.of(2), IntStream.range(0, Slots.COUNT).mapToObj(slot -> slot % 4 == 0 ? 2 : 1).toList()));
         trade(3, 0.002);

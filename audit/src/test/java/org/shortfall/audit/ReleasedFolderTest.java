@@ -30,7 +30,8 @@ import org.shortfall.storage.StorageOptions;
         strings = {
             "src/test/resources/released/0.1.0",
             "src/test/resources/released/0.2.0",
-            "src/test/resources/released/0.3.0"
+            "src/test/resources/released/0.3.0",
+            "src/test/resources/released/0.4.0"
         })
 class ReleasedFolderTest {
     private static final int RECOMPUTED_TAGS = 150;

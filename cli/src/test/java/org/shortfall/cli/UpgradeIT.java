@@ -45,10 +45,10 @@ class UpgradeIT {
     private String undated;
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
     void aReleasedClusterOpensWholeGoesOnAndKeepsItsPast(String version, @TempDir Path scratch) throws Exception {
         Path release = RELEASES.resolve(version);
-        undated = version.equals("0.3.0") ? "undated_opening" : "";
+        undated = version.compareTo("0.3.0") >= 0 ? "undated_opening" : "";
         record = new ObjectMapper().readTree(release.resolve("record.json").toFile());
         try (UpCluster unpacked = new UpCluster(scratch, unpack(release, scratch.resolve("cluster")), 2)) {
             cluster = unpacked;
@@ -60,7 +60,7 @@ class UpgradeIT {
                 recordedCallsHaveTheSameReplies();
                 tokensAndCursorsHold();
                 repeatsChangeNothing(version);
-                oldTradesCanBeAmendedUnderNewRules();
+                oldTradesCanBeAmendedUnderNewRules(version);
                 theDropCopyGoesOnFromItsNumbers(version);
                 oldTagsHaveTheirOldFigures();
             }
@@ -125,7 +125,7 @@ class UpgradeIT {
                 .contains("1 conflict");
     }
 
-    private void oldTradesCanBeAmendedUnderNewRules() throws Exception {
+    private void oldTradesCanBeAmendedUnderNewRules(String version) throws Exception {
         // Only version 2 takes fractions. These accounts are in different shards.
         cluster.load("fills", FILLS + "new,1,DESK,PLAIN,0.5,8,\nnew,2,FUND,ACME,100.5,147," + MONDAY);
         // 100.5 shares from before the 7 for 1 split cost 14,773.50, and are 703.5 at 21.50 beside the 9,100.
@@ -138,8 +138,11 @@ class UpgradeIT {
         cluster.load("busts", """
                 source,sequence,fill_source,fill_sequence,account,instrument,quantity,price,fill_time
                 desk,4,oms,6,DESK,PLAIN,100,9,%s""".formatted(MONDAY));
+        // From 0.4.0 the journal knows that the drop copy had not logged out when the nodes were killed.
+        String doubts = version.compareTo("0.4.0") >= 0 ? undated + " rejected_report" : undated;
+        awaitDoubts("DESK", doubts);
         // 10,000 - 10 x 8 - 20 x 7 - 0.5 x 8 + 30.5 x 10.
-        assertFigures("DESK", "10081.00", "76.25", undated);
+        assertFigures("DESK", "10081.00", "76.25", doubts);
 
         cluster.load("instruments", "instrument,kind,price\nNEW,stock,21");
         assertFigures("WAITING", "1010.00", "52.50", ("suspense " + undated).strip());
@@ -163,6 +166,7 @@ class UpgradeIT {
             venue.awaitSaved();
             assertThat(venue.rejects()).isEmpty();
             assertThat(venue.disconnects()).isZero();
+            awaitDoubts("DESK", undated);
             // The two repeats change nothing: 10,000 - 10 x 8 - 0.5 x 8 - 5 x 9 + 15.5 x 10.
             assertFigures("DESK", "10026.00", "38.75", undated);
             assertThat(cluster.output("doubts")).doesNotContain("venue");
@@ -171,7 +175,7 @@ class UpgradeIT {
             capture.getHeader().setString(MsgType.FIELD, MsgType.TRADE_CAPTURE_REPORT);
             venue.send(capture);
             venue.awaitSaved();
-            if (version.equals("0.3.0")) {
+            if (version.compareTo("0.3.0") >= 0) {
                 assertFigures("DESK", "10046.00", "63.75", undated);
             } else {
                 // These releases kept no capture's ExecID, so they may have booked this trade.
@@ -233,6 +237,10 @@ class UpgradeIT {
                         answer.get("equity").asText(), answer.get("requirement").asText(), DayFigures.doubts(answer)))
                 .as(account)
                 .containsExactly(equity, requirement, doubts);
+    }
+
+    private void awaitDoubts(String account, String doubts) throws Exception {
+        Shell.await(account + "'s doubts", () -> DayFigures.doubts(answer(account)), doubts::equals);
     }
 
     private JsonNode answer(String account) throws Exception {

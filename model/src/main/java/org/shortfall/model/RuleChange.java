@@ -3,12 +3,38 @@ package org.shortfall.model;
 import static org.shortfall.model.Version.V2;
 import static org.shortfall.model.Version.V3;
 import static org.shortfall.model.Version.V4;
+import static org.shortfall.model.Version.V5;
 
 /**
  * Every difference between one {@link Version} and the one before it, other than a new {@link InputKind}. Code asks
  * {@link Version#has(RuleChange)}, so the uses of a constant are all the places where that difference is made.
  */
 public enum RuleChange {
+    // Version 5.
+    // Drop copies.
+    JOURNALED_FIX_PROGRESS(V5, "The shard keeps how far each drop copy has come, and alone opens and ends its gaps."),
+    FEES_WITH_THEIR_FILL(V5, "A report's fees are booked with its fill, and undone with it."),
+
+    // Identity.
+    DROPPED_DATES_STAY_CLOSED(V5, "A trade date that has been dropped is never opened again."),
+
+    // Copies and limits.
+    RECOVERIES_ARE_JOURNALED(V5, "A recovery from a copy is journaled, and flags what it may have lost."),
+    NO_INVISIBLE_NAMES(V5, "A name with any character that can't be seen is refused."),
+
+    // Replication.
+    STATE_IN_ONE_ORDER(V5, "Replicated collections keep the order that a restore gives them."),
+
+    // Outcomes.
+    REMEMBERED_REFUSALS(V5, "The late copy of a refused request is refused too."),
+
+    // Prices and marks.
+    OPTIONS_PRICED_AT_THE_MARKS(V5, "An option is priced at each epoch's marks, and no longer within bands."),
+    ONE_GATE_FOR_MARKS(V5, "Every mark is judged and dated, whichever input set it."),
+
+    // Terms.
+    CONSISTENT_TERMS(V5, "Terms that contradict each other or the instrument's symbol are refused."),
+
     // Version 4.
     DIVIDENDS_PAID_ONCE(V4, "A dividend with the instrument, ex date and amount of another is refused."),
     ACCRUED_DIVIDENDS(V4, "An account keeps what each recent dividend paid it, until a statement includes that."),

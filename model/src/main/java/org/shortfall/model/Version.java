@@ -13,10 +13,11 @@ public enum Version {
     V1(1),
     V2(2),
     V3(3),
-    V4(4);
+    V4(4),
+    V5(5);
 
     /** The latest that this build has. */
-    public static final Version CURRENT = V4;
+    public static final Version CURRENT = V5;
 
     private final int number;
 

@@ -19,7 +19,7 @@ import java.util.UUID;
  */
 record Hello(UUID cluster, int shard, int from, int to, int lane, long session, long peerSession) {
     static final int CLIENT = -1;
-    static final int VERSION = 6;
+    static final int VERSION = 7;
     private static final int GREETING = 0x53484f52;
     private static final int REFUSAL = 0x53484e4f;
     private static final int BYTES = 48;

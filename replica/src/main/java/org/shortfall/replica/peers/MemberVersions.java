@@ -10,7 +10,7 @@ import org.shortfall.protocol.ByteWriter;
 /** The latest version that all three members have, by their own word. A leader activates it. */
 public final class MemberVersions {
     /** Every build that speaks this release's link protocol has it, and any other is turned away. */
-    public static final Version LEAST = Version.V4;
+    public static final Version LEAST = Version.V5;
 
     private final long[] numbers = new long[Settings.VOTERS];
     private final Version own;
