@@ -2,13 +2,15 @@ package org.shortfall.fix;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.apache.mina.core.filterchain.IoFilterAdapter;
 import org.apache.mina.core.filterchain.IoFilterChain;
 import org.apache.mina.core.filterchain.IoFilterChainBuilder;
-import org.apache.mina.core.session.IdleStatus;
 import org.apache.mina.core.session.IoSession;
 import org.apache.mina.filter.ssl.SslFilter;
 import org.jspecify.annotations.Nullable;
@@ -28,13 +30,16 @@ import quickfix.field.RawData;
  */
 final class Doorkeeper implements IoFilterChainBuilder {
     private static final Logger LOG = LoggerFactory.getLogger(Doorkeeper.class);
-    private static final int MOST_CONNECTIONS = 256;
-    private static final int LOGON_PATIENCE_S = 10;
+    private static final int MOST_STRANGERS = 256;
+    private static final Duration LOGON_PATIENCE = Duration.ofSeconds(10);
 
     private final Map<SessionID, DropCopy> sessions;
     private final Access access;
     private final FixMetrics counts;
     private final @Nullable SslFilter tls;
+
+    /** The connections that have shown no token yet, oldest first, with the time at which each began. */
+    private final SequencedMap<IoSession, Long> strangers = new LinkedHashMap<>();
 
     Doorkeeper(Map<SessionID, DropCopy> sessions, Access access, FixMetrics counts, @Nullable SSLContext context) {
         this.sessions = sessions;
@@ -47,36 +52,58 @@ final class Doorkeeper implements IoFilterChainBuilder {
     @Override
     public void buildFilterChain(IoFilterChain chain) {
         Visit visit = new Visit();
-        SizeLimit.surroundDecoder(chain, visit::onTooLong);
+        chain.addFirst("frames", new Framer(visit));
         chain.addLast("logon", visit);
         if (tls != null) {
             chain.addFirst("tls", tls);
         }
     }
 
+    /** Closes the strangers that have had their time. The oldest also give way, or a crowd could keep a counterparty out. */
+    void tick() {
+        for (IoSession stranger; (stranger = takeOverdue()) != null; ) {
+            turnAway(stranger, "it did not log on in time");
+        }
+    }
+
+    private synchronized @Nullable IoSession takeOverdue() {
+        Map.Entry<IoSession, Long> oldest = strangers.firstEntry();
+        boolean isOverdue = strangers.size() > MOST_STRANGERS
+                || (oldest != null && System.nanoTime() - oldest.getValue() > LOGON_PATIENCE.toNanos());
+        return isOverdue ? strangers.pollFirstEntry().getKey() : null;
+    }
+
+    private synchronized void addStranger(IoSession connection) {
+        strangers.put(connection, System.nanoTime());
+    }
+
+    private synchronized void removeStranger(IoSession connection) {
+        strangers.remove(connection);
+    }
+
     /** One connection. It sees whole messages. */
-    private final class Visit extends IoFilterAdapter {
+    private final class Visit extends IoFilterAdapter implements Framer.Listener {
         private @Nullable Supplier<Grant> grant;
         private @Nullable DropCopy dropCopy;
 
         @Override
         public void sessionOpened(NextFilter next, IoSession connection) {
-            connection.getConfig().setReaderIdleTime(LOGON_PATIENCE_S);
+            addStranger(connection);
             next.sessionOpened(connection);
-            if (connection.getService().getManagedSessionCount() > MOST_CONNECTIONS) {
-                turnAway(connection, "the port has " + MOST_CONNECTIONS + " connections");
-            }
+            tick();
         }
 
         @Override
-        public void sessionIdle(NextFilter next, IoSession connection, IdleStatus status) {
-            if (grant == null) {
-                turnAway(connection, "it did not log on");
-            }
+        public void sessionClosed(NextFilter next, IoSession connection) {
+            removeStranger(connection);
+            next.sessionClosed(connection);
         }
 
         @Override
         public void messageReceived(NextFilter next, IoSession connection, Object message) throws InterruptedException {
+            if (grant == null) {
+                removeStranger(connection);
+            }
             String refusal = grant == null ? refusalOfLogon((String) message) : refusalOfRevoked(grant.get());
             if (refusal == null) {
                 requireNonNull(dropCopy).receiver().onMessage(new FixConnection(connection, next), (String) message);
@@ -88,11 +115,21 @@ final class Doorkeeper implements IoFilterChainBuilder {
             }
         }
 
-        void onTooLong(IoSession connection, String reason) {
+        @Override
+        public void onNoMessage(IoSession connection) {
+            if (dropCopy == null) {
+                turnAway(connection, "it began with no FIX 4 message, or with a wrong BodyLength (9)");
+            } else {
+                dropCopy.receiver().onNoMessage();
+            }
+        }
+
+        @Override
+        public void onTooLong(IoSession connection) {
             if (dropCopy != null) {
                 dropCopy.receiver().onTooLong(connection);
             }
-            turnAway(connection, reason);
+            turnAway(connection, Framer.TOO_LONG);
         }
 
         private @Nullable String refusalOfLogon(String message) {

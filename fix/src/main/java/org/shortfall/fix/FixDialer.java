@@ -60,11 +60,19 @@ final class FixDialer {
 
     /** The chain holds the engine's decoder already. */
     void buildFilterChain(IoFilterChain chain, FixReceiver receiver) {
-        SizeLimit.surroundDecoder(chain, (connection, reason) -> {
-            LOG.warn("Closing the FIX connection to {}: {}", dial.host(), reason);
-            receiver.onTooLong(connection);
-            connection.closeNow();
-        });
+        chain.addFirst("frames", new Framer(new Framer.Listener() {
+            @Override
+            public void onNoMessage(IoSession connection) {
+                receiver.onNoMessage();
+            }
+
+            @Override
+            public void onTooLong(IoSession connection) {
+                LOG.warn("Closing the FIX connection to {}: {}", dial.host(), Framer.TOO_LONG);
+                receiver.onTooLong(connection);
+                connection.closeNow();
+            }
+        }));
         chain.addLast("receiver", new IoFilterAdapter() {
             @Override
             public void messageReceived(NextFilter next, IoSession connection, Object message)

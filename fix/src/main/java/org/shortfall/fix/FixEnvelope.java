@@ -48,7 +48,7 @@ record FixEnvelope(String text, String type, int number) {
         return REPORTS.contains(type);
     }
 
-    /** The decoder has seen to it that the text ends in a CheckSum field. */
+    /** The framer has seen to it that the text ends in a CheckSum field. */
     boolean isGarbled() {
         int end = text.length() - 1;
         return number == 0 || whole(text.substring(end - CHECKSUM_DIGITS, end), -1) != MessageUtils.checksum(text);

@@ -96,7 +96,9 @@ public final class FixGateway implements AutoCloseable {
         }
         ThreadedSocketAcceptor port = new ThreadedSocketAcceptor(
                 (id, _) -> requireNonNull(byId.get(id)).session(), settings, MOST_UNHANDLED_MESSAGES);
-        port.setIoFilterChainBuilder(new Doorkeeper(byId, access, counts, tls));
+        Doorkeeper doorkeeper = new Doorkeeper(byId, access, counts, tls);
+        port.setIoFilterChainBuilder(doorkeeper);
+        repeat(doorkeeper::tick);
         connectors.add(port);
         port.start();
     }
@@ -135,14 +137,18 @@ public final class FixGateway implements AutoCloseable {
                 new Booker(session, client, directory),
                 counts);
         dropCopies.add(dropCopy);
-        var _ = ticker.scheduleWithFixedDelay(() -> tick(dropCopy), 0, TICK_MS, MILLISECONDS);
+        repeat(dropCopy::tick);
         return dropCopy;
     }
 
+    private void repeat(Runnable task) {
+        var _ = ticker.scheduleWithFixedDelay(() -> tick(task), 0, TICK_MS, MILLISECONDS);
+    }
+
     /** An exception would cancel all later ticks. */
-    private static void tick(DropCopy dropCopy) {
+    private static void tick(Runnable task) {
         try {
-            dropCopy.tick();
+            task.run();
         } catch (RuntimeException e) {
             LOG.warn("A FIX session's timer failed", e);
         }

@@ -101,6 +101,11 @@ final class FixReceiver {
         followUp();
     }
 
+    void onNoMessage() {
+        LOG.warn("{} sent bytes that are no message, as with a wrong BodyLength (9)", config.senderCompId());
+        counts.add(config, Incident.GARBLED);
+    }
+
     /** Its number is not known, so it is taken for the one that is due. Otherwise each resend would end the same way. */
     synchronized void onTooLong(IoSession connection) {
         if (link != null && link.connection().equals(connection)) {
@@ -182,7 +187,8 @@ final class FixReceiver {
             pulse.onMessage(isAnswer, System.nanoTime());
         }
         if (message.isGarbled()) {
-            LOG.warn("{} sent a garbled message: {}", config.senderCompId(), SessionLog.printable(message.text()));
+            // Its text is not logged, since a password's tag may be the garbled part.
+            LOG.warn("{} sent message {} with a wrong CheckSum or MsgSeqNum", config.senderCompId(), message.number());
             counts.add(config, Incident.GARBLED);
             if (loggedOn) {
                 numbering.onGarbled(message.number());

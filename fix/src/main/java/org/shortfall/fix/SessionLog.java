@@ -9,10 +9,10 @@ import quickfix.SessionID;
 /** The engine's events, for the node's log. Some quote a Logon, so passwords are masked. Messages are not logged. */
 record SessionLog(SessionID session) implements Log {
     private static final Logger LOG = LoggerFactory.getLogger(SessionLog.class);
-    private static final Pattern PASSWORD = Pattern.compile("\\x01(554|925|96)=[^\\x01]*");
+    private static final Pattern PASSWORD = Pattern.compile("(554|925|96)=[^\\x01]*");
 
     static String printable(String text) {
-        return PASSWORD.matcher(text).replaceAll("|$1=***").replaceAll("\\p{Cntrl}", "|");
+        return PASSWORD.matcher(text).replaceAll("$1=***").replaceAll("\\p{Cntrl}", "|");
     }
 
     @Override

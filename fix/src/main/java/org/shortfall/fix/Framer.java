@@ -1,0 +1,112 @@
+package org.shortfall.fix;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.util.Arrays;
+import org.apache.mina.core.buffer.IoBuffer;
+import org.apache.mina.core.filterchain.IoFilterAdapter;
+import org.apache.mina.core.session.IoSession;
+
+/**
+ * Cuts one connection's bytes into messages, with one character for each byte. It stands ahead of the engine's decoder,
+ * which passes text by. That decoder lets a BodyLength overflow, buffers whatever length is claimed, and logs the bytes
+ * that it can't read, a password included.
+ */
+final class Framer extends IoFilterAdapter {
+    static final int MOST_MESSAGE_BYTES = 256 * 1024;
+    static final String TOO_LONG = "a message is longer than " + MOST_MESSAGE_BYTES + " bytes";
+
+    /** In these, {@code ?} stands for a digit. */
+    private static final byte[] HEAD = "8=FIX.?.?\0019=".getBytes(ISO_8859_1);
+
+    private static final byte[] TAIL = "\00110=???\001".getBytes(ISO_8859_1);
+
+    private static final int NEEDS_MORE = -1;
+    private static final int NO_MESSAGE = -2;
+    private static final int PAST_LIMIT = -3;
+
+    interface Listener {
+        /** Some bytes are no message, and are passed over. The next message's number shows what they were. */
+        void onNoMessage(IoSession connection);
+
+        /** It must close the connection. */
+        void onTooLong(IoSession connection);
+    }
+
+    private final Listener listener;
+    private byte[] bytes = {};
+    private int length;
+    private boolean isSkipping;
+
+    Framer(Listener listener) {
+        this.listener = listener;
+    }
+
+    @Override
+    public void messageReceived(NextFilter next, IoSession connection, Object received) {
+        append((IoBuffer) received);
+        int start = 0;
+        for (int end; !connection.isClosing() && (end = endOfMessage(start)) != NEEDS_MORE; ) {
+            if (end == PAST_LIMIT) {
+                listener.onTooLong(connection);
+            } else if (end == NO_MESSAGE) {
+                if (!isSkipping) {
+                    listener.onNoMessage(connection);
+                }
+                isSkipping = true;
+                start++;
+            } else {
+                isSkipping = false;
+                next.messageReceived(connection, new String(bytes, start, end - start, ISO_8859_1));
+                start = end;
+            }
+        }
+        length = connection.isClosing() ? 0 : length - start;
+        if (start > 0) {
+            System.arraycopy(bytes, start, bytes, 0, length);
+        }
+    }
+
+    private void append(IoBuffer received) {
+        int more = received.remaining();
+        if (length + more > bytes.length) {
+            bytes = Arrays.copyOf(bytes, Math.max(length + more, Math.min(2 * length, MOST_MESSAGE_BYTES)));
+        }
+        received.get(bytes, length, more);
+        length += more;
+    }
+
+    /** The end of the message that starts here, or a negative reason why there is none. */
+    private int endOfMessage(int start) {
+        int digits = endOf(HEAD, start);
+        if (digits < 0) {
+            return digits;
+        }
+        int at = digits;
+        for (int body = 0; at < length; body = 10 * body + bytes[at++] - '0') {
+            if (at - start + body + TAIL.length > MOST_MESSAGE_BYTES) {
+                return PAST_LIMIT;
+            }
+            if (!isDigit(bytes[at])) {
+                return bytes[at] == TAIL[0] && body > 0 ? endOf(TAIL, at + body) : NO_MESSAGE;
+            }
+        }
+        return NEEDS_MORE;
+    }
+
+    private int endOf(byte[] pattern, int start) {
+        for (int i = 0; i < pattern.length; i++) {
+            if (start + i >= length) {
+                return NEEDS_MORE;
+            }
+            if (pattern[i] == '?' ? !isDigit(bytes[start + i]) : pattern[i] != bytes[start + i]) {
+                return NO_MESSAGE;
+            }
+        }
+        return start + pattern.length;
+    }
+
+    private static boolean isDigit(byte character) {
+        return character >= '0' && character <= '9';
+    }
+}

@@ -1,0 +1,65 @@
+package org.shortfall.fix;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.mina.core.buffer.IoBuffer;
+import org.apache.mina.core.service.IoHandlerAdapter;
+import org.apache.mina.core.session.DummySession;
+import org.apache.mina.core.session.IoSession;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.shortfall.cluster.FixSession;
+
+class FramerTest {
+    private static final String MESSAGE = RawVenue.frame(FixSession.of("v", "4.4", "V"), 1, "0", "58=8=FIX.4.4|");
+
+    private static List<Object> cut(String text, int piece) {
+        List<Object> found = new ArrayList<>();
+        DummySession connection = new DummySession();
+        connection.setHandler(new IoHandlerAdapter() {
+            @Override
+            public void messageReceived(IoSession from, Object message) {
+                found.add(message);
+            }
+        });
+        connection.getFilterChain().addFirst("frames", new Framer(new Framer.Listener() {
+            @Override
+            public void onNoMessage(IoSession from) {
+                found.add("none");
+            }
+
+            @Override
+            public void onTooLong(IoSession from) {
+                found.add("too long");
+                from.closeNow();
+            }
+        }));
+        byte[] bytes = text.getBytes(ISO_8859_1);
+        for (int at = 0; at < bytes.length && !connection.isClosing(); at += piece) {
+            connection
+                    .getFilterChain()
+                    .fireMessageReceived(IoBuffer.wrap(bytes, at, Math.min(piece, bytes.length - at)));
+        }
+        return found;
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 7, 1000})
+    void whatIsNoMessageIsPassedOverHoweverTheBytesArrive(int piece) {
+        for (String length : List.of("", "0", "-1", "5x", "20", "90")) {
+            String wrong = MESSAGE.replaceFirst("9=\\d+", "9=" + length);
+            assertThat(cut(MESSAGE + wrong + MESSAGE + MESSAGE, piece))
+                    .containsExactly(MESSAGE, "none", MESSAGE, MESSAGE);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"262144", "2147483648", "4294967266", "18446744073709551586"})
+    void aLengthPastTheLimitIsRefusedAsItIsRead(String length) {
+        assertThat(cut(MESSAGE + "8=FIX.4.4\0019=" + length + "\001" + MESSAGE, 1000))
+                .containsExactly(MESSAGE, "too long");
+    }
+}
