@@ -31,11 +31,10 @@ public final class Dividends implements Section {
     /** @param instrument its id, as the name that the dividend gives may come to mean another */
     record Entry(int instrument, Dividend dividend) {}
 
-    private static final Comparator<Entry> BY_EX_TIME = Comparator.comparing(
-            Entry::dividend,
-            Comparator.comparingLong(Dividend::exTimeNs)
-                    .thenComparing(Dividend::source)
-                    .thenComparingLong(Dividend::sequence));
+    private static final Comparator<Dividend> STORED_ORDER = Comparator.comparingLong(Dividend::exTimeNs)
+            .thenComparing(Dividend::source)
+            .thenComparingLong(Dividend::sequence);
+    private static final Comparator<Entry> BY_EX_TIME = Comparator.comparing(Entry::dividend, STORED_ORDER);
 
     /** The day on which clocks go forward. */
     private static final long SHORTEST_DAY_NS = Duration.ofHours(23).toNanos();
@@ -55,6 +54,8 @@ public final class Dividends implements Section {
 
     public Dividends(Sections state) {
         this.state = state;
+        state.versions.onActivation(
+                RuleChange.STATE_IN_ONE_ORDER, () -> paidByInstrument.values().forEach(all -> all.sort(STORED_ORDER)));
     }
 
     @Nullable
@@ -134,9 +135,12 @@ public final class Dividends implements Section {
 
     void markPaid(Entry entry) {
         Invariants.check(paid.add(entry), "a dividend is paid once");
-        paidByInstrument
-                .computeIfAbsent(entry.instrument, _ -> new ArrayList<>())
-                .add(entry.dividend);
+        List<Dividend> all = paidByInstrument.computeIfAbsent(entry.instrument, _ -> new ArrayList<>());
+        // A late fill accrues the last few, so a replica that has restarted must find the same ones there.
+        int place = state.versions.has(RuleChange.STATE_IN_ONE_ORDER)
+                ? -Collections.binarySearch(all, entry.dividend, STORED_ORDER) - 1
+                : all.size();
+        all.add(place, entry.dividend);
         totals.remove(entry.instrument);
         latestPaidNs = Math.max(latestPaidNs, entry.dividend.exTimeNs());
     }
