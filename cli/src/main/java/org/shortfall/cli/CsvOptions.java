@@ -6,23 +6,26 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.LocalTime;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cli.csv.Columns;
 import org.shortfall.cli.csv.CsvTable;
 import org.shortfall.cli.csv.LazyDirectory;
 import org.shortfall.cli.csv.Spelling;
+import org.shortfall.cli.csv.StatedCutOff;
 import org.shortfall.client.Consistency;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.client.ShortfallException;
 import org.shortfall.model.InvalidInputException;
-import org.shortfall.model.Times;
 import org.shortfall.model.rows.Layout;
 import org.shortfall.protocol.service.Query;
 import picocli.CommandLine.Option;
@@ -34,11 +37,31 @@ final class CsvOptions {
     @Option(names = "--decimal", paramLabel = "point|comma", description = "The decimal mark, if the file is unclear.")
     private Spelling.@Nullable DecimalMark decimalMark;
 
-    @Option(names = "--date-order", paramLabel = "dmy|mdy", description = "Day or month first, if the file is unclear.")
+    @Option(
+            names = "--date-order",
+            paramLabel = "dmy|mdy|ymd",
+            description = "Day, month or year first, if the file is unclear.")
     private Spelling.@Nullable DateOrder dateOrder;
 
     @Option(names = "--time-zone", paramLabel = "ZONE", description = "For times with none, such as America/New_York.")
     private @Nullable ZoneId timeZone;
+
+    @Option(
+            names = "--session-start",
+            paramLabel = "HH:MM",
+            description = "When the night session of the next trade date begins, or 00:00 for calendar dates.")
+    private @Nullable LocalTime sessionStart;
+
+    @Option(
+            names = "--debit-sign",
+            paramLabel = "plus|minus",
+            description = "The sign of an ordinary figure under Debit or Short, if the file is unclear.")
+    private Spelling.@Nullable Sign debitSign;
+
+    @Option(
+            names = "--exact-ids",
+            description = "Ids of over 15 digits that end in zeros were not rounded by a spreadsheet.")
+    private boolean exactIds;
 
     @Option(
             names = "--column",
@@ -75,16 +98,22 @@ final class CsvOptions {
 
     /** Files that are opened from now on name their contracts as of this cut-off, if there is one. */
     void readNamesAsOf(@Nullable String text) {
-        namesNs = text == null ? Long.MAX_VALUE : Times.toNs(cutOff(text));
+        namesNs = text == null ? Long.MAX_VALUE : given(text).timeNs();
     }
 
-    /** The value of {@code --as-of}, which is read as a file's column would be. */
-    Instant cutOff(String text) {
-        return Times.toInstant(spelling().cutOffNs("--as-of", text));
+    /** The one cut-off that {@code --as-of} and the files that have been read agree on, if they state any. */
+    Optional<Instant> cutOff(@Nullable String asOf, List<CsvTable> files) {
+        Stream<StatedCutOff> stated = Stream.concat(
+                Stream.ofNullable(asOf).map(this::given), files.stream().flatMap(file -> file.cutOff().stream()));
+        return StatedCutOff.agreed(stated.toList(), files.getFirst().nowNs());
+    }
+
+    private StatedCutOff given(String asOf) {
+        return StatedCutOff.given("--as-of", asOf, spelling());
     }
 
     Spelling spelling() {
-        return new Spelling(decimalMark, dateOrder, timeZone);
+        return new Spelling(decimalMark, dateOrder, timeZone, sessionStart, debitSign, exactIds);
     }
 
     CsvTable open(Path file, Layout layout, ShortfallClient cluster) {

@@ -160,9 +160,8 @@ final class LoadCommand extends Subcommand {
 
     private void setCutOffs(ShortfallClient cluster, InputFile file, FileCheck check) {
         // The date in a file that only changes accounts' terms says nothing of their openings.
-        Optional<Instant> cutOff = Optional.ofNullable(asOf)
-                .map(csv::cutOff)
-                .or(() -> file.table().cutOff().filter(_ -> check.isAnOpening()));
+        Optional<Instant> cutOff =
+                asOf != null || check.isAnOpening() ? csv.cutOff(asOf, List.of(file.table())) : Optional.empty();
         if (cutOff.isPresent()) {
             long timeNs = Times.toNs(cutOff.get());
             new Reconciler(cluster)

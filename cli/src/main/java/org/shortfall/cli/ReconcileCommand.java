@@ -77,7 +77,6 @@ final class ReconcileCommand extends Subcommand {
     @Override
     protected void run() throws IOException {
         csv.readNamesAsOf(asOf);
-        Optional<Instant> given = Optional.ofNullable(asOf).map(csv::cutOff);
         if (apply && cash == null && !positionsOnly) {
             throw new InvalidInputException("--apply needs --cash, or a missed purchase would be booked for nothing."
                     + " If positions alone are to change, give --positions-only");
@@ -90,9 +89,10 @@ final class ReconcileCommand extends Subcommand {
             StatementFiles.Dated read = new StatementFiles(csv, cluster, err())
                     .read(
                             new Source(positions, expected::check),
-                            cash == null ? null : new Source(cash, totals -> totals.require(null, expectedCash)));
+                            cash == null ? null : new Source(cash, totals -> totals.require(null, expectedCash)),
+                            asOf);
             Statement statement = positionsOnly ? read.statement().positionsOnly() : read.statement();
-            Optional<Instant> stated = given.or(read::cutOff);
+            Optional<Instant> stated = read.cutOff();
             if (apply && stated.isEmpty()) {
                 throw new InvalidInputException(
                         "--apply needs the statement's cut-off, or it would undo every trade since: give --as-of");

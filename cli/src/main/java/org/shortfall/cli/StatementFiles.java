@@ -29,31 +29,22 @@ record StatementFiles(CsvOptions csv, ShortfallClient cluster, PrintWriter notes
     /** @param check refuses totals that the user does not expect */
     record Source(Path path, Consumer<ControlTotals> check) {}
 
-    /** @param cutOff what the files say of their own */
+    /** @param cutOff what the files and {@code --as-of} agree on */
     record Dated(Statement statement, Optional<Instant> cutOff) {}
 
-    Dated read(Source positions, @Nullable Source cash) throws IOException {
+    Dated read(Source positions, @Nullable Source cash, @Nullable String asOf) throws IOException {
         CsvTable held = open(positions, RowKind.POSITIONS);
         Statement statement = read(
                 positions,
                 held,
                 held.hasColumn("book") ? Statement::withBooks : Statement::withoutBooks,
                 (into, row) -> into.add((OpeningPosition) RowKind.POSITIONS.read(row)));
-        if (cash != null) {
-            CsvTable balances = open(cash, Balances.LAYOUT);
-            statement.addCashOf(read(cash, balances, Statement::withoutBooks, StatementFiles::addCash));
-            if (held.cutOff().isEmpty()) {
-                return new Dated(statement, balances.cutOff());
-            } else if (balances.cutOff().isPresent() && !balances.cutOff().equals(held.cutOff())) {
-                throw new InvalidInputException("%s is as of %s, but %s is as of %s: a statement has one cut-off"
-                        .formatted(
-                                cash.path,
-                                balances.cutOff().get(),
-                                positions.path,
-                                held.cutOff().get()));
-            }
+        if (cash == null) {
+            return new Dated(statement, csv.cutOff(asOf, List.of(held)));
         }
-        return new Dated(statement, held.cutOff());
+        CsvTable balances = open(cash, Balances.LAYOUT);
+        statement.addCashOf(read(cash, balances, Statement::withoutBooks, StatementFiles::addCash));
+        return new Dated(statement, csv.cutOff(asOf, List.of(held, balances)));
     }
 
     private CsvTable open(Source source, Layout layout) throws IOException {

@@ -32,6 +32,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.model.Alias;
+import org.shortfall.model.CutOff;
 import org.shortfall.model.Delivery;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Execution;
@@ -40,6 +41,7 @@ import org.shortfall.model.FillBust;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.Outcome;
 import org.shortfall.model.PriceOverride;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Version;
@@ -171,6 +173,11 @@ class NameSpansTest {
         desk.send(call(C50, "50", "50"));
         desk.send(split(1, 2, 1, 10, 10));
 
+        // With no cut-off, this could be the call of 50 from before the split or the one from after it.
+        assertThat(desk.rig.apply(new OpeningPosition("B", "", C50, 3)).outcomes())
+                .containsOnly(Outcome.REFUSED);
+        desk.clock(20);
+        desk.send(CutOff.ofOpening("B", 15 * Desk.SECOND));
         assertThat(desk.rig
                         .apply(new OpeningPosition("B", "", symbol(25), 3), new OpeningPosition("B", "", C50, 3))
                         .outcomes())

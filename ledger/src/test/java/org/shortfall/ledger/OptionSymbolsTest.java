@@ -32,6 +32,7 @@ import org.shortfall.model.FillBust;
 import org.shortfall.model.FillCorrection;
 import org.shortfall.model.Input;
 import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.Outcome;
 import org.shortfall.model.PriceOverride;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.Activation;
@@ -157,7 +158,7 @@ class OptionSymbolsTest {
         assertThat(desk.rig
                         .apply(new OpeningPosition("A", "", C300, -5), new OpeningPosition("B", "", C150, -5))
                         .outcomes())
-                .containsOnly(DUPLICATE);
+                .containsOnly(Outcome.REFUSED);
         assertThat(desk.equity("A")).isEqualByComparingTo("90000");
         assertThat(desk.equity("B")).isEqualByComparingTo("24000");
     }

@@ -25,6 +25,9 @@ public enum RuleChange {
     // Replication.
     STATE_IN_ONE_ORDER(V5, "Replicated collections keep the order that a restore gives them."),
 
+    // Openings.
+    DATED_NAMES_IN_OPENINGS(V5, "An opening with no cut-off is refused under a name that has changed hands."),
+
     // Outcomes.
     REMEMBERED_REFUSALS(V5, "The late copy of a refused request is refused too."),
 

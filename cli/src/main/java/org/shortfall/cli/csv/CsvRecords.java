@@ -30,7 +30,9 @@ final class CsvRecords implements AutoCloseable {
     private final CsvParser parser;
     private final List<String> cells = new ArrayList<>();
     private final int linesBefore;
+    private final char separator;
     private int line = 1;
+    private long separatorsAcrossLines;
     private boolean broken;
 
     /** The text is not CSV with this separator. */
@@ -45,6 +47,7 @@ final class CsvRecords implements AutoCloseable {
     }
 
     CsvRecords(Path file, FileSlice part, char separator) {
+        this.separator = separator;
         linesBefore = part.linesBefore();
         try {
             BufferedReader text = new BufferedReader(new InputStreamReader(part.open(file), UTF_8.newDecoder()));
@@ -76,6 +79,11 @@ final class CsvRecords implements AutoCloseable {
         return line;
     }
 
+    /** How many separators the latest record has inside cells that run over a line's end. */
+    long separatorsAcrossLines() {
+        return separatorsAcrossLines;
+    }
+
     int linesRead() {
         return parser.currentLocation().getLineNr() - 1;
     }
@@ -92,10 +100,15 @@ final class CsvRecords implements AutoCloseable {
     private boolean readCells() throws IOException {
         line = linesBefore + 1 + linesRead();
         cells.clear();
+        separatorsAcrossLines = 0;
         boolean filled = false;
         while (parser.nextToken() == JsonToken.VALUE_STRING) {
-            String cell = TableWriter.withoutGuard(
-                    Validator.trimmed(Normalizer.normalize(parser.getText(), Normalizer.Form.NFC)));
+            String text = parser.getText();
+            if (text.indexOf('\n') >= 0 || text.indexOf('\r') >= 0) {
+                separatorsAcrossLines +=
+                        text.chars().filter(it -> it == separator).count();
+            }
+            String cell = TableWriter.withoutGuard(Validator.trimmed(Normalizer.normalize(text, Normalizer.Form.NFC)));
             filled |= !cell.isEmpty();
             cells.add(cell);
             if (cells.size() > MAX_CELLS) {

@@ -1,7 +1,6 @@
 package org.shortfall.cli.csv;
 
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -12,7 +11,6 @@ import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.InvalidInputException;
-import org.shortfall.model.Times;
 import org.shortfall.model.naming.Directory;
 import org.shortfall.model.rows.Fields;
 import org.shortfall.model.rows.Layout;
@@ -36,6 +34,7 @@ public final class CsvTable {
     private final AtomicReference<@Nullable String> asOf = new AtomicReference<>();
     private Numbers numbers;
     private Dates dates;
+    private Ids ids;
     private UnreadColumns unread;
 
     /**
@@ -67,6 +66,10 @@ public final class CsvTable {
     /** What the passes so far have passed over, for the user. */
     public List<String> notes() {
         List<String> all = new ArrayList<>(notes);
+        if (header.titleRows() > 0) {
+            all.add("Rows above the header in line %d, which were taken for a title: %d"
+                    .formatted(header.line(), header.titleRows()));
+        }
         if (!unread.headings().isEmpty()) {
             all.add("Columns not used: " + String.join(", ", unread.headings()));
         }
@@ -107,7 +110,15 @@ public final class CsvTable {
             try {
                 for (List<String> cells; (cells = records.next()) != null; ) {
                     // A statement repeats its header for each class of asset.
-                    if (records.line() > headerLines && !cells.equals(header.headings())) {
+                    if (records.line() <= headerLines || cells.equals(header.headings())) {
+                        continue;
+                    }
+                    if (records.separatorsAcrossLines()
+                            >= Math.max(1, header.columns().size() - 1)) {
+                        badRows.add(
+                                records.line(),
+                                "a quotation mark in it takes in the next lines, which look like rows: remove the mark, or the line breaks");
+                    } else {
                         passOn(cells, records.line(), lots, consumer, badRows, totals);
                     }
                 }
@@ -131,11 +142,11 @@ public final class CsvTable {
         try {
             Trailer trailer = Trailer.in(cells, line, header);
             if (trailer == null || isData(trailer)) {
-                Row plain = new Row(cells, header, numbers, dates, nowNs);
+                Row plain = new Row(cells, header, numbers, dates, ids, nowNs);
                 if (lots.isLot(plain)) {
                     return;
                 }
-                QualifiedRow row = new QualifiedRow(plain, directory, notes::add);
+                QualifiedRow row = new QualifiedRow(plain, directory, spelling, notes::add);
                 if (totals != null) {
                     unread.see(row, line);
                 }
@@ -157,7 +168,7 @@ public final class CsvTable {
         if (text.isEmpty() || text.equals(asOf.get())) {
             return;
         }
-        var _ = dates.cutOffNs(AS_OF, text);
+        var _ = cutOff(text);
         String first = asOf.updateAndGet(old -> old == null ? text : old);
         if (!text.equals(first)) {
             throw new InvalidInputException(
@@ -165,12 +176,17 @@ public final class CsvTable {
         }
     }
 
-    /** The cut-off that the rows read so far state, unless it is still to come, as the end of today is. */
-    public Optional<Instant> cutOff() {
-        return Optional.ofNullable(asOf.get())
-                .map(text -> dates.cutOffNs(AS_OF, text))
-                .filter(timeNs -> timeNs <= nowNs)
-                .map(Times::toInstant);
+    /** The cut-off that the rows read so far state. */
+    public Optional<StatedCutOff> cutOff() {
+        return Optional.ofNullable(asOf.get()).map(this::cutOff);
+    }
+
+    public long nowNs() {
+        return nowNs;
+    }
+
+    private StatedCutOff cutOff(String text) {
+        return StatedCutOff.of(String.valueOf(path.getFileName()), dates.read(AS_OF, text), dates, false);
     }
 
     /** An account, an instrument or a source may have a trailer's label for its name. */
@@ -197,11 +213,12 @@ public final class CsvTable {
     /** Forgets what earlier passes learned of how the file spells its numbers and dates. */
     void forgetSpelling() {
         numbers = new Numbers(spelling.decimalMark(), header.separator());
-        dates = new Dates(spelling);
+        dates = new Dates(spelling, nowNs);
+        ids = new Ids(spelling.exactIds());
     }
 
     /** Whether the first pass learned only part-way through how the file spells its numbers or dates. */
     public boolean needsAnotherReading() {
-        return numbers.needAnotherReading() || dates.needAnotherReading();
+        return numbers.needAnotherReading() || dates.needAnotherReading() || ids.needAnotherReading();
     }
 }

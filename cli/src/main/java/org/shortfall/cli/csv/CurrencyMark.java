@@ -14,7 +14,7 @@ import org.shortfall.model.naming.Denomination;
  * @param number the cell without it
  * @param codes what it may stand for, likeliest first
  */
-record CurrencyMark(String number, List<String> codes, boolean isSign) {
+record CurrencyMark(String number, List<String> codes) {
     private static final Map<String, List<String>> SIGNS = Map.of(
             "$", List.of("USD", "CAD", "AUD", "NZD", "HKD", "SGD", "TWD", "MXN", "CLP", "COP", "ARS"),
             "\u00A3", List.of("GBP"),
@@ -46,7 +46,7 @@ record CurrencyMark(String number, List<String> codes, boolean isSign) {
         if (signs == null && !isCurrency(Denomination.of(code).currency())) {
             return null;
         }
-        return new CurrencyMark(before + after, signs == null ? List.of(code) : signs, signs != null);
+        return new CurrencyMark(before + after, signs == null ? List.of(code) : signs);
     }
 
     /** The code that it stands for beside a figure that should be in this currency. */

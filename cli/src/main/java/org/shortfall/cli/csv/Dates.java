@@ -7,17 +7,23 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.Month;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.cli.csv.Spelling.DateOrder;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Times;
 
-/** Reads one file's dates and times, and never guesses what 01/02/2027 means, or a time's zone. */
+/** Reads one file's dates and times. It never guesses what 01/02/2027 or 27/01/05 means, or a time's zone. */
 final class Dates {
     private static final String TIME_OF_DAY = "(?<time>[0-9]{1,2}:[0-9]{2}(?::[0-9]{2}(?:[.,][0-9]{1,9})?)?"
             + "|[0-9]{6}(?:[.,][0-9]{1,9})?)\\h*(?<half>[AP]M)?\\h*(?<zone>Z|(?:UTC|GMT)?[-+][0-9]{1,2}(?::?[0-9]{2})?"
@@ -31,7 +37,7 @@ final class Dates {
 
     private static final Pattern YEAR_FIRST = Pattern.compile("([0-9]{4})[-/.]([0-9]{1,2})[-/.]([0-9]{1,2})");
     private static final Pattern COMPACT = Pattern.compile("([0-9]{4})([0-9]{2})([0-9]{2})");
-    private static final Pattern YEAR_LAST = Pattern.compile("([0-9]{1,2})([-/.])([0-9]{1,2})\\2([0-9]{4}|[0-9]{2})");
+    private static final Pattern SHORT_FIRST = Pattern.compile("([0-9]{1,2})([-/.])([0-9]{1,2})\\2([0-9]{4}|[0-9]{2})");
     private static final String WEEKDAY = "(?i)(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,? )?";
     private static final String DAY = "(?<day>[0-9]{1,2})(?:st|nd|rd|th|\\.)?";
     private static final String MONTH = "(?<month>[a-z]{3,9})\\.?";
@@ -41,67 +47,83 @@ final class Dates {
             Pattern.compile(WEEKDAY + MONTH + "[-/ ]" + DAY + ",?[-/ ]" + YEAR));
     private static final int CENTURY = 2000;
 
+    /** A year of two digits is not taken for one that is longer ago. */
+    private static final int MOST_YEARS_AGO = 10;
+
     private final Convention<DateOrder> order;
+    private final boolean orderIsStated;
     private final Zones zones;
+    private final int earliestYear;
 
-    Dates(Spelling spelling) {
+    /** For each column, whether its cells have times of day. */
+    private final Map<String, Convention<Boolean>> hasTimes = new ConcurrentHashMap<>();
+
+    Dates(Spelling spelling, long nowNs) {
         this.order = new Convention<>("order of day and month", spelling.dateOrder());
+        this.orderIsStated = spelling.dateOrder() != null;
         this.zones = new Zones(spelling.timeZone());
+        this.earliestYear = Times.toInstant(nowNs).atOffset(ZoneOffset.UTC).getYear() - MOST_YEARS_AGO;
     }
 
-    /** A time of day after the date, which spreadsheets add, is passed over. */
-    LocalDate date(String column, String text) {
+    static boolean isTimeAlone(String text) {
+        return TIME_ALONE.matcher(text).matches();
+    }
+
+    Written read(String column, String text) {
         try {
-            return dateOf(column, split(column, text).group("date"));
+            Matcher parts = split(column, text);
+            String zone = requireNonNullElse(
+                    parts.group("zone"), FIX_STAMP.matcher(text).matches() ? "Z" : "");
+            return new Written(column, text, dateOf(column, parts.group("date")), timeOf(parts), zone);
         } catch (DateTimeException e) {
-            throw new InvalidInputException("%s '%s' is not a date, such as 2027-01-15".formatted(column, text));
+            throw notADate(column, text);
         }
     }
 
-    /** See {@link Times}. */
-    long timeNs(String column, String text) {
-        return timeNs(column, "", text, "");
-    }
-
-    /** The same, where other columns may hold the date and the zone. Each is empty if none does. */
-    long timeNs(String column, String date, String text, String zone) {
-        try {
-            boolean needsDate = !date.isEmpty() && TIME_ALONE.matcher(text).matches();
-            Matcher parts = split(column, needsDate ? date(column, date) + " " + text : text);
-            LocalDateTime local = dateOf(column, parts.group("date")).atTime(timeOf(parts));
-            String written = requireNonNullElse(
-                    parts.group("zone"),
-                    zone.isEmpty() && FIX_STAMP.matcher(text).matches() ? "Z" : zone);
-            return Times.toNs(local.toInstant(zones.offset(column, text, local, written)));
-        } catch (DateTimeException e) {
-            throw new InvalidInputException(
-                    "%s '%s' is not a time, such as 2027-01-15T14:30:00Z".formatted(column, text));
+    /** A spreadsheet writes a date with midnight after it. That is a time only in a column that has other times. */
+    Written withoutIdleMidnight(Written cell) {
+        if (cell.time() == null) {
+            return cell;
         }
+        Convention<Boolean> column = hasTimes.computeIfAbsent(cell.column(), _ -> new Convention<>("form", null));
+        Boolean isMeant = cell.isMidnight() ? column.chooseOr(false) : column.require(true, cell.column(), cell.text());
+        return Objects.equals(isMeant, true) ? cell : cell.dateAlone();
     }
 
-    /** The time of a row that gives only its date. */
-    long duringNs(LocalDate date, long nowNs) {
-        return Math.min(nowNs, Times.duringNs(date, zones.statedOrUtc()));
+    /** See {@link Times}. A date alone is the start of that day, as for an action that takes effect on it. */
+    long timeNs(Written cell) {
+        LocalDateTime local = cell.day().atTime(requireNonNullElse(cell.time(), LocalTime.MIDNIGHT));
+        return Times.toNs(local.toInstant(offset(cell, local)));
     }
 
-    long startNs(LocalDate date) {
-        return Times.toNs(date.atStartOfDay(zones.statedOrUtc()).toInstant());
+    /** That of a date alone, which needs none to be stated. */
+    ZoneId zoneOfDay(Written cell) {
+        return cell.zone().isEmpty()
+                ? zones.statedOrUtc()
+                : offset(cell, cell.day().atTime(LocalTime.NOON));
     }
 
-    /** A statement's cut-off. A date alone is the end of that day. */
-    long cutOffNs(String column, String text) {
-        try {
-            if (split(column, text).group("time") != null) {
-                return timeNs(column, text);
-            }
-        } catch (DateTimeException _) {
-            return timeNs(column, text);
-        }
-        return startNs(date(column, text).plusDays(1)) - 1;
+    long startNs(Written cell) {
+        return Times.toNs(cell.day().atStartOfDay(zoneOfDay(cell)).toInstant());
     }
 
     boolean needAnotherReading() {
-        return order.wasSettledTooLate() || zones.wereNamedTooLate();
+        return order.wasSettledTooLate()
+                || zones.wereNamedTooLate()
+                || hasTimes.values().stream().anyMatch(Convention::wasSettledTooLate);
+    }
+
+    private ZoneOffset offset(Written cell, LocalDateTime local) {
+        try {
+            return zones.offset(cell.column(), cell.text(), local, cell.zone());
+        } catch (DateTimeException e) {
+            throw notADate(cell.column(), cell.text());
+        }
+    }
+
+    private static InvalidInputException notADate(String column, String text) {
+        return new InvalidInputException(
+                "%s '%s' is not a date or a time, such as 2027-01-15 or 2027-01-15T14:30:00Z".formatted(column, text));
     }
 
     private static Matcher split(String column, String text) {
@@ -123,22 +145,38 @@ final class Dates {
             Matcher date = pattern.matcher(text);
             if (date.matches()) {
                 return LocalDate.of(
-                        year(date.group("year")), month(date.group("month")), Integer.parseInt(date.group("day")));
+                        year(column, date, date.group("year")),
+                        month(date.group("month")),
+                        Integer.parseInt(date.group("day")));
             }
         }
-        Matcher date = YEAR_LAST.matcher(text);
-        // 27-01-15 could as well begin with its year.
-        if (!date.matches() || (date.group(2).equals("-") && date.group(4).length() == 2)) {
+        Matcher date = SHORT_FIRST.matcher(text);
+        if (!date.matches()) {
             throw new DateTimeException(text);
         }
-        boolean dayFirst = orderOf(column, date) == DateOrder.DMY;
-        return LocalDate.of(year(date.group(4)), number(date, dayFirst ? 3 : 1), number(date, dayFirst ? 1 : 3));
+        return switch (orderOf(column, date)) {
+            case DMY -> LocalDate.of(year(column, date, date.group(4)), number(date, 3), number(date, 1));
+            case MDY -> LocalDate.of(year(column, date, date.group(4)), number(date, 1), number(date, 3));
+            case YMD -> LocalDate.of(year(column, date, date.group(1)), number(date, 3), number(date, 4));
+        };
     }
 
     private DateOrder orderOf(String column, Matcher date) {
         int first = number(date, 1);
         int second = number(date, 3);
         int months = Month.DECEMBER.getValue();
+        if (date.group(4).length() == 2
+                && date.group(1).length() == 2
+                && second <= months
+                && CENTURY + first >= earliestYear) {
+            DateOrder known = order.chooseOr(null);
+            if (known == null) {
+                throw new InvalidInputException(
+                        "%s '%s' is not clear, as its year could be first or last: give --date-order dmy or --date-order ymd"
+                                .formatted(column, date.group()));
+            }
+            return known;
+        }
         if (first == second || (first > months && second > months)) {
             return DateOrder.DMY;
         }
@@ -154,10 +192,10 @@ final class Dates {
         return chosen;
     }
 
-    private static LocalTime timeOf(Matcher parts) {
+    private static @Nullable LocalTime timeOf(Matcher parts) {
         String text = parts.group("time");
         if (text == null) {
-            return LocalTime.MIDNIGHT;
+            return null;
         }
         if (!text.contains(":")) {
             text = text.substring(0, 2) + ":" + text.substring(2, 4) + ":" + text.substring(4);
@@ -180,8 +218,13 @@ final class Dates {
                 .orElseThrow(() -> new DateTimeException(name));
     }
 
-    private static int year(String digits) {
-        return Integer.parseInt(digits) + (digits.length() == 2 ? CENTURY : 0);
+    private int year(String column, Matcher date, String digits) {
+        int year = Integer.parseInt(digits) + (digits.length() == 2 ? CENTURY : 0);
+        if (digits.length() == 2 && year < earliestYear && !orderIsStated) {
+            throw new InvalidInputException(
+                    "%s '%s' would be in %d: write its year in full".formatted(column, date.group(), year));
+        }
+        return year;
     }
 
     private static int number(Matcher matcher, int group) {

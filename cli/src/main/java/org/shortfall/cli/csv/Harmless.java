@@ -71,7 +71,7 @@ enum Harmless {
             "(settle|settlement|settl|value|order|entry|posting|report|record|pay|payment|announcement|declaration|ex)"
                     + "(date|dt|time)(target)?|(created|updated)(at)?",
             (_, row) -> Stream.of("time", "effective", "date", "trade_date", "ex_time", "fill_time")
-                    .anyMatch(row::has)),
+                    .anyMatch(row.row()::has)),
     /** One letter is not enough: under Type, P may be a put. */
     SAME_SIDE(
             Qualifier::hasFigure,

@@ -21,6 +21,7 @@ import org.shortfall.model.rows.RowKind;
 record Header(
         char separator,
         int line,
+        int titleRows,
         int width,
         Map<String, Integer> columns,
         Map<String, Integer> qualifiers,

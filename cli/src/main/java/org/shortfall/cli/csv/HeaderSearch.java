@@ -1,12 +1,14 @@
 package org.shortfall.cli.csv;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.shortfall.model.InvalidInputException;
@@ -17,11 +19,11 @@ record HeaderSearch(Layout kind, Columns told) {
     private static final String SEPARATORS = ",;\t|";
     private static final int MAX_TITLE_ROWS = 30;
 
-    private record Candidate(char separator, int line, List<String> cells, long knownCells) {}
+    private record Candidate(char separator, int line, List<String> cells, long knownCells, List<Candidate> above) {}
 
     /** The header is the early row, under any separator, that names the most columns of this kind of file. */
     Header in(Path file) {
-        Candidate best = new Candidate(',', 0, List.of(), 0);
+        Candidate best = new Candidate(',', 0, List.of(), 0, List.of());
         for (int i = 0; i < SEPARATORS.length(); i++) {
             best = improve(best, file, SEPARATORS.charAt(i));
         }
@@ -29,7 +31,9 @@ record HeaderSearch(Layout kind, Columns told) {
             throw new InvalidInputException("the file has no header row that names a known column; " + describeColumns()
                     + ". If they have other names there, give --column OURS=THEIRS for each");
         }
-        return of(best);
+        Header header = of(best);
+        best.above.forEach(row -> requireATitle(row, header));
+        return header;
     }
 
     /** Every column that a file of this kind may be given. */
@@ -41,6 +45,7 @@ record HeaderSearch(Layout kind, Columns told) {
 
     private Candidate improve(Candidate start, Path file, char separator) {
         Candidate best = start;
+        List<Candidate> above = new ArrayList<>();
         try (CsvRecords records = new CsvRecords(file, separator)) {
             for (int row = 0; row <= MAX_TITLE_ROWS; row++) {
                 List<String> cells = records.next();
@@ -48,13 +53,38 @@ record HeaderSearch(Layout kind, Columns told) {
                     break;
                 }
                 long known = cells.stream().filter(c -> !heldBy(c).isEmpty()).count();
+                above.add(new Candidate(separator, records.line(), List.copyOf(cells), known, List.copyOf(above)));
                 if (known > best.knownCells) {
-                    best = new Candidate(separator, records.line(), List.copyOf(cells), known);
+                    best = above.getLast();
                 }
             }
             return best;
         } catch (CsvRecords.Malformed wrongSeparator) {
             return best;
+        }
+    }
+
+    /** A file may have sections with different headers, or have been sorted with its header. */
+    private void requireATitle(Candidate row, Header header) {
+        long filled = row.cells.stream().filter(cell -> !cell.isEmpty()).count();
+        if (row.knownCells > 1 && 2 * row.knownCells > filled) {
+            throw new InvalidInputException(
+                    "lines %d and %d are both headers, with different columns: give them the same, or load each section as a file of its own"
+                            .formatted(row.line, header.line()));
+        }
+        Function<String, String> cell = column -> {
+            int place = header.columns().getOrDefault(column, row.cells.size());
+            return place < row.cells.size() ? row.cells.get(place) : "";
+        };
+        boolean isComplete = kind.required().stream()
+                .filter(header.columns()::containsKey)
+                .noneMatch(column -> cell.apply(column).isEmpty());
+        if (isComplete
+                && filled > 1
+                && header.columns().keySet().stream().map(cell).anyMatch(Trailer::isFigure)) {
+            throw new InvalidInputException(
+                    "line %d looks like a row, but is above the header in line %d: move it down, or remove it"
+                            .formatted(row.line, header.line()));
         }
     }
 
@@ -87,6 +117,7 @@ record HeaderSearch(Layout kind, Columns told) {
         return new Header(
                 row.separator,
                 row.line,
+                row.above.size(),
                 width,
                 places,
                 qualifiers,

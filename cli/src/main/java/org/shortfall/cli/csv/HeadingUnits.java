@@ -11,7 +11,7 @@ final class HeadingUnits {
     /** Holds the heading's currency among a file's fixed values, for a row that names its own to be checked against. */
     static final String CURRENCY = "the heading's currency";
 
-    private static final List<String> MONEY = List.of("price", "amount", "cash");
+    private static final List<String> MONEY = List.of("price", "amount", "cash", "plus", "minus");
     private static final Pattern SCALE =
             Pattern.compile("(?i)000|thousands|millions|\\((?:in )?\\p{Sc}?(?:k|m|mm|mn)\\)");
     private static final Pattern BETWEEN_WORDS = Pattern.compile("[ _()\\[\\]]+");
@@ -21,7 +21,7 @@ final class HeadingUnits {
     /** The currency of every row, if a heading names it. A scale is refused. */
     static Optional<String> currencyIn(List<String> headings, Map<String, Integer> columns) {
         Optional<String> currency = Optional.empty();
-        for (String column : List.of("quantity", "price", "amount", "cash")) {
+        for (String column : List.of("quantity", "price", "amount", "cash", "plus", "minus")) {
             String heading = columns.containsKey(column) ? headings.get(columns.get(column)) : "";
             if (SCALE.matcher(heading).find()) {
                 throw new InvalidInputException("column '" + heading + "' is scaled: give its figures in full");
@@ -29,7 +29,14 @@ final class HeadingUnits {
             String[] words = BETWEEN_WORDS.split(heading, 0);
             CurrencyMark mark =
                     words.length > 1 && MONEY.contains(column) ? CurrencyMark.in(words[words.length - 1]) : null;
-            if (mark != null && mark.number().isEmpty() && !mark.isSign()) {
+            // A dollar sign says only that the figures are money.
+            if (mark != null && mark.number().isEmpty() && !words[words.length - 1].equals("$")) {
+                if (mark.codes().size() > 1
+                        || currency.filter(other -> !mark.codes().contains(other))
+                                .isPresent()) {
+                    throw new InvalidInputException("column '" + heading
+                            + "' leaves the currency unclear: give each row its currency in a column");
+                }
                 currency = Optional.of(mark.codes().getFirst());
             }
         }

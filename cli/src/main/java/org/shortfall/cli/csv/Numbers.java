@@ -1,6 +1,7 @@
 package org.shortfall.cli.csv;
 
 import java.math.BigDecimal;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,8 @@ final class Numbers {
     private final Convention<DecimalMark> mark;
     private final boolean commaSeparated;
     private final Convention<Integer> signOfPurchases = new Convention<>("sign, so may have another side,", null);
+
+    private final AtomicInteger signOfShorts = new AtomicInteger();
 
     Numbers(@Nullable DecimalMark stated, char separator) {
         this.mark = new Convention<>("decimal mark", stated);
@@ -87,6 +90,15 @@ final class Numbers {
     /** A file may give a purchase the sign of the holding or that of the cash, but not both. */
     void requireSignOfPurchases(String column, String text, int sign) {
         var _ = signOfPurchases.require(sign, column, text);
+    }
+
+    /** Whether the first figure in the column of short positions or of sales had this sign too. */
+    boolean isTheSignOfShorts(int sign) {
+        return signOfShorts.compareAndSet(0, sign) || signOfShorts.get() == sign;
+    }
+
+    static boolean saysCreditOrDebit(String text) {
+        return !isPlain(text) && CREDIT_OR_DEBIT.matcher(text).matches();
     }
 
     boolean needAnotherReading() {

@@ -9,24 +9,39 @@ import org.shortfall.model.Decimals;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
+import org.shortfall.model.Times;
 import org.shortfall.model.naming.Denomination;
 import org.shortfall.model.naming.Directory;
 import org.shortfall.model.rows.Directions;
 import org.shortfall.model.rows.Fields;
 import org.shortfall.model.rows.RowKind;
 
-/**
- * A row as its writer meant it: each value is read with the columns and marks that qualify it.
- *
- * @param notes hears of what was passed over
- */
-record QualifiedRow(Row row, Directory directory, Consumer<String> notes) implements Fields {
+/** A row as its writer meant it: each value is read with the columns and marks that qualify it. */
+final class QualifiedRow implements Fields {
     private static final String DATED_NOW =
             "Rows with no time were dated now, so they count as after every cut-off and split.";
     private static final String INSTRUMENT = "instrument";
     private static final String CURRENCY = "currency";
     private static final String PLUS = Qualifier.PLUS.column();
     private static final String MINUS = Qualifier.MINUS.column();
+
+    private final Row row;
+    private final Directory directory;
+    private final Spelling spelling;
+    private final Consumer<String> notes;
+    private @Nullable RowTime time;
+
+    /** @param notes hears of what was passed over */
+    QualifiedRow(Row row, Directory directory, Spelling spelling, Consumer<String> notes) {
+        this.row = row;
+        this.directory = directory;
+        this.spelling = spelling;
+        this.notes = notes;
+    }
+
+    Row row() {
+        return row;
+    }
 
     /** Refuses the row if its columns contradict each other. */
     void check() {
@@ -74,6 +89,9 @@ record QualifiedRow(Row row, Directory directory, Consumer<String> notes) implem
 
     @Override
     public boolean has(String column) {
+        if (column.equals("time")) {
+            return time().hasTimeOfDay();
+        }
         return (row.has(column) || isPaired(column)) && !(column.equals("price") && isValuedOption());
     }
 
@@ -93,10 +111,13 @@ record QualifiedRow(Row row, Directory directory, Consumer<String> notes) implem
 
     private Directory directoryOfItsTime() {
         String asOf = Qualifier.AS_OF.column();
-        if (row.has("time") || (row.has(Qualifier.DATE.column()) && row.header().layout() != RowKind.POSITIONS)) {
-            return directory.at(timeNsOrNow("time"));
+        if (has("time") || row.has("time") || row.has(Qualifier.DATE.column())) {
+            return directory.at(time().timeNs());
         }
-        return row.has(asOf) ? directory.at(row.dates().cutOffNs(asOf, row.cell(asOf))) : directory;
+        return row.has(asOf)
+                ? directory.at(StatedCutOff.of(asOf, row.dates().read(asOf, row.cell(asOf)), row.dates(), false)
+                        .timeNs())
+                : directory;
     }
 
     @Override
@@ -111,6 +132,9 @@ record QualifiedRow(Row row, Directory directory, Consumer<String> notes) implem
 
     @Override
     public BigDecimal money(String column) {
+        if (isPerShare(column)) {
+            return new BigDecimal(Decimals.format(price(column)));
+        }
         if (row.has(CURRENCY) && row.header().qualifies(CURRENCY)) {
             String expected = impliedCurrency();
             if (!Denomination.of(row.name(CURRENCY)).equals(Denomination.of(expected))) {
@@ -130,7 +154,9 @@ record QualifiedRow(Row row, Directory directory, Consumer<String> notes) implem
         String text = row.required(column);
         boolean isQuote =
                 column.equals("price") || column.equals("new_price") || column.equals(Qualifier.MARK.column());
-        boolean converts = isQuote && row.has(CURRENCY) && !row.header().definesTerms();
+        boolean converts = (isQuote || isPerShare(column))
+                && row.has(CURRENCY)
+                && !row.header().definesTerms();
         if (!converts && Numbers.isPlain(text)) {
             return row.price(column);
         }
@@ -152,6 +178,10 @@ record QualifiedRow(Row row, Directory directory, Consumer<String> notes) implem
                 currency == null ? value : Denomination.of(currency).convert(value, name(INSTRUMENT, ""), defined));
     }
 
+    private boolean isPerShare(String column) {
+        return row.header().layout() == RowKind.DIVIDENDS && column.equals("amount");
+    }
+
     @Override
     public long rate(String column, long otherwise) {
         return row.rate(column, otherwise);
@@ -164,26 +194,43 @@ record QualifiedRow(Row row, Directory directory, Consumer<String> notes) implem
 
     @Override
     public long timeNsOrNow(String column) {
-        String date = row.has("trade_date") ? "trade_date" : Qualifier.DATE.column();
-        String zone = row.cell(Qualifier.TIME_ZONE.column());
-        boolean isTime = column.equals("time");
-        if (row.has(column)) {
-            return isTime
-                    ? row.dates().timeNs(column, row.cell(date), row.cell(column), zone)
-                    : row.timeNsOrNow(column);
+        if (column.equals("fill_time")) {
+            return RowTime.in(row, column).timeNs();
+        } else if (!column.equals("time")) {
+            if (!row.has(column)) {
+                notes.accept("Rows with no " + column + " time were dated now.");
+            }
+            return row.timeNsOrNow(column);
+        } else if (!has(column) && !row.has(column) && !row.has(Qualifier.DATE.column())) {
+            // A correction's trade date is that of its trade.
+            notes.accept(DATED_NOW);
+            return nowNs();
         }
-        LocalDate day = isTime ? row.dateOrNull(Qualifier.DATE.column()) : null;
-        if (day != null) {
-            return row.dates().duringNs(day, nowNs());
-        }
-        notes.accept(isTime ? DATED_NOW : "Rows with no " + column + " time were dated now.");
-        return nowNs();
+        boolean isTrade = row.has("source") && row.has("price");
+        return isTrade ? time().tradeTimeNs(this::kindTraded, spelling.sessionStart()) : time().timeNs();
+    }
+
+    private @Nullable Kind kindTraded() {
+        Instrument traded = instrument();
+        Instrument under = traded == null || traded.underlying() == null ? null : directory.find(traded.underlying());
+        return traded == null ? null : under != null && under.kind() == Kind.FUTURE ? Kind.FUTURE : traded.kind();
+    }
+
+    private RowTime time() {
+        time = time == null ? RowTime.of(row) : time;
+        return time;
     }
 
     @Override
     public long earliestNs() {
-        LocalDate day = row.dateOrNull(row.has("trade_date") ? "trade_date" : Qualifier.DATE.column());
-        return day == null ? 0 : row.dates().startNs(day);
+        return time().earliestNs();
+    }
+
+    @Override
+    public long undatedReportNs(LocalDate tradeDate) {
+        Written day = time().written();
+        return Times.ofReportNs(
+                day == null || day.day().isAfter(tradeDate) ? tradeDate : day.day(), time().zone(), nowNs());
     }
 
     @Override
@@ -198,12 +245,35 @@ record QualifiedRow(Row row, Directory directory, Consumer<String> notes) implem
 
     private BigDecimal net(String column, Function<String, BigDecimal> read) {
         BigDecimal plus = row.has(PLUS) ? read.apply(PLUS) : BigDecimal.ZERO;
-        BigDecimal net = plus.subtract(row.has(MINUS) ? read.apply(MINUS).abs() : BigDecimal.ZERO);
+        BigDecimal net = plus.subtract(row.has(MINUS) ? taken(column, read.apply(MINUS)) : BigDecimal.ZERO);
         if (row.has(column) && read.apply(column).compareTo(net) != 0) {
             throw new InvalidInputException("%s '%s' is not the net of the row's other columns, %s"
                     .formatted(column, row.cell(column), net.toPlainString()));
         }
         return net;
+    }
+
+    /** Some files write every debit with a minus, and others only one that is reversed. */
+    private BigDecimal taken(String figure, BigDecimal written) {
+        String text = row.cell(MINUS);
+        if (Numbers.saysCreditOrDebit(text) || spelling.debitSign() == Spelling.Sign.MINUS) {
+            return written.negate();
+        } else if (spelling.debitSign() == Spelling.Sign.PLUS || written.signum() == 0) {
+            return written;
+        }
+        boolean isUnclear = figure.equals("quantity")
+                ? !row.numbers().isTheSignOfShorts(written.signum())
+                : written.signum() < 0 && !row.has(figure);
+        if (isUnclear) {
+            throw new InvalidInputException(
+                    "'%s' under %s could be a reversal: give --debit-sign plus or --debit-sign minus, for the sign of an ordinary figure there"
+                            .formatted(
+                                    text,
+                                    row.header()
+                                            .headings()
+                                            .get(row.header().qualifiers().getOrDefault(MINUS, 0))));
+        }
+        return written.abs();
     }
 
     private BigDecimal inOwnCurrency(String column) {
@@ -233,18 +303,15 @@ record QualifiedRow(Row row, Directory directory, Consumer<String> notes) implem
         }
     }
 
-    /** A spreadsheet formats money with the sign of its own country. Where no such currency exists, that is all it is. */
-    private @Nullable String currencyOf(
-            String column, CurrencyMark mark, @Nullable String stated, @Nullable Instrument defined) {
+    private String currencyOf(String column, CurrencyMark mark, @Nullable String stated, @Nullable Instrument defined) {
         if (stated != null) {
             requireIn(stated, column, mark);
             return stated;
         }
         String code = mark.codeNear(defined == null ? Instrument.BASE_CURRENCY : defined.currency());
-        boolean allInDollars = defined == null || defined.currency().equals(Instrument.BASE_CURRENCY);
-        if (mark.isSign() && allInDollars && !code.equals(Instrument.BASE_CURRENCY) && directory.find(code) == null) {
-            notes.accept("The sign of %s was taken for formatting, as no such currency is defined.".formatted(code));
-            return null;
+        if (defined == null && !code.equals(Instrument.BASE_CURRENCY)) {
+            throw new InvalidInputException("%s '%s' is in %s, and %s is not defined"
+                    .formatted(column, row.cell(column), code, name(INSTRUMENT, "")));
         }
         return code;
     }

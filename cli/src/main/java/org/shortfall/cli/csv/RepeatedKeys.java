@@ -6,9 +6,10 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.agrona.collections.LongHashSet;
 import org.shortfall.model.Input;
+import org.shortfall.model.OpeningPosition;
 
 /**
- * Finds rows that repeat a key with other content, in 8 bytes a row. One pass collects the keys' hashes; only if some
+ * Finds rows that repeat a key with other content, or a position at all, in 8 bytes a row. One pass collects the keys' hashes; only if some
  * repeat is the file read again, to compare those rows. A very large file takes its keys a share at a time.
  */
 final class RepeatedKeys {
@@ -56,6 +57,11 @@ final class RepeatedKeys {
                         firstLines[i] = line;
                         keyChecks[i] = key.hashCode();
                         contents[i] = RowKey.contentHash(input);
+                    } else if (i >= 0 && keyChecks[i] == key.hashCode() && input instanceof OpeningPosition) {
+                        badRows.add(
+                                line,
+                                "it has the same %s as line %d: add up lots, or give them different books"
+                                        .formatted(key.columns(), firstLines[i]));
                     } else if (i >= 0 && keyChecks[i] == key.hashCode() && contents[i] != RowKey.contentHash(input)) {
                         badRows.add(
                                 line,

@@ -12,7 +12,7 @@ import org.shortfall.model.Validator;
 import org.shortfall.model.rows.Fields;
 
 /** One record's cells, by column name and type, each taken by itself. */
-record Row(List<String> cells, Header header, Numbers numbers, Dates dates, long nowNs) implements Fields {
+record Row(List<String> cells, Header header, Numbers numbers, Dates dates, Ids ids, long nowNs) implements Fields {
     private static final Set<String> FILLERS = Set.of("-", "--", "0", "n/a", "na");
 
     Row {
@@ -31,12 +31,12 @@ record Row(List<String> cells, Header header, Numbers numbers, Dates dates, long
 
     @Override
     public String name(String column) {
-        return Validator.name(column, required(column));
+        return Validator.name(column, ids.whole(column, required(column)));
     }
 
     @Override
     public long whole(String column) {
-        return numbers.whole(column, required(column));
+        return numbers.whole(column, ids.whole(column, required(column)));
     }
 
     @Override
@@ -61,12 +61,12 @@ record Row(List<String> cells, Header header, Numbers numbers, Dates dates, long
 
     @Override
     public @Nullable LocalDate dateOrNull(String column) {
-        return has(column) ? dates.date(column, cell(column)) : null;
+        return has(column) ? dates.read(column, cell(column)).day() : null;
     }
 
     @Override
     public long timeNsOrNow(String column) {
-        return has(column) ? dates.timeNs(column, cell(column)) : nowNs;
+        return has(column) ? dates.timeNs(dates.read(column, cell(column))) : nowNs;
     }
 
     /** Whether the cell has more than a filler, as a stock's row has in a contract's columns. */

@@ -1,14 +1,24 @@
 package org.shortfall.cli.csv;
 
+import java.time.LocalTime;
 import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
 
-/** What the user has said about a file's numbers and times. Whatever is null, the file itself must make plain. */
+/**
+ * What the user has said about a file's numbers and times. Whatever is null, the file itself must make plain.
+ *
+ * @param sessionStart from this time of day, a night session's trade is from the day before its trade date
+ * @param debitSign that of an ordinary figure in a column of debits or of short positions
+ * @param exactIds long ids that end in zeros were not rounded
+ */
 public record Spelling(
         @Nullable DecimalMark decimalMark,
         @Nullable DateOrder dateOrder,
-        @Nullable ZoneId timeZone) {
-    public static final Spelling UNSTATED = new Spelling(null, null, null);
+        @Nullable ZoneId timeZone,
+        @Nullable LocalTime sessionStart,
+        @Nullable Sign debitSign,
+        boolean exactIds) {
+    public static final Spelling UNSTATED = new Spelling(null, null, null, null, null, false);
 
     public enum DecimalMark {
         POINT,
@@ -17,11 +27,12 @@ public record Spelling(
 
     public enum DateOrder {
         DMY,
-        MDY
+        MDY,
+        YMD
     }
 
-    /** A date alone is the end of that day. */
-    public long cutOffNs(String what, String text) {
-        return new Dates(this).cutOffNs(what, text);
+    public enum Sign {
+        PLUS,
+        MINUS
     }
 }

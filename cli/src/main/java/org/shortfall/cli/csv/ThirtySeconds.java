@@ -37,10 +37,10 @@ final class ThirtySeconds {
         String rest = parts.group("rest") == null ? "" : parts.group("rest");
         boolean apostrophe = !parts.group("mark").equals("-");
         boolean mayBeThousands = apostrophe && rest.length() == 1 && !rest.equals("+");
-        if (mayBeThousands && (kind == Kind.STOCK || isNearerAsThousands(parts, defined))) {
+        if (mayBeThousands && (kind == Kind.STOCK || isNear(1000, parts, defined))) {
             return null;
         }
-        if ((kind != Kind.BOND && kind != Kind.FUTURE) || (mayBeThousands && defined == null)) {
+        if ((kind != Kind.BOND && kind != Kind.FUTURE) || (mayBeThousands && !isNear(1, parts, defined))) {
             throw new InvalidInputException("%s '%s' may be in 32nds, %s: write it as a decimal"
                     .formatted(column, text, mayBeThousands ? "or thousands" : "as only a bond's or future's is"));
         }
@@ -55,8 +55,9 @@ final class ThirtySeconds {
                 .add(new BigDecimal(parts.group("points")));
     }
 
-    /** The two readings are a thousand times apart, so 32 times the lesser lies midway. */
-    private static boolean isNearerAsThousands(Matcher parts, @Nullable Instrument defined) {
-        return defined != null && defined.price() > 32 * Long.parseLong(parts.group("points")) * Decimals.ONE;
+    /** Whether the points, so many times over, are within tenfold of the instrument's price. */
+    private static boolean isNear(int times, Matcher parts, @Nullable Instrument defined) {
+        long read = times * Long.parseLong(parts.group("points")) * Decimals.ONE;
+        return defined != null && defined.price() <= 10 * read && read <= 10 * defined.price();
     }
 }

@@ -43,6 +43,14 @@ record Trailer(int line, List<String> cells, Header header, int place, boolean u
                 : null;
     }
 
+    /** Whether the cell is a number with no label, and no date. */
+    static boolean isFigure(String cell) {
+        Matcher figure = FIGURE.matcher(cell);
+        return figure.matches()
+                && figure.group("number").equals(cell)
+                && !DATE.matcher(cell).matches();
+    }
+
     Trailer after(int lines) {
         return new Trailer(lines + line, cells, header, place, underColumns);
     }

@@ -346,22 +346,21 @@ class BrokerExportsTest {
     }
 
     private Optional<Instant> cutOff(String cells) throws IOException {
-        return checked(RowKind.POSITIONS, row(RowKind.POSITIONS, cells)).table().cutOff();
+        return StatedCutOff.agreed(
+                checked(RowKind.POSITIONS, row(RowKind.POSITIONS, cells)).table().cutOff().stream()
+                        .toList(),
+                NOW_NS);
     }
 
     @Test
-    void aZoneThatAFileNamesHoldsForItsOtherTimesAndAForeignSignIsNoted() throws IOException {
+    void aZoneThatAFileNamesHoldsForItsOtherTimes() throws IOException {
         String text = """
                 source,sequence,account,instrument,quantity,price,time
-                x,1,A,OAK,1,€80.00,20270104;093001
+                x,1,A,OAK,1,80.00,20270104;093001
                 x,2,A,OAK,1,80,01/14/2026 09:30:03 ET
                 """;
         assertThat(times(text))
                 .containsExactly(Instant.parse("2027-01-04T14:30:01Z"), Instant.parse("2026-01-14T14:30:03Z"));
-        assertThat(checked(RowKind.FILLS, text).table().notes())
-                .singleElement()
-                .asString()
-                .contains("EUR");
         assertThat(read(RowKind.FILLS, text + "x,3,A,OAK,1,80,01/14/2026 09:30:03 CT\n")
                         .getFirst())
                 .contains("line 2", "has no time zone");

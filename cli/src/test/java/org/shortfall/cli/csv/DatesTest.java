@@ -11,7 +11,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.model.Times;
 
 class DatesTest {
-    private final Dates dates = new Dates(Spelling.UNSTATED);
+    private static final long NOW_NS = Times.toNs(Instant.parse("2027-01-20T12:00:00Z"));
+
+    private final Dates dates = new Dates(Spelling.UNSTATED, NOW_NS);
 
     @ParameterizedTest
     @ValueSource(
@@ -28,34 +30,39 @@ class DatesTest {
                 "2027-01-15 00:00:00"
             })
     void spellingsOfADate(String text) {
-        assertThat(dates.date("expiry", text)).isEqualTo("2027-01-15");
+        assertThat(dates.read("expiry", text).day()).isEqualTo("2027-01-15");
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"2027-02-30", "46402", "27-01-15", "13/13/2027", "15 Smarch 2027"})
     void whatIsNotADateIsNamed(String text) {
-        assertThatThrownBy(() -> dates.date("expiry", text)).hasMessageStartingWith("expiry '" + text + "' is not");
+        assertThatThrownBy(() -> dates.read("expiry", text).day())
+                .hasMessageStartingWith("expiry '" + text + "' is not");
     }
 
     @Test
     void dayAndMonthAreNotGuessedAt() {
-        assertThatThrownBy(() -> dates.date("expiry", "01/02/2027")).hasMessageContaining("--date-order");
-        dates.date("expiry", "01/15/2027");
+        assertThatThrownBy(() -> dates.read("expiry", "01/02/2027").day()).hasMessageContaining("--date-order");
+        dates.read("expiry", "01/15/2027").day();
         assertThat(dates.needAnotherReading()).isTrue();
-        assertThat(dates.date("expiry", "01/02/2027")).isEqualTo("2027-01-02");
+        assertThat(dates.read("expiry", "01/02/2027").day()).isEqualTo("2027-01-02");
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"2027-01-15T14:30:00.5Z", "2027-01-15 09:30:00,500-05:00", "1/15/2027 2:30:00.5 PM UTC"})
     void spellingsOfATime(String text) {
-        assertThat(Times.toInstant(dates.timeNs("time", text))).isEqualTo(Instant.parse("2027-01-15T14:30:00.5Z"));
+        assertThat(Times.toInstant(dates.timeNs(dates.read("time", text))))
+                .isEqualTo(Instant.parse("2027-01-15T14:30:00.5Z"));
     }
 
     @Test
     void zoneIsNotGuessedAt() {
-        assertThatThrownBy(() -> dates.timeNs("time", "2027-01-15 09:30")).hasMessageContaining("--time-zone");
-        Dates newYork = new Dates(new Spelling(null, null, ZoneId.of("America/New_York")));
-        assertThat(newYork.timeNs("time", "2027-01-15 9:30")).isEqualTo(dates.timeNs("time", "2027-01-15T14:30Z"));
-        assertThatThrownBy(() -> newYork.timeNs("time", "2026-11-01 01:30")).hasMessageContaining("clocks change");
+        assertThatThrownBy(() -> dates.timeNs(dates.read("time", "2027-01-15 09:30")))
+                .hasMessageContaining("--time-zone");
+        Dates newYork = new Dates(new Spelling(null, null, ZoneId.of("America/New_York"), null, null, false), NOW_NS);
+        assertThat(newYork.timeNs(newYork.read("time", "2027-01-15 9:30")))
+                .isEqualTo(dates.timeNs(dates.read("time", "2027-01-15T14:30Z")));
+        assertThatThrownBy(() -> newYork.timeNs(newYork.read("time", "2026-11-01 01:30")))
+                .hasMessageContaining("clocks change");
     }
 }

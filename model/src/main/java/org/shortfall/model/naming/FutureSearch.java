@@ -3,6 +3,7 @@ package org.shortfall.model.naming;
 import java.time.LocalDate;
 import java.time.YearMonth;
 import java.time.temporal.ChronoUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
@@ -12,6 +13,12 @@ import org.shortfall.model.Kind;
 record FutureSearch(Description wanted, Directory directory) {
     /** Brent expires two months before its month, and a three-month rate three months after. */
     private static final int MOST_MONTHS_APART = 3;
+
+    /** A day that is stated beside the contract's month may be that of delivery, or of the first notice. */
+    private static final int MOST_DAYS_TO_DELIVERY = 45;
+
+    /** Sources differ over the last trade and the final settlement, but weekly contracts are further apart. */
+    private static final int MOST_DAYS_APART = 5;
 
     String name() {
         Instrument named = directory.find(wanted.name());
@@ -55,7 +62,22 @@ record FutureSearch(Description wanted, Directory directory) {
         if (Symbols.rootOfFuture(wanted.name()) != null && maturity.month() != null) {
             return Symbols.isOfMonth(wanted.name(), maturity.month()) && expiresNear(named, maturity);
         }
-        return (wanted.isCoded() || Symbols.couldNameAFuture(wanted.name())) && expiresNear(named, maturity);
+        if (wanted.isCoded()) {
+            return expiresNear(named, maturity);
+        }
+        return Symbols.couldNameAFuture(wanted.name()) && expiresNear(named, maturity) && isOfItsMonth(named, maturity);
+    }
+
+    /** A name that has no month in it may be a broker's for every month, so then only the expiry can tell. */
+    private boolean isOfItsMonth(Instrument named, Maturity maturity) {
+        YearMonth month = maturity.month();
+        if (month == null || Symbols.isOfMonth(wanted.name(), month)) {
+            return true;
+        }
+        return named.expiry() == null
+                ? IntStream.rangeClosed(-24, 24)
+                        .noneMatch(other -> Symbols.isOfMonth(wanted.name(), month.plusMonths(other)))
+                : YearMonth.from(named.expiry()).equals(month);
     }
 
     /** A date says nothing certain of the contract's month, nor a month of its date. */
@@ -111,6 +133,10 @@ record FutureSearch(Description wanted, Directory directory) {
 
     private static boolean expiresNear(Instrument future, Maturity maturity) {
         LocalDate expiry = future.expiry();
+        if (expiry != null && maturity.date() != null) {
+            return Math.abs(expiry.until(maturity.date(), ChronoUnit.DAYS))
+                    <= (maturity.month() == null ? MOST_DAYS_APART : MOST_DAYS_TO_DELIVERY);
+        }
         return expiry == null
                 || Math.abs(maturity.nearestMonth().until(YearMonth.from(expiry), ChronoUnit.MONTHS))
                         <= MOST_MONTHS_APART;

@@ -48,6 +48,11 @@ public interface Fields {
         return day == null ? 0 : Times.toNs(day.atStartOfDay(ZoneOffset.UTC).toInstant());
     }
 
+    /** The time of an execution that gives no time of day. */
+    default long undatedReportNs(LocalDate tradeDate) {
+        return Times.ofReportNs(tradeDate, ZoneOffset.UTC, nowNs());
+    }
+
     /** What must go ahead of this row's input if it was dated for want of a time. */
     default Optional<UnknownTime> unknownTime(Input input) {
         if (has("time")) {

@@ -1,7 +1,6 @@
 package org.shortfall.model.rows;
 
 import java.time.LocalDate;
-import java.time.ZoneOffset;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionBust;
 import org.shortfall.model.ExecutionCorrection;
@@ -11,7 +10,6 @@ import org.shortfall.model.FillBust;
 import org.shortfall.model.FillCorrection;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Side;
-import org.shortfall.model.Times;
 
 /** Turns rows into fills with text identities, busts and corrections. */
 final class ReportRows {
@@ -19,9 +17,7 @@ final class ReportRows {
 
     static Execution execution(Fields row) {
         ExecutionId id = id(row);
-        long timeNs = row.has("time")
-                ? row.timeNsOrNow("time")
-                : Times.ofReportNs(id.tradeDate(), ZoneOffset.UTC, row.nowNs());
+        long timeNs = row.has("time") ? row.timeNsOrNow("time") : row.undatedReportNs(id.tradeDate());
         return new Execution(
                 id,
                 row.name("book", ""),

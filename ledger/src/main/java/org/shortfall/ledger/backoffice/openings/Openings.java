@@ -13,6 +13,7 @@ import org.shortfall.ledger.effects.Judgement;
 import org.shortfall.ledger.effects.LateOpening;
 import org.shortfall.ledger.names.FormerNames;
 import org.shortfall.ledger.names.NameTables;
+import org.shortfall.ledger.names.Names;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Kind;
 import org.shortfall.model.OpeningPosition;
@@ -48,6 +49,12 @@ public final class Openings {
         String objection = objectionToPrice(instrument, millionths, price);
         if (objection != null) {
             return Verdict.refused(objection);
+        }
+        if (state.versions.has(RuleChange.DATED_NAMES_IN_OPENINGS)
+                && cutOffNs(account) == 0
+                && hasChangedHands(spelling, instrument)) {
+            return Verdict.refused(names.instruments().spellings().name(spelling)
+                    + " has named more than one instrument, so give the opening its cut-off");
         }
         long latestActionNs = trades.latestActionNs(instrument);
         state.undated.openedWith(account, instrument, latestActionNs);
@@ -129,6 +136,13 @@ public final class Openings {
         return cutOffNs(account) == 0
                 ? names.instruments().meaningAtPosition(spelling, position)
                 : names.instruments().meaningAt(spelling, cutOffNs(account));
+    }
+
+    /** A merged stock's name leads to its buyer, whatever the time. */
+    private boolean hasChangedHands(int spelling, int instrument) {
+        return state.instruments.isListed(instrument)
+                && names.instruments().formerOwners.of(spelling).stream()
+                        .anyMatch(former -> former.instrument() != instrument && former.buyer() == Names.UNKNOWN);
     }
 
     private long namesNs(int account) {

@@ -1,0 +1,40 @@
+package org.shortfall.cli.csv;
+
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.shortfall.model.InvalidInputException;
+
+/** Refuses one file's names and ids if a spreadsheet has taken them for numbers, of which it keeps 15 digits. */
+final class Ids {
+    private static final int DIGITS_KEPT = 15;
+    private static final Set<String> IDS = Set.of("exec_id", "ref_exec_id", "sequence", "fill_sequence");
+    private static final Pattern WITH_EXPONENT = Pattern.compile("[0-9](?:[.,][0-9]+)?E\\+[0-9]{2,3}");
+
+    /** One id with all its digits shows that the others have theirs. */
+    private final Convention<Boolean> areExact;
+
+    Ids(boolean saidToBeExact) {
+        areExact = new Convention<>("number of digits", saidToBeExact ? true : null);
+    }
+
+    String whole(String column, String text) {
+        if (text.indexOf('+') > 0 && WITH_EXPONENT.matcher(text).matches()) {
+            throw new InvalidInputException(
+                    "%s '%s' was rounded by a spreadsheet: save that column as text".formatted(column, text));
+        }
+        if (text.length() > DIGITS_KEPT && IDS.contains(column) && text.chars().allMatch(Character::isDigit)) {
+            if (text.startsWith("0") || text.chars().skip(DIGITS_KEPT).anyMatch(digit -> digit != '0')) {
+                var _ = areExact.require(true, column, text);
+            } else if (areExact.chooseOr(null) == null) {
+                throw new InvalidInputException(
+                        "%s '%s' may have been rounded to %d digits by a spreadsheet: if it is right, give --exact-ids"
+                                .formatted(column, text, DIGITS_KEPT));
+            }
+        }
+        return text;
+    }
+
+    boolean needAnotherReading() {
+        return areExact.wasSettledTooLate();
+    }
+}

@@ -1,0 +1,145 @@
+package org.shortfall.cli.csv;
+
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Kind;
+import org.shortfall.model.Times;
+
+/**
+ * When a row's trade, cash or price is from. That goes by what its cells hold, whatever their columns are called.
+ *
+ * @param written null if the row has no date at all
+ * @param joinsATradeDate a time of day was put on a date that may be a session's, and not the calendar's
+ */
+record RowTime(Row row, @Nullable Written written, boolean joinsATradeDate) {
+    private static final String DATE = Qualifier.DATE.column();
+    private static final ZoneId NEW_YORK = ZoneId.of("America/New_York");
+
+    /** In the file's zone. Osaka's night session is the earliest to open. */
+    private static final LocalTime EVENING = LocalTime.of(16, 30);
+
+    // In New York, where the next trade date begins for futures and currencies, and for stocks and their options.
+    private static final LocalTime FUTURES_ROLL = LocalTime.of(17, 0);
+    private static final LocalTime STOCKS_ROLL = LocalTime.of(20, 0);
+
+    private static final int LONGEST_WEEKEND_DAYS = 4;
+
+    static RowTime of(Row row) {
+        Written date = dateIn(row, DATE);
+        Written tradeDate = dateIn(row, "trade_date");
+        Written given = date != null ? date : tradeDate;
+        if (!row.has("time")) {
+            boolean tradeDateSaysMore =
+                    tradeDate != null && tradeDate.time() != null && (date == null || date.time() == null);
+            return new RowTime(row, tradeDateSaysMore ? tradeDate : given, false);
+        }
+        String text = row.cell("time");
+        if (given == null || !Dates.isTimeAlone(text)) {
+            Written own = stamp(row, "time");
+            return new RowTime(row, own.time() == null && given != null && given.time() != null ? given : own, false);
+        }
+        Written joined = row.dates().read("time", given.day() + " " + text).in(zoneOf(row));
+        if (given.time() != null && !minuteOf(given).equals(minuteOf(joined))) {
+            throw new InvalidInputException(
+                    "time '%s' is not that in %s '%s'".formatted(text, given.column(), given.text()));
+        }
+        long daysEarlier = tradeDate == null ? 0 : given.day().until(tradeDate.day(), ChronoUnit.DAYS);
+        if (tradeDate != null && (daysEarlier < 0 || daysEarlier > LONGEST_WEEKEND_DAYS)) {
+            throw new InvalidInputException("time '%s' could be on %s or on %s: write it with its date"
+                    .formatted(text, given.day(), tradeDate.day()));
+        }
+        return new RowTime(row, joined.in(given.zone()), daysEarlier == 0 && given.time() == null);
+    }
+
+    /** The time in this column alone. */
+    static RowTime in(Row row, String column) {
+        return new RowTime(row, stamp(row, column), false);
+    }
+
+    boolean hasTimeOfDay() {
+        return written != null && written.time() != null;
+    }
+
+    /** A date alone is the afternoon, or now if that is earlier. A row with no date is from now. */
+    long timeNs() {
+        if (written == null) {
+            return row.nowNs();
+        }
+        return written.time() != null
+                ? row.dates().timeNs(written)
+                : Math.min(row.nowNs(), Times.duringNs(written.day(), zone()));
+    }
+
+    /** Zero if the row has no date. */
+    long earliestNs() {
+        return written == null
+                ? 0
+                : Times.toNs(written.day().atStartOfDay(zone()).toInstant());
+    }
+
+    ZoneId zone() {
+        return written == null ? ZoneOffset.UTC : row.dates().zoneOfDay(written);
+    }
+
+    /**
+     * The same for a trade. One in a night session has the trade date of the next day.
+     *
+     * @param kindTraded gives null if that is not known, and that of the underlying for an option on a future
+     */
+    long tradeTimeNs(Supplier<@Nullable Kind> kindTraded, @Nullable LocalTime sessionStart) {
+        long timeNs = timeNs();
+        if (!joinsATradeDate || written == null || written.time() == null) {
+            return timeNs;
+        }
+        boolean isLate = !written.time().isBefore(sessionStart == null ? EVENING : sessionStart);
+        boolean afterFutures = isPast(FUTURES_ROLL, written.day(), timeNs);
+        boolean mayBeNight = (isLate || afterFutures)
+                && (isPast(STOCKS_ROLL, written.day(), timeNs) || hasAnEarlyNight(kindTraded.get()));
+        if (mayBeNight && sessionStart == null) {
+            throw new InvalidInputException(
+                    "time '%s' may be in the night before the trade date, %s: give --session-start with the time at which that day's session begins, or 00:00 if the dates are the calendar's"
+                            .formatted(row.cell("time"), written.day()));
+        }
+        return mayBeNight && isLate && !LocalTime.MIDNIGHT.equals(sessionStart)
+                ? row.dates().timeNs(written.on(written.day().minusDays(1)))
+                : timeNs;
+    }
+
+    private static boolean hasAnEarlyNight(@Nullable Kind kind) {
+        return kind == null || kind == Kind.FUTURE || kind == Kind.FX;
+    }
+
+    private static boolean isPast(LocalTime roll, LocalDate day, long timeNs) {
+        return !Times.toInstant(timeNs)
+                .isBefore(day.atTime(roll).atZone(NEW_YORK).toInstant());
+    }
+
+    private static @Nullable Written dateIn(Row row, String column) {
+        return row.has(column)
+                ? row.dates()
+                        .withoutIdleMidnight(row.dates().read(column, row.cell(column)))
+                        .in(zoneOf(row))
+                : null;
+    }
+
+    /** In a column of times, midnight with its zone is meant. */
+    private static Written stamp(Row row, String column) {
+        Written cell = row.dates().read(column, row.cell(column));
+        Written meant = row.dates().withoutIdleMidnight(cell);
+        return (cell.zone().isEmpty() ? meant : cell).in(zoneOf(row));
+    }
+
+    private static String zoneOf(Row row) {
+        return row.cell(Qualifier.TIME_ZONE.column());
+    }
+
+    private static LocalTime minuteOf(Written cell) {
+        return cell.time() == null ? LocalTime.MIDNIGHT : cell.time().truncatedTo(ChronoUnit.MINUTES);
+    }
+}

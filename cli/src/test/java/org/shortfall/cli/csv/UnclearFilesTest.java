@@ -1,0 +1,288 @@
+package org.shortfall.cli.csv;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.model.Decimals.ONE;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.shortfall.model.CashMovement;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Dividend;
+import org.shortfall.model.FillBust;
+import org.shortfall.model.Input;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Kind;
+import org.shortfall.model.Multiplier;
+import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.Rates;
+import org.shortfall.model.Tick;
+import org.shortfall.model.Times;
+import org.shortfall.model.Trade;
+import org.shortfall.model.naming.Directory;
+import org.shortfall.model.rows.RowKind;
+
+/** A file gives what its writer meant, or is refused. In the tables, a tilde ends a line. */
+class UnclearFilesTest {
+    private static final long NOW_NS = Times.toNs(Instant.parse("2027-01-07T12:00:00Z"));
+    private static final String FILL = "source,sequence,account,instrument,quantity,price";
+    private static final String EXECUTION = "source,trade_date,exec_id,account,side,instrument,quantity,price";
+    private static final List<Instrument> DEFINED = List.of(
+            Instrument.stock("ELM", 50 * ONE),
+            Instrument.future("OILF", 70 * ONE, 1000, 0),
+            Instrument.future("DOW30", 5000 * ONE, 10, 0).withExpiry(LocalDate.parse("2027-03-19")),
+            Instrument.future("ESH7", 5000 * ONE, 50, 0).withExpiry(LocalDate.parse("2027-03-19")),
+            Instrument.future("CL MAR27", 70 * ONE, 1000, 0),
+            new Instrument("THAMES", Kind.STOCK, 450 * ONE, 1, null, 0, null, 0, Rates.DEFAULT, 0, "GBP", "main")
+                    .withMultiplier(Multiplier.parse("0.01")));
+
+    @TempDir
+    Path folder;
+
+    private Spelling spelling = Spelling.UNSTATED;
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            time       | 2027-01-05                            | 2027-01-05T21:00:00Z
+            time       | 1/5/2027 12:00:00 AM                  | 2027-01-05T21:00:00Z
+            Date       | 2027-01-05 00:00:00                   | 2027-01-05T21:00:00Z
+            Date       | 2027-01-05T00:00:00Z                  | 2027-01-05T21:00:00Z
+            Date       | 2027-01-05T19:30:00-05:00             | 2027-01-06T00:30:00Z
+            Trade Date | 2027-01-05 08:00                      | 2027-01-05T13:00:00Z
+            time       | 2027-01-05T00:00:00Z                  | 2027-01-05T00:00:00Z
+            time       | 2027-01-05 00:00~2027-01-05 00:01     | 2027-01-05T05:00:00Z 2027-01-05T05:01:00Z
+            Date,TZ    | 2027-01-05,JST                        | 2027-01-05T07:00:00Z
+            Date,time  | 2027-01-05,19:30                      | 2027-01-06T00:30:00Z
+            Date,time  | 2027-01-05 09:30,10:30                | time '10:30' is not that in date
+            Date,time  | 2027-01-05,21:05                      | give --session-start
+            """)
+    void aTradesTimeGoesByItsCellsAndNotByTheirColumns(String columns, String cells, String expected) {
+        spelling = new Spelling(null, Spelling.DateOrder.MDY, ZoneId.of("America/New_York"), null, null, false);
+        StringBuilder text = new StringBuilder(FILL + "," + columns);
+        int sequence = 0;
+        for (String cell : cells.split("~", -1)) {
+            text.append("~oms,").append(++sequence).append(",A,ELM,1,50,").append(cell);
+        }
+        assertThat(read(RowKind.FILLS, text.toString(), UnclearFilesTest::time)).contains(expected);
+    }
+
+    @Test
+    void aDateAloneIsTheSameTimeInEveryKindOfFile() {
+        spelling = new Spelling(null, null, ZoneId.of("America/New_York"), null, null, false);
+        assertThat(List.of(
+                        read(RowKind.EXECUTIONS, EXECUTION + "~v,2027-01-05,X,A,buy,ELM,1,50", UnclearFilesTest::time),
+                        read(RowKind.PRICES, "instrument,price,time~ELM,50,2027-01-05", UnclearFilesTest::time),
+                        read(
+                                RowKind.CASH,
+                                "source,sequence,account,amount,time~b,1,A,5,2027-01-05",
+                                UnclearFilesTest::time),
+                        read(
+                                RowKind.BUSTS,
+                                FILL + ",fill_sequence,fill_time~oms,2,A,ELM,1,50,1,2027-01-05",
+                                UnclearFilesTest::time)))
+                .containsOnly("2027-01-05T21:00:00Z");
+        assertThat(FileCheck.of(file(RowKind.FILLS, FILL + ",time~oms,1,A,ELM,1,50,2027-01-05"), DEFINED, _ -> {})
+                        .unknownTimes())
+                .hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            OILF | 21:05 |       | give --session-start
+            OILF | 16:10 |       | give --session-start
+            OILF | 15:55 |       | 2027-01-05T21:55:00Z
+            ELM  | 18:05 |       | 2027-01-06T00:05:00Z
+            OILF | 21:05 | 17:00 | 2027-01-05T03:05:00Z
+            OILF | 16:10 | 17:00 | 2027-01-05T22:10:00Z
+            ELM  | 18:05 | 17:00 | 2027-01-06T00:05:00Z
+            OILF | 21:05 | 00:00 | 2027-01-06T03:05:00Z
+            """)
+    void anEveningsTradeMayBeFromTheDayBeforeItsTradeDate(String name, String time, LocalTime start, String expected) {
+        spelling = new Spelling(null, null, ZoneId.of("America/Chicago"), start, null, false);
+        assertThat(read(
+                        RowKind.EXECUTIONS,
+                        EXECUTION + ",time~v,2027-01-05,X,A,buy," + name + ",1,70," + time,
+                        UnclearFilesTest::time))
+                .contains(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            27/01/05  |     | its year could be first or last
+            26.01.27  |     | its year could be first or last
+            27-Jan-05 |     | would be in 2005
+            15/01/27  |     | 2027-01-15T14:30:00Z
+            27/01/05  | YMD | 2027-01-05T14:30:00Z
+            26/01/27  | DMY | 2027-01-26T14:30:00Z
+            """)
+    void aYearOfTwoDigitsIsNotGuessedAt(String date, Spelling.DateOrder order, String expected) {
+        spelling = new Spelling(null, order, null, null, null, false);
+        assertThat(read(
+                        RowKind.DIVIDENDS,
+                        "source,sequence,instrument,amount,ex_time~v,1,ELM,2," + date + " 09:30 ET",
+                        UnclearFilesTest::time))
+                .contains(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            POSITIONS | account,instrument,quantity~A,ELM,1~~account,instrument,quantity,price~A,OILF,3,70 | lines 1 and 4 are both headers
+            POSITIONS | account,symbol,qty~A,ELM,1~account,instrument,quantity,price~A,OILF,3,70           | line 2 looks like a row
+            POSITIONS | A,ELM,1~account,instrument,quantity~B,ELM,3                                        | line 1 looks like a row
+            POSITIONS | Positions,Kestrel,20270105~Account,U1~account,instrument,quantity~B,ELM,3          | 3 ELM
+            POSITIONS | account,instrument,quantity~A,ELM,1000~A,ELM,1000                                  | add up lots
+            POSITIONS | account,instrument,quantity,broker~A,ELM,1,"~B,ELM,2,"~C,ELM,3,N                   | a quotation mark in it
+            POSITIONS | broker,account,instrument,quantity~",A,ELM,1~",B,ELM,2                             | a quotation mark in it
+            POSITIONS | account,instrument,quantity,broker~A,ELM,1,"North,~gate"                           | 1 ELM
+            POSITIONS | account,instrument,quantity~1.23457E+11,ELM,1                                      | rounded by a spreadsheet
+            POSITIONS | account,instrument,Long,Short~A,ELM,,-5~B,ELM,,-6                                  | -5 ELM -6 ELM
+            POSITIONS | account,instrument,Long,Short~A,ELM,,5~B,ELM,,-6                                   | could be a reversal
+            CASH      | source,sequence,account,Debit,Credit~b,1,A,40.00,~b,2,A,(40.00),                   | could be a reversal
+            CASH      | source,sequence,account,Debit,Credit~b,2,A,-40,                                    | could be a reversal
+            CASH      | source,sequence,account,Debit,Credit~b,1,A,40 DR,~b,2,A,30 CR,                     | -40 30
+            DIVIDENDS | source,sequence,instrument,amount,currency,ex_time~v,1,THAMES,0.08,GBP,2027-01-05T08:00Z | 8 a share
+            DIVIDENDS | source,sequence,instrument,amount,currency,ex_time~v,1,THAMES,8,GBX,2027-01-05T08:00Z    | 8 a share
+            FILLS     | source,sequence,account,instrument,quantity,Price (£)~oms,1,A,ELM,1,40            | is in GBP
+            CASH      | source,sequence,account,Amount (¥)~b,1,A,40                                        | leaves the currency unclear
+            DIVIDENDS | source,sequence,instrument,amount,currency,ex_time~v,1,ELM,8,EUR,2027-01-05T08:00Z       | is in EUR
+            """)
+    void noRowIsDroppedAndNoSignOrUnitGuessed(RowKind kind, String text, String expected) {
+        assertThat(read(kind, text, UnclearFilesTest::figure)).contains(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"PLUS, -40 30", "MINUS, 40 -30"})
+    void anOptionSaysWhichDebitsAreReversals(Spelling.Sign sign, String expected) {
+        spelling = new Spelling(null, null, null, null, sign, false);
+        assertThat(read(
+                        RowKind.CASH,
+                        "source,sequence,account,Debit,Credit~b,1,A,40,~b,2,A,-30,",
+                        UnclearFilesTest::figure))
+                .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            ELM,1,£40.00,,             | is in GBP
+            NEW,1,€40.00,,             | is in EUR
+            OILF,1,5'120,,             | may be in 32nds
+            DOW30,1,5000,FUT,20270618  | DOW30 is defined as
+            DOW30,1,5000,FUT,202706    | DOW30 is defined as
+            ESH7,1,5000,FUT,2027-06-18 | ESH7 is defined as
+            CL MAR27,1,70,FUT,202704   | CL MAR27 is defined as
+            DOW30,1,5000,FUT,20270318  | 1 DOW30
+            DOW30,1,5000,FUT,202703    | 1 DOW30
+            CL MAR27,1,70,FUT,202703   | 1 CL MAR27
+            """)
+    void aTradeIsInTheCurrencyAndTheContractThatItStates(String cells, String expected) {
+        assertThat(read(RowKind.FILLS, FILL + ",Asset Class,Expiry~oms,1,A," + cells, UnclearFilesTest::figure))
+                .contains(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            1.23457E+15        | X                  | false | rounded by a spreadsheet
+            123456789012341000 | 123456789012342000 | false | give --exact-ids
+            123456789012341000 | 123456789012342000 | true  | 1 ELM 1 ELM
+            123456789012341000 | 123456789012342417 | false | 1 ELM 1 ELM
+            12E45              | 123456789012340    | false | 1 ELM 1 ELM
+            """)
+    void anIdThatASpreadsheetRoundedIsRefused(String one, String other, boolean exact, String expected) {
+        spelling = new Spelling(null, null, null, null, null, exact);
+        String rows = "~v,2027-01-05,%s,A,buy,ELM,1,50~v,2027-01-05,%s,A,buy,ELM,1,50".formatted(one, other);
+        assertThat(read(RowKind.EXECUTIONS, EXECUTION + rows, UnclearFilesTest::figure))
+                .contains(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            2027-01-05             | 2027-01-05        |                   | 2027-01-05T23:59:59.999999999Z
+            2027-01-05             | 2027-01-05T21:00Z |                   | 2027-01-05T21:00:00Z
+            2027-01-05             | 2027-01-05        | 2027-01-06T02:00Z | 2027-01-06T02:00:00Z
+            2027-01-07             | 2027-01-07        |                   | none
+            2027-01-07             | 2027-01-06        |                   | a statement has one cut-off
+            2027-01-06             | 2027-01-07        |                   | a statement has one cut-off
+            2027-01-05             | 2027-01-05        | 2027-01-06T21:00Z | a statement has one cut-off
+            2027-01-05             | 2027-01-05        | 2027-01-04T21:00Z | a statement has one cut-off
+            2027-01-05             | 2027-01-05T21:00Z | 2027-01-05T22:00Z | a statement has one cut-off
+            2027-01-05 12:00:00 AM | 2027-01-05 00:00  |                   | the start or the end of that day
+            2027-01-05 12:00:00 AM | 2027-01-05 00:00  | 2027-01-05        | 2027-01-05T23:59:59.999999999Z
+            """)
+    void everyDateOfAStatementMustAgree(String one, String other, String option, String expected) {
+        List<StatedCutOff> stated = new ArrayList<>();
+        for (String asOf : List.of(one, other)) {
+            InputFile file = file(RowKind.POSITIONS, "account,instrument,quantity,Statement Date~A,ELM,1," + asOf);
+            assertThat(FileCheck.of(file, DEFINED, _ -> {}).badRows().describe())
+                    .isEmpty();
+            stated.add(file.table().cutOff().orElseThrow());
+        }
+        if (option != null) {
+            stated.add(StatedCutOff.given("--as-of", option, spelling));
+        }
+        String agreed;
+        try {
+            agreed = StatedCutOff.agreed(stated, NOW_NS).map(Instant::toString).orElse("none");
+        } catch (InvalidInputException e) {
+            agreed = e.getMessage();
+        }
+        assertThat(agreed).contains(expected);
+    }
+
+    /** Why the file is refused, or else its inputs. */
+    private String read(RowKind kind, String text, Function<Input, String> describe) {
+        try {
+            InputFile file = file(kind, text);
+            List<String> lines = new ArrayList<>(
+                    FileCheck.of(file, DEFINED, _ -> {}).badRows().describe());
+            if (lines.isEmpty()) {
+                file.forEach((input, _) -> lines.add(describe.apply(input)), new BadRows());
+            }
+            return String.join(" ", lines);
+        } catch (InvalidInputException e) {
+            return e.getMessage();
+        }
+    }
+
+    private InputFile file(RowKind kind, String text) {
+        try {
+            Path path = Files.writeString(folder.resolve("file.csv"), text.replace('~', '\n') + "\n");
+            return new InputFile(
+                    new CsvTable(path, kind, spelling, Columns.AS_NAMED, NOW_NS, _ -> false, Directory.of(DEFINED)),
+                    kind);
+        } catch (IOException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    private static String time(Input input) {
+        long timeNs = switch (input) {
+            case Trade trade -> trade.timeNs();
+            case FillBust bust -> bust.fill().timeNs();
+            case CashMovement cash -> cash.timeNs();
+            case Tick tick -> tick.timeNs();
+            default -> ((Dividend) input).exTimeNs();
+        };
+        return Times.toInstant(timeNs).toString();
+    }
+
+    private static String figure(Input input) {
+        return switch (input) {
+            case Trade trade -> trade.exactQuantity() + " " + trade.instrument();
+            case OpeningPosition position -> position.exactQuantity() + " " + position.instrument();
+            case CashMovement cash -> Decimals.shortest(cash.amount()).toPlainString();
+            default -> Decimals.format(((Dividend) input).amount()) + " a share";
+        };
+    }
+}
