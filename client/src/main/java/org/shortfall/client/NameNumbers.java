@@ -1,13 +1,22 @@
 package org.shortfall.client;
 
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** Numbers names from zero. It is a flat table, so that the misses to memory of many look-ups can overlap. */
 final class NameNumbers {
     static final int UNKNOWN = -1;
 
     private static final int FIRST_SLOTS = 16;
-    private static final int SPREAD = 0x9E3779B9;
+    private static final long SPREAD = 0x9E3779B97F4A7C15L;
+
+    /** Callers choose names, and must not be able to choose their slots. No number depends on it. */
+    private final long seed = ThreadLocalRandom.current().nextLong();
+
+    /** Any number of names can be given one hash. Only the first gets a slot, and this map keeps the others in a tree. */
+    private final Map<String, Integer> sharingAHash = new HashMap<>();
 
     /** A name's hash, and below it its number plus one. At most half are in use. */
     private long[] slots = new long[FIRST_SLOTS];
@@ -27,14 +36,8 @@ final class NameNumbers {
     }
 
     int find(String name) {
-        int hash = name.hashCode();
-        for (int at = home(hash); slots[at] != 0; at = next(at)) {
-            int number = (int) slots[at] - 1;
-            if ((int) (slots[at] >> Integer.SIZE) == hash && name.equals(names[number])) {
-                return number;
-            }
-        }
-        return UNKNOWN;
+        int number = (int) slots[slotOf(name.hashCode())] - 1;
+        return number == UNKNOWN || name.equals(names[number]) ? number : sharingAHash.getOrDefault(name, UNKNOWN);
     }
 
     /** Only for a name that is unknown. */
@@ -43,7 +46,12 @@ final class NameNumbers {
             grow();
         }
         names[size] = name;
-        put((long) name.hashCode() << Integer.SIZE | (size + 1));
+        int at = slotOf(name.hashCode());
+        if (slots[at] == 0) {
+            slots[at] = (long) name.hashCode() << Integer.SIZE | (size + 1);
+        } else {
+            sharingAHash.put(name, size);
+        }
         return size++;
     }
 
@@ -63,24 +71,22 @@ final class NameNumbers {
         names = Arrays.copyOf(names, 2 * size);
         for (long slot : old) {
             if (slot != 0) {
-                put(slot);
+                slots[slotOf((int) (slot >> Integer.SIZE))] = slot;
             }
         }
     }
 
-    private void put(long slot) {
-        int at = home((int) (slot >> Integer.SIZE));
-        while (slots[at] != 0) {
-            at = next(at);
+    /** The slot of this hash, or the empty one where it belongs. */
+    private int slotOf(int hash) {
+        int at = home(hash);
+        while (slots[at] != 0 && (int) (slots[at] >> Integer.SIZE) != hash) {
+            at = (at + 1) & (slots.length - 1);
         }
-        slots[at] = slot;
+        return at;
     }
 
     private int home(int hash) {
-        return (hash * SPREAD) >>> (Integer.numberOfLeadingZeros(slots.length) + 1);
-    }
-
-    private int next(int at) {
-        return (at + 1) & (slots.length - 1);
+        long mixed = (hash + seed) * SPREAD;
+        return (int) Math.unsignedMultiplyHigh((mixed ^ mixed >>> Integer.SIZE) * SPREAD, slots.length);
     }
 }

@@ -1,5 +1,6 @@
 package org.shortfall.client;
 
+import java.util.concurrent.ThreadLocalRandom;
 import org.shortfall.protocol.Texts;
 
 /**
@@ -16,6 +17,10 @@ final class NumbersByBytes {
 
     private long[] slots = new long[16 * SLOT_WORDS];
     private int size;
+
+    /** Callers choose names, and must not be able to choose their slots. */
+    private final long seed = ThreadLocalRandom.current().nextLong();
+
     private final int[] homes = new int[Window.MAX_RUN];
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the reads.
@@ -82,7 +87,7 @@ final class NumbersByBytes {
     }
 
     private int home(long first, long second, long third) {
-        long hash = mix(mix(mix(first) + second) + third) * SPREAD;
+        long hash = mix(mix(mix(first + seed) + second) + third) * SPREAD;
         return (int) (hash >>> Integer.SIZE) & (slots.length - SLOT_WORDS);
     }
 

@@ -16,11 +16,11 @@ public enum RuleChange {
     FEES_WITH_THEIR_FILL(V5, "A report's fees are booked with its fill, and undone with it."),
 
     // Identity.
-    DROPPED_DATES_STAY_CLOSED(V5, "A trade date that has been dropped is never opened again."),
+    DROPPED_DATES_STAY_CLOSED(
+            V5, "A dropped trade date is never opened again, and one that is still ahead drops none."),
 
     // Copies and limits.
     RECOVERIES_ARE_JOURNALED(V5, "A recovery from a copy is journaled, and flags what it may have lost."),
-    NO_INVISIBLE_NAMES(V5, "A name with any character that can't be seen is refused."),
 
     // Replication.
     STATE_IN_ONE_ORDER(V5, "Replicated collections keep the order that a restore gives them."),

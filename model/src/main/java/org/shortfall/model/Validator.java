@@ -1,8 +1,11 @@
 package org.shortfall.model;
 
 import java.text.Normalizer;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +19,25 @@ public final class Validator {
 
     /** These are only ever read by people, so two that look alike do no harm. */
     private static final Set<String> FREE_TEXT = Set.of("operator", "reason", "cause");
+
+    /**
+     * Unicode's default-ignorable code points, other blanks, and hyphens that pass for the plain one. The scripts from Arabic on
+     * are spelt with joiners, those of East Asia with a wide space, and Han and Mongolian with variation selectors.
+     */
+    private static final Pattern UNSEEN = Pattern.compile("""
+            (?x) (?! \\x20
+                   | (?<= [\\p{L}\\p{M}&&[^\\x00-\\u05FF\\p{IsLatin}\\p{IsGreek}]] ) [\\u200C\\u200D\\u3000]
+                   | (?<= \\p{IsHan} ) [\\uFE00-\\uFE02\\x{E0100}-\\x{E01EF}]
+                   | (?<= [\\p{L}&&\\p{IsMongolian}] ) [\\u180B-\\u180F] )
+            (?<odd> [\\p{Cf}\\p{Z}\\u034F\\u115F\\u1160\\u17B4\\u17B5\\u180B-\\u180F\\u2010\\u2011\\u2065\\u2800\\u3164]
+                  | [\\uFE00-\\uFE0F\\uFFA0\\uFFF0-\\uFFFC\\x{16FE4}\\x{1D159}\\x{E0000}-\\x{E0FFF}] )""");
+
+    /** A Greek or Cyrillic letter that is drawn like a Latin one, in a word that has Latin letters. */
+    private static final Pattern FOREIGN_TWIN = Pattern.compile("""
+            (?x) (?<! \\p{L} ) (?= \\p{L}* \\p{IsLatin} ) \\p{L}*?
+            (?<odd> [\\u0391\\u0392\\u0395-\\u0397\\u0399\\u039A\\u039C\\u039D\\u039F\\u03A1\\u03A4\\u03A5\\u03A7\\u03BD\\u03BF\\u03F2\\u03F3\\u03F9]
+                  | [\\u0405\\u0406\\u0408\\u0410\\u0412\\u0415\\u041A\\u041C-\\u041E\\u0420-\\u0423\\u0425\\u04AE\\u04C0\\u051A\\u051C]
+                  | [\\u0430\\u0435\\u043E\\u0440\\u0441\\u0443\\u0445\\u0455\\u0456\\u0458\\u04BB\\u04CF\\u0501\\u051B\\u051D] )""");
 
     private Validator() {}
 
@@ -77,17 +99,14 @@ public final class Validator {
      * replaced, because an old journal may hold both names.
      */
     private static void requireNoLookAlike(String what, String name) {
-        int previous = 0;
-        for (int c : name.codePoints().toArray()) {
-            boolean isUnseen = Character.getType(c) == Character.FORMAT || (c != ' ' && Character.isSpaceChar(c));
-            // The scripts from Arabic on are spelt with joiners, and those of East Asia with a wide space.
-            boolean isSpelling = previous >= '\u0600' && (c == '\u200C' || c == '\u200D' || c == '\u3000');
-            if ((isUnseen && !isSpelling) || c == '\u2010' || c == '\u2011') {
+        for (Pattern disguise : List.of(UNSEEN, FOREIGN_TWIN)) {
+            Matcher found = disguise.matcher(name);
+            if (found.find()) {
+                int c = found.group("odd").codePointAt(0);
                 throw new InvalidInputException(
-                        "%s '%s' has U+%04X %s in it, so it would look like another name: retype it"
-                                .formatted(what, name, c, Character.getName(c)));
+                        "%s '%s' has U+%04X%s in it, so it would look like another name: retype it"
+                                .formatted(what, name, c, Character.isDefined(c) ? " " + Character.getName(c) : ""));
             }
-            previous = c;
         }
         require(
                 Normalizer.isNormalized(name, Normalizer.Form.NFC),
@@ -151,8 +170,8 @@ public final class Validator {
                 name("book", position.book());
                 name("instrument", position.instrument());
             }
-            case Account account -> name("account", account.account());
-            case AccountChange change -> name("account", change.account());
+            case Account account -> accountToDefine(account.account());
+            case AccountChange change -> accountToDefine(change.account());
             case Instrument terms ->
                 namesInTerms(terms.instrument(), terms.underlying(), terms.currency(), terms.feed(), terms.risk());
             case InstrumentChange terms ->
@@ -240,6 +259,12 @@ public final class Validator {
 
     public static String optionAsUnderlying(String name) {
         return "underlying " + name + " is itself an option";
+    }
+
+    /** A browser drops these two from an address, so the console could never open them. */
+    private static void accountToDefine(String account) {
+        require(!account.equals(".") && !account.equals(".."), "an account can't be named '" + account + "'");
+        name("account", account);
     }
 
     private static void namesInTerms(

@@ -19,6 +19,19 @@ class ValidatorTest {
                 "\u200EAB",
                 "AB\u2060",
                 "A\u2011B",
+                "A\uFE0FB",
+                "A\u034FB",
+                "A\u3164B",
+                "A\u115FB",
+                "A\uFFA0B",
+                "A\uDB40\uDD00B",
+                "A\u2800B",
+                "A\u180BB",
+                "A\u17B4B",
+                "A\u2013\u200DB",
+                "\u0410CME",
+                "FUND \u039FNE",
+                "\u0424\u043E\u043Dg",
                 "Mu\u0308ller"
             })
     void aNameThatWouldLookLikeAnotherIsRefused(String name) {
@@ -31,6 +44,9 @@ class ValidatorTest {
             strings = {
                 "OAK   270319P00075000",
                 "M\u00FCller \u2013 II",
+                "\u845B\uDB40\uDD00\u57CE",
+                "\u0424\u043E\u043D\u0434 II",
+                "\u0394HEDGE",
                 "\u5C71\u7530\u3000\u592A\u90CE",
                 "\u0645\u06CC\u200C\u0631"
             })

@@ -23,6 +23,7 @@ public final class ClientPort implements AutoCloseable {
     private final Tls tls;
     private final Function<Connection, Connection.Listener> listeners;
     private final ConnectionRoom room = new ConnectionRoom();
+    private final CallerMemory memory = CallerMemory.ofHeap();
     private final ChannelGroup channels = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
 
     private ClientPort(ClusterFolder folder, NodeConfig node, Function<Connection, Connection.Listener> listeners) {
@@ -72,6 +73,6 @@ public final class ClientPort implements AutoCloseable {
             throw new ProtocolException("this is the client port of " + node.name() + ", not its peer port");
         }
         Handshake.greet(channel, hello.reply(0));
-        Connection.open(channel, loop, listeners);
+        Connection.open(channel, loop, memory, listeners);
     }
 }

@@ -6,10 +6,11 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.flush.FlushConsolidationHandler;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.model.InvalidInputException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +23,12 @@ public final class Connection {
     private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(512 << 10, 1 << 20);
     private static final int MAX_UNSENT_BYTES = 64 << 20;
     private static final int MAX_WRITES_PER_FLUSH = 256;
+    /** The objects that queue a message. */
+    private static final int UNSENT_OVERHEAD_BYTES = 256;
+
+    /** Calls that were in flight at the close have all ended by then. */
+    private static final long LINGER_NS = TimeUnit.SECONDS.toNanos(15);
+
     private static final String CLOSED_BY_OTHER_END = "closed by the other end";
 
     public interface Listener {
@@ -42,13 +49,21 @@ public final class Connection {
     private final NetworkLoop loop;
     private final AtomicReference<String> closeReason = new AtomicReference<>(CLOSED_BY_OTHER_END);
 
-    private Connection(Channel channel, NetworkLoop loop) {
+    private final CallerMemory.@Nullable Share share;
+
+    private Connection(Channel channel, NetworkLoop loop, @Nullable CallerMemory memory) {
         this.channel = channel;
         this.loop = loop;
+        share = memory == null ? null : memory.open(this::cutOff);
     }
 
-    static Connection open(Channel channel, NetworkLoop loop, Function<Connection, Listener> listeners) {
-        Connection connection = new Connection(channel, loop);
+    /** @param memory null at the end that dialed */
+    static Connection open(
+            Channel channel,
+            NetworkLoop loop,
+            @Nullable CallerMemory memory,
+            Function<Connection, Listener> listeners) {
+        Connection connection = new Connection(channel, loop, memory);
         channel.config().setWriteBufferWaterMark(WATER_MARK);
         channel.pipeline().addFirst(new FlushConsolidationHandler(MAX_WRITES_PER_FLUSH, true));
         channel.pipeline().addLast(connection.new Inbound(listeners.apply(connection)));
@@ -67,9 +82,50 @@ public final class Connection {
         }
         if (channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
             abort("the other end has stopped reading");
-        } else {
+        } else if (share == null) {
             channel.writeAndFlush(Frames.of(channel, message));
+        } else {
+            long bytes = (long) message.length + UNSENT_OVERHEAD_BYTES;
+            if (hold(bytes)) {
+                channel.writeAndFlush(Frames.of(channel, message)).addListener(_ -> release(bytes));
+            }
         }
+    }
+
+    /**
+     * Call on the loop once the other end has shown who it is. Until then its messages must be short.
+     *
+     * @param caller the same for all connections that share a credential
+     */
+    public void trust(String caller) {
+        Frames.trust(channel);
+        if (share != null) {
+            share.belongTo(caller);
+        }
+    }
+
+    /**
+     * Counts memory that is kept for the other end against its port's {@link CallerMemory}, until it is released.
+     *
+     * @return false, having counted nothing, if the connection has closed or is closed for this
+     */
+    public boolean hold(long bytes) {
+        if (share == null || share.hold(bytes)) {
+            return true;
+        }
+        release(bytes);
+        return false;
+    }
+
+    public void release(long bytes) {
+        if (share != null) {
+            var _ = share.hold(-bytes);
+        }
+    }
+
+    /** Whether the port's callers hold so much that those with calls in flight should wait. */
+    public boolean isMemoryScarce() {
+        return share != null && share.isScarce();
     }
 
     /** False from when 1 MiB is unsent until half of that has gone, and once closed. */
@@ -111,6 +167,13 @@ public final class Connection {
         channel.close();
     }
 
+    private void cutOff() {
+        LOG.warn(
+                "Closing the connection with {}, which holds most of the memory that callers may have",
+                remoteAddress());
+        abort("callers hold too much of this node's memory");
+    }
+
     private void abort(String reason) {
         closeReason.compareAndSet(CLOSED_BY_OTHER_END, reason);
         Sockets.close(channel);
@@ -118,6 +181,7 @@ public final class Connection {
 
     private final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
         private final Listener listener;
+        private int unfinishedBytes;
 
         Inbound(Listener listener) {
             this.listener = listener;
@@ -142,6 +206,14 @@ public final class Connection {
         public void channelReadComplete(ChannelHandlerContext context) {
             if (CLOSED_BY_OTHER_END.equals(closeReason.get())) {
                 listener.onBytes();
+                countUnfinished(share == null ? 0 : Frames.unfinishedBytes(channel));
+            }
+        }
+
+        private void countUnfinished(int bytes) {
+            if (bytes != unfinishedBytes) {
+                release(unfinishedBytes);
+                unfinishedBytes = hold(bytes) ? bytes : 0;
             }
         }
 
@@ -159,15 +231,17 @@ public final class Connection {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            abort(
-                    cause instanceof TooLongFrameException
-                            ? "a frame is over the limit of " + MAX_MESSAGE_BYTES + " bytes"
-                            : Sockets.describe(cause));
+            abort(Sockets.describe(cause));
         }
 
         @Override
         public void channelInactive(ChannelHandlerContext context) {
             NetworkLoop.runGuarded(() -> listener.onClosed(String.valueOf(closeReason.get())));
+            countUnfinished(0);
+            if (share != null) {
+                share.onClosed();
+                loop.after(LINGER_NS, share::end);
+            }
         }
     }
 }

@@ -47,7 +47,13 @@ public final class Dialer {
                 return null;
             });
             tls.secureDialed(channel, node);
-            Handshake.await(channel, _ -> result.complete(Connection.open(channel, loop, listeners)), failed);
+            Handshake.await(
+                    channel,
+                    _ -> {
+                        Frames.trust(channel);
+                        result.complete(Connection.open(channel, loop, null, listeners));
+                    },
+                    failed);
             Handshake.greet(
                     channel, new Hello(config.id(), node.shard(), Hello.CLIENT, config.memberNumber(node), 0, 0, 0));
         });

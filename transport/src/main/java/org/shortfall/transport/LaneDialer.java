@@ -124,6 +124,7 @@ final class LaneDialer {
         }
         dialing[hello.lane()] = false;
         problemsLogged.clear();
+        Frames.trust(channel);
         link.adopt(channel, reply);
     }
 

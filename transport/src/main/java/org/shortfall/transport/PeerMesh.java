@@ -3,8 +3,10 @@ package org.shortfall.transport;
 import io.netty.channel.Channel;
 import java.net.ProtocolException;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.concurrent.Future;
 import org.shortfall.cluster.ClusterConfig;
@@ -25,6 +27,9 @@ public final class PeerMesh implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(PeerMesh.class);
     private static final long TICK_NS = 25_000_000;
 
+    /** Of sockets that have not greeted. The oldest gives way, so they can neither use up the node's files nor lock a peer out. */
+    private static final int MOST_STRANGERS = 256;
+
     public interface Listener {
         /** A message from either channel. The listener may keep the array. */
         void onMessage(int member, byte[] message);
@@ -42,6 +47,7 @@ public final class PeerMesh implements AutoCloseable {
     private final Tls accepting;
     private final Map<Integer, PeerLink> links = new TreeMap<>();
     private final List<LaneDialer> dialers = new ArrayList<>();
+    private final SequencedSet<Channel> strangers = new LinkedHashSet<>();
     private final Channel port;
     private final Future<?> ticker;
 
@@ -124,6 +130,11 @@ public final class PeerMesh implements AutoCloseable {
 
     /** The dialing end logs a refusal, with its reason, once; here it would repeat with every attempt. */
     private void accept(Channel channel) {
+        if (strangers.size() == MOST_STRANGERS) {
+            Sockets.close(strangers.removeFirst());
+        }
+        strangers.add(channel);
+        channel.closeFuture().addListener(_ -> strangers.remove(channel));
         accepting.secureAccepted(channel);
         Handshake.await(
                 channel,
@@ -144,6 +155,8 @@ public final class PeerMesh implements AutoCloseable {
         if (!port.isOpen()) {
             throw new ProtocolException(self.name() + " is stopping");
         }
+        strangers.remove(channel);
+        Frames.trust(channel);
         link(hello.from()).accept(channel, hello);
     }
 }

@@ -40,6 +40,7 @@ class ConnectionTest {
         final Inbox<String> closed = new Inbox<>();
 
         Connection.Listener open(Connection connection) {
+            connection.trust("test");
             opened.add(connection);
             return this;
         }

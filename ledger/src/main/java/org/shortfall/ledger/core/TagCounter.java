@@ -75,6 +75,11 @@ public final class TagCounter implements Section {
         return position;
     }
 
+    /** The same for every input of an entry, whether or not it has been counted yet. Zero before the first dated entry. */
+    public long entryTimeNs() {
+        return entryTimeNs;
+    }
+
     public long timeNs() {
         return timeNs != 0 ? timeNs : Times.toWholeMicros(epochTimeNs.getAsLong());
     }

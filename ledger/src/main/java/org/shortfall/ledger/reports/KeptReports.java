@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.names.NameTables;
 import org.shortfall.ledger.names.Names;
@@ -17,6 +19,7 @@ import org.shortfall.model.ExecutionId;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.NumberedId;
 import org.shortfall.model.ReportId;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.Side;
 import org.shortfall.model.Sighting;
 import org.shortfall.protocol.ByteReader;
@@ -33,24 +36,32 @@ public final class KeptReports implements Section {
 
     private final NameTables names;
     private final IdentityStore store;
-    private final BooleanSupplier holdsADay;
+    private final Predicate<RuleChange> isInEffect;
+    private final LongSupplier entryTimeNs;
     private final KeptCodec codec;
 
     /** A trade date's key is its day since 1970, and a source's is the complement of its id. */
     private final NavigableMap<Long, ReportLog> logs = new TreeMap<>();
 
     private final NavigableMap<Long, ReportLog> dates = logs.tailMap(0L, true);
-    private int dateCount;
+    /** The same days, which are read for each report. */
+    private long[] days = {};
+
+    /** No earlier date is ever opened, since its identities may have been dropped. */
+    private long floor;
 
     /** Nearly every report is of the same date as the one before. */
     private long lastKey;
 
     private @Nullable ReportLog last;
 
-    public KeptReports(NameTables names, IdentityStore store, BooleanSupplier holdsADay) {
+    /** @param entryTimeNs of the journal entry in hand, or zero if it has none */
+    public KeptReports(
+            NameTables names, IdentityStore store, Predicate<RuleChange> isInEffect, LongSupplier entryTimeNs) {
         this.names = names;
         this.store = store;
-        this.holdsADay = holdsADay;
+        this.isInEffect = isInEffect;
+        this.entryTimeNs = entryTimeNs;
         codec = new KeptCodec(names);
     }
 
@@ -117,7 +128,11 @@ public final class KeptReports implements Section {
         }
     }
 
+    /** Keeps nothing under a date that has been dropped, as its reports are refused anyway. */
     public void put(ReportId id, Kept kept) {
+        if (id instanceof ExecutionId && logKey(id) < floor) {
+            return;
+        }
         byte[] key = codec.key(id);
         ReportLog log = open(logKey(id));
         log.records.put(key, codec.encode(kept));
@@ -133,11 +148,36 @@ public final class KeptReports implements Section {
 
     boolean isFull(ReportLog log) {
         long bytes = log.records.sizeBytes();
-        return bytes >= FORMER_FULL_BYTES && (bytes >= KeyedLog.FULL_BYTES || !holdsADay.getAsBoolean());
+        return bytes >= FORMER_FULL_BYTES
+                && (bytes >= KeyedLog.FULL_BYTES || !isInEffect.test(RuleChange.A_DAY_OF_IDENTITIES));
     }
 
     boolean isTooOld(long day) {
-        return dateCount == ExecutionId.KEPT_TRADE_DATES && day < dates.firstKey();
+        if (!keepsFloor()) {
+            return days.length == ExecutionId.KEPT_TRADE_DATES && day < days[0];
+        }
+        return day < floor || (haveCome(ExecutionId.KEPT_TRADE_DATES) && day < days[0]);
+    }
+
+    /** Whether there are so many dates, not counting those that are still ahead. Any sender could add such dates. */
+    private boolean haveCome(int count) {
+        if (days.length < count) {
+            return false;
+        }
+        long nowNs = entryTimeNs.getAsLong();
+        return !keepsFloor() || nowNs == 0 || days[count - 1] <= TimeUnit.NANOSECONDS.toDays(nowNs);
+    }
+
+    private boolean keepsFloor() {
+        return isInEffect.test(RuleChange.DROPPED_DATES_STAY_CLOSED);
+    }
+
+    /** Earlier versions did not note what they dropped, and may have opened some of it again, empty. */
+    public void startKeepingFloor() {
+        while (days.length > ExecutionId.KEPT_TRADE_DATES) {
+            drop(days[0]);
+        }
+        floor = days.length == ExecutionId.KEPT_TRADE_DATES ? days[0] : 0;
     }
 
     /** Earlier versions kept a trade capture without its ExecID, so a gateway must know which trades may be among them. */
@@ -161,11 +201,14 @@ public final class KeptReports implements Section {
 
     /** Drops the oldest trade date if there is one too many, and returns it. */
     public @Nullable LocalDate dropSurplusDate() {
-        if (dateCount <= ExecutionId.KEPT_TRADE_DATES) {
+        if (!haveCome(ExecutionId.KEPT_TRADE_DATES + 1)) {
             return null;
         }
-        long oldest = dates.firstKey();
+        long oldest = days[0];
         drop(oldest);
+        if (keepsFloor()) {
+            floor = oldest + 1;
+        }
         return LocalDate.ofEpochDay(oldest);
     }
 
@@ -178,7 +221,7 @@ public final class KeptReports implements Section {
         if (log != null) {
             log.records.drop();
             last = null;
-            dateCount = dates.size();
+            listDays();
         }
     }
 
@@ -205,8 +248,27 @@ public final class KeptReports implements Section {
 
     private ReportLog add(long key, ReportLog log) {
         logs.put(key, log);
-        dateCount = dates.size();
+        listDays();
         return log;
+    }
+
+    private void listDays() {
+        days = dates.keySet().stream().mapToLong(Long::longValue).toArray();
+    }
+
+    public Section floor() {
+        return new Section() {
+            @Override
+            public Items freeze() {
+                long frozen = floor;
+                return new Items(frozen == 0 ? 0 : 1, (out, _) -> out.varint(frozen));
+            }
+
+            @Override
+            public void restore(ByteReader item) {
+                floor = item.varint();
+            }
+        };
     }
 
     /** Names each log's sealed segments, which are files. It comes before this section, which holds the rest. */

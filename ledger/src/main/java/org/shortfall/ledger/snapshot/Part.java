@@ -39,6 +39,7 @@ public enum Part {
     FORGOTTEN(50),
     REPORT_SEGMENTS(54),
     REPORTS(51),
+    OLDEST_TRADE_DATE(55),
     ORIGINALS(52),
     REACH(53),
     ACCOUNT_DOUBTS(70),

@@ -108,7 +108,8 @@ public final class Sections {
         recentFills = new RecentFills(ownership::owns);
         identities = new Identities(() -> versions.has(RuleChange.KEPT_ORIGINALS));
         versions.onActivation(RuleChange.KEPT_ORIGINALS, identities::startKeepingOriginals);
-        reports = new KeptReports(names, store, () -> versions.has(RuleChange.A_DAY_OF_IDENTITIES));
+        reports = new KeptReports(names, store, versions::has, progress::entryTimeNs);
+        versions.onActivation(RuleChange.DROPPED_DATES_STAY_CLOSED, reports::startKeepingFloor);
         accounts = new Accounts(effects);
         instruments = new InstrumentTable(names.instruments(), feeds, versions, effects);
         doubts = new Doubts(this, effects);
@@ -164,6 +165,7 @@ public final class Sections {
         sections.put(Part.REACH, identities.reach());
         sections.put(Part.REPORT_SEGMENTS, reports.segments());
         sections.put(Part.REPORTS, reports);
+        sections.put(Part.OLDEST_TRADE_DATE, reports.floor());
         sections.put(Part.ACCOUNT_DOUBTS, doubts.onAccounts);
         sections.put(Part.INSTRUMENT_DOUBTS, doubts.onInstruments);
         sections.put(Part.SESSION_LEASES, leases);

@@ -111,7 +111,8 @@ class KeptReportsTest {
         return new KeptReports(
                 names,
                 new IdentityStore(FileDisk.open(folder.resolve(name)), segmentPages, inTurn, inTurn),
-                () -> true);
+                _ -> true,
+                () -> 0);
     }
 
     private static Execution execution(int number) {

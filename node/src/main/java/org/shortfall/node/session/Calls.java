@@ -31,6 +31,11 @@ final class Calls {
 
     static final int MAX_SUBSCRIPTIONS = 1024;
 
+    /** While callers' memory is scarce, a connection with this much in flight is not read. */
+    private static final int SCARCE_BYTES = 256 << 10;
+
+    private static final int CALL_OVERHEAD_BYTES = 512;
+
     private static final AtomicLong LAST_NUMBER = new AtomicLong(ShardService.NO_CONNECTION);
 
     private final long number = LAST_NUMBER.incrementAndGet();
@@ -40,10 +45,15 @@ final class Calls {
     private final Permissions permissions;
     private final Translator translator;
     private final Executor streamEncoder;
-    private final AtomicInteger items = new AtomicInteger();
+
     private final AtomicInteger lightQueries = new AtomicInteger();
     private final AtomicInteger heavyQueries = new AtomicInteger();
     private final Map<Long, Subscriber> subscribers = new HashMap<>();
+
+    // These three are confined to the loop.
+    private int items;
+    private long heldBytes;
+    private boolean pushingBack;
 
     Calls(
             Connection connection,
@@ -61,17 +71,19 @@ final class Calls {
     }
 
     /** Throws {@link InvalidInputException} for a call that is wrong, before it has changed anything. */
-    void start(Request request) {
+    void start(Request request, int messageBytes) {
         Failure refusal = permissions.refusalOf(request);
         if (refusal != null) {
             outbox.send(new Response.Failed(request.id(), refusal));
             return;
         }
+        // A call is kept both decoded and encoded.
+        long bytes = 2L * messageBytes + CALL_OVERHEAD_BYTES;
         switch (request) {
-            case Request.Submit submit -> submit(submit);
-            case Request.Read read -> read(read);
-            case Request.Publish publish -> publish(publish);
-            case Request.Ask ask -> ask(ask, ask.query());
+            case Request.Submit submit -> submit(submit, bytes);
+            case Request.Read read -> read(read, bytes);
+            case Request.Publish publish -> publish(publish, bytes);
+            case Request.Ask ask -> ask(ask, ask.query(), bytes);
             case Request.Subscribe subscribe -> subscribe(subscribe);
             default -> throw new IllegalArgumentException(request + " is not a call");
         }
@@ -85,14 +97,14 @@ final class Calls {
     }
 
     boolean isPushingBack() {
-        return items.get() >= MAX_ITEMS;
+        return pushingBack;
     }
 
     void close() {
         List.copyOf(subscribers.keySet()).forEach(this::unsubscribe);
     }
 
-    private void submit(Request.Submit submit) {
+    private void submit(Request.Submit submit, long bytes) {
         long id = submit.id();
         Body body = translator.translate(submit.body());
         service.submit(
@@ -100,33 +112,37 @@ final class Calls {
                 number,
                 submit.batch(),
                 submit.withAnswers(),
-                new Counted<>(id, body.inputCount(), (it, _) -> new Response.Acked(id, it)));
+                new Counted<>(id, new InFlight(body.inputCount(), bytes), (it, _) -> new Response.Acked(id, it)));
     }
 
-    private void read(Request.Read read) {
+    private void read(Request.Read read, long bytes) {
         long id = read.id();
         AccountRefs accounts = translator.translate(read.accounts());
         service.read(
                 accounts,
                 read.gate(),
-                new Counted<>(id, accounts.size(), (it, agedAtNs) -> new Response.Answered(id, it, agedAtNs)));
+                new Counted<>(
+                        id,
+                        new InFlight(accounts.size(), bytes),
+                        (it, agedAtNs) -> new Response.Answered(id, it, agedAtNs)));
     }
 
-    private void publish(Request.Publish publish) {
+    private void publish(Request.Publish publish, long bytes) {
         long id = publish.id();
         FeedMessage message = translator.translate(publish.message());
-        Reply<FeedOutcome> reply = new Counted<>(id, message.ticks().size(), (it, _) -> new Response.Published(id, it));
+        Reply<FeedOutcome> reply = new Counted<>(
+                id, new InFlight(message.ticks().size(), bytes), (it, _) -> new Response.Published(id, it));
         service.publish(message, reply::succeed);
     }
 
-    private <R> void ask(Request.Ask ask, Query<R> query) {
+    private <R> void ask(Request.Ask ask, Query<R> query, long bytes) {
         AtomicInteger queries = query instanceof Query.Heavy ? heavyQueries : lightQueries;
         if (queries.get() >= MAX_QUERIES) {
             refuseAsBusy(ask.id(), MAX_QUERIES + " queries");
             return;
         }
         queries.incrementAndGet();
-        service.query(query, ask.gate(), new QueryReply<>(ask.id(), queries));
+        service.query(query, ask.gate(), new QueryReply<>(ask.id(), new InFlight(1, bytes), queries));
     }
 
     private void subscribe(Request.Subscribe subscribe) {
@@ -139,7 +155,7 @@ final class Calls {
             return;
         }
         Subscriber subscriber = new Subscriber(
-                subscribe, permissions, outbox, streamEncoder, () -> outbox.onLoop(() -> unsubscribe(id)));
+                subscribe, permissions, connection, outbox, streamEncoder, () -> outbox.onLoop(() -> unsubscribe(id)));
         subscribers.put(id, subscriber);
         subscriber.start(service);
     }
@@ -148,11 +164,31 @@ final class Calls {
         outbox.send(new Response.Failed(id, Failure.unavailable("this connection is at its limit of " + limit)));
     }
 
-    /** Reading stops and starts on the loop, from the count at that moment, so the two can't cross. */
-    private void count(int change) {
-        int after = items.addAndGet(change);
-        if ((after >= MAX_ITEMS) != (after - change >= MAX_ITEMS)) {
-            outbox.onLoop(() -> connection.setReading(!isPushingBack()));
+    /** A call's share of the bounds. It begins and ends on the loop, so that the stops and starts of reading can't cross. */
+    private final class InFlight {
+        private final int weight;
+        private final long bytes;
+
+        InFlight(int size, long bytes) {
+            weight = Math.max(1, size);
+            // A call goes on if this closes its connection, as no caller can tell that from a close just after it.
+            this.bytes = connection.hold(bytes) ? bytes : 0;
+            count(weight, this.bytes);
+        }
+
+        void end() {
+            connection.release(bytes);
+            count(-weight, -bytes);
+        }
+    }
+
+    private void count(int moreItems, long moreBytes) {
+        items += moreItems;
+        heldBytes += moreBytes;
+        boolean isFull = items >= MAX_ITEMS || (heldBytes >= SCARCE_BYTES && connection.isMemoryScarce());
+        if (isFull != pushingBack) {
+            pushingBack = isFull;
+            connection.setReading(!isFull);
         }
     }
 
@@ -163,15 +199,14 @@ final class Calls {
     /** Holds a call's share of the bound until its reply is sent. The loop encodes it, to spare the replica's threads. */
     private final class Counted<T> implements Reply<T> {
         private final long id;
-        private final int weight;
+        private final InFlight call;
         private final Responder<T> response;
         private final long startedNs = System.nanoTime();
 
-        Counted(long id, int size, Responder<T> response) {
+        Counted(long id, InFlight call, Responder<T> response) {
             this.id = id;
-            this.weight = Math.max(1, size);
+            this.call = call;
             this.response = response;
-            count(weight);
         }
 
         @Override
@@ -183,14 +218,14 @@ final class Calls {
         public void succeed(T result, long agedAtNs) {
             outbox.onLoop(() -> {
                 outbox.send(response.respond(result, agedAtNs));
-                count(-weight);
+                call.end();
             });
         }
 
         @Override
         public void fail(Failure failure) {
             outbox.send(new Response.Failed(id, failure));
-            count(-weight);
+            outbox.onLoop(call::end);
         }
     }
 
@@ -198,9 +233,11 @@ final class Calls {
         private final long id;
         private final long startedNs = System.nanoTime();
 
+        private final InFlight call;
         private final AtomicInteger queries;
 
-        QueryReply(long id, AtomicInteger queries) {
+        QueryReply(long id, InFlight call, AtomicInteger queries) {
+            this.call = call;
             this.id = id;
             this.queries = queries;
         }
@@ -223,6 +260,7 @@ final class Calls {
                     outbox.send(new Response.Failed(id, Failure.invalid("the result can't be encoded: " + e)));
                 } finally {
                     queries.decrementAndGet();
+                    outbox.onLoop(call::end);
                 }
             });
         }
@@ -231,6 +269,7 @@ final class Calls {
         public void fail(Failure failure) {
             outbox.send(new Response.Failed(id, failure));
             queries.decrementAndGet();
+            outbox.onLoop(call::end);
         }
     }
 }

@@ -6,7 +6,6 @@ import java.util.Queue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.wire.Response;
 import org.shortfall.protocol.wire.ResponseCodec;
@@ -24,13 +23,7 @@ final class Outbox {
     private static final SendBudget BUDGET = SendBudget.ofHeap();
 
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-    private record Waiting(byte[] frame, SendBudget.@Nullable Lease lease) {
-        void end() {
-            if (lease != null) {
-                lease.end();
-            }
-        }
-    }
+    private record Waiting(byte[] frame, Runnable end) {}
 
     private final Connection connection;
     private final BooleanSupplier isCurrent;
@@ -76,9 +69,12 @@ final class Outbox {
         if (needsLease && lease == null) {
             return refuse(response);
         }
+        if (lease == null && !connection.hold(frame.length)) {
+            return false;
+        }
         waitingBytes.addAndGet(frame.length);
         onLoop(() -> {
-            waiting.add(new Waiting(frame, lease));
+            waiting.add(new Waiting(frame, lease == null ? () -> connection.release(frame.length) : lease::end));
             sendParts();
         });
         return true;
@@ -104,15 +100,17 @@ final class Outbox {
             byte[] frame = waiting.element().frame;
             int end = Math.min(frame.length, sentOfFirst + PART_BYTES);
             boolean last = end == frame.length;
-            send(new Response.Part(last, Arrays.copyOfRange(frame, sentOfFirst, end)));
+            Response part = new Response.Part(last, Arrays.copyOfRange(frame, sentOfFirst, end));
             waitingBytes.addAndGet((long) sentOfFirst - end);
             sentOfFirst = last ? 0 : end;
             if (last) {
-                waiting.remove().end();
+                waiting.remove().end.run();
             }
+            // This comes last, as it may close the connection and so empty the queue.
+            send(part);
         }
         while (!waiting.isEmpty() && !connection.isOpen()) {
-            waiting.remove().end();
+            waiting.remove().end.run();
         }
     }
 }

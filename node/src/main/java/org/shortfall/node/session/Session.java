@@ -7,6 +7,7 @@ import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.Access;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.IssueToken;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.service.AnswerRows;
@@ -25,6 +26,8 @@ final class Session implements Connection.Listener {
 
     /** Nothing longer is parsed for a caller that has shown no token. */
     private static final int MAX_HELLO_BYTES = 1024;
+
+    private static final String NODES = "the cluster's nodes";
 
     private final Connection connection;
     private final ShardService service;
@@ -57,7 +60,7 @@ final class Session implements Connection.Listener {
                 greet(in);
             } else {
                 id = RequestCodec.readId(in);
-                handle(RequestCodec.read(id, in, fills), calls);
+                handle(RequestCodec.read(id, in, fills), message.length, calls);
             }
         } catch (InvalidInputException e) {
             refuse(id, Failure.invalid(String.valueOf(e.getMessage())));
@@ -72,6 +75,7 @@ final class Session implements Connection.Listener {
     @Override
     public void onClosed(String reason) {
         watchdog.cancel(false);
+        translator.close();
         if (calls != null) {
             calls.close();
         }
@@ -91,6 +95,7 @@ final class Session implements Connection.Listener {
             refuse(Wire.CONNECTION, refusal);
             return;
         }
+        connection.trust(connection.isWithNode() ? NODES : IssueToken.hashOf(hello.apiToken()));
         calls = new Calls(connection, outbox, service, permissions, translator, streamEncoder);
         pong(hello.clientNs());
     }
@@ -106,7 +111,7 @@ final class Session implements Connection.Listener {
                 : Failure.unavailable("this node does not have the cluster's new cluster.toml yet");
     }
 
-    private void handle(Request request, Calls open) {
+    private void handle(Request request, int bytes, Calls open) {
         switch (request) {
             case Request.Hello _ -> throw new InvalidInputException("a connection takes only one hello");
             case Request.Ping ping -> pong(ping.clientNs());
@@ -115,7 +120,7 @@ final class Session implements Connection.Listener {
             case Request.Read read
             when read.accounts().size() == 0 ->
                 outbox.send(new Response.Answered(read.id(), new AnswerRows(0), System.nanoTime()));
-            default -> open.start(request);
+            default -> open.start(request, bytes);
         }
     }
 

@@ -38,6 +38,6 @@ public final class Sessions implements Function<Connection, Connection.Listener>
 
     @Override
     public Connection.Listener apply(Connection connection) {
-        return new Session(connection, service, access, new Translator(cluster, service), streamEncoder);
+        return new Session(connection, service, access, new Translator(cluster, service, connection), streamEncoder);
     }
 }

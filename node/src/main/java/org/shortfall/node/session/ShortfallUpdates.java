@@ -8,11 +8,17 @@ import org.shortfall.model.Answer;
 
 /** The shortfalls that one subscriber was last told, by which it is told again. Confined to the stream's encoder. */
 final class ShortfallUpdates {
+    private static final long ENTRY_BYTES = 80;
+
     private final BigDecimal share;
     private final Map<String, BigDecimal> told = new HashMap<>();
 
     ShortfallUpdates(BigDecimal share) {
         this.share = share;
+    }
+
+    long sizeBytes() {
+        return told.size() * ENTRY_BYTES;
     }
 
     void noteTold(List<Answer> answers) {

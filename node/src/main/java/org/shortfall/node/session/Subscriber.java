@@ -14,6 +14,7 @@ import org.shortfall.protocol.service.ShardService;
 import org.shortfall.protocol.service.StreamSink;
 import org.shortfall.protocol.wire.Request;
 import org.shortfall.protocol.wire.Response;
+import org.shortfall.transport.Connection;
 
 /**
  * Carries one subscription's events to its client. They are encoded off the replica's threads, as a crash can put tens
@@ -21,10 +22,12 @@ import org.shortfall.protocol.wire.Response;
  */
 final class Subscriber implements StreamSink {
     private static final long MAX_UNENCODED_ANSWERS = 1_000_000;
+    private static final int OVERHEAD_BYTES = 2048;
     private static final Failure BEHIND = Failure.unavailable("the node can't keep up with this subscription");
 
     private final Request.Subscribe request;
     private final Permissions permissions;
+    private final Connection connection;
     private final Outbox outbox;
     private final Executor encoder;
     private final Runnable onEnded;
@@ -33,7 +36,17 @@ final class Subscriber implements StreamSink {
     private final ShortfallUpdates updates;
     private Runnable cancellation = () -> {};
 
-    Subscriber(Request.Subscribe request, Permissions permissions, Outbox outbox, Executor encoder, Runnable onEnded) {
+    /** Confined to the encoder. */
+    private long heldBytes;
+
+    Subscriber(
+            Request.Subscribe request,
+            Permissions permissions,
+            Connection connection,
+            Outbox outbox,
+            Executor encoder,
+            Runnable onEnded) {
+        this.connection = connection;
         this.request = request;
         this.permissions = permissions;
         this.outbox = outbox;
@@ -44,6 +57,7 @@ final class Subscriber implements StreamSink {
 
     /** On the loop. */
     void start(ShardService service) {
+        encoder.execute(this::countMemory);
         cancellation = service.subscribe(request.afterEpoch(), request.gate(), this);
     }
 
@@ -51,6 +65,7 @@ final class Subscriber implements StreamSink {
     void cancel() {
         ended.set(true);
         cancellation.run();
+        encoder.execute(this::countMemory);
     }
 
     @Override
@@ -113,11 +128,18 @@ final class Subscriber implements StreamSink {
             Listing news = isUpdate ? ageless(listing.tag(), updates.due(listing.answers()), List.of()) : listing;
             if (wantsShortfalls()) {
                 updates.noteTold(news.answers());
+                countMemory();
             }
             if (!isUpdate || !news.answers().isEmpty()) {
                 send(new Response.Streamed(request.id(), event, news, agedAtNs));
             }
         });
+    }
+
+    private void countMemory() {
+        long bytes = ended.get() ? 0 : OVERHEAD_BYTES + updates.sizeBytes();
+        connection.release(heldBytes);
+        heldBytes = connection.hold(bytes) ? bytes : 0;
     }
 
     private void send(Response event) {

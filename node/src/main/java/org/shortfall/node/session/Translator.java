@@ -28,6 +28,7 @@ import org.shortfall.protocol.service.NameIds;
 import org.shortfall.protocol.service.ShardService;
 import org.shortfall.protocol.wire.Request;
 import org.shortfall.protocol.wire.Wire;
+import org.shortfall.transport.Connection;
 
 /**
  * Turns references to one connection's dictionary into the shard's own ids, or into literals for names that the shard
@@ -39,14 +40,20 @@ final class Translator {
     /** More than a client has in flight, so that it is told of the refusal before its connection ends. */
     private static final int MOST_NEW_NAMES_WHILE_FULL = 300_000;
 
+    private static final int SLOT_BYTES = 2 * Integer.BYTES;
+    private static final int NAME_OVERHEAD_BYTES = 48;
+
     private final ClusterConfig cluster;
     private final ShardService service;
     private final List<Table> tables = NameSpace.ALL.stream().map(Table::new).toList();
+    private final Connection connection;
+    private long heldBytes;
     private long chars;
     private int generation;
     private int newNamesWhileFull;
 
-    Translator(ClusterConfig cluster, ShardService service) {
+    Translator(ClusterConfig cluster, ShardService service, Connection connection) {
+        this.connection = connection;
         this.cluster = cluster;
         this.service = service;
     }
@@ -67,6 +74,28 @@ final class Translator {
             chars += name.length() - replaced.length();
             Limits.whole("the length of a connection's names", chars, 0, Wire.MAX_NAME_CHARS);
         }
+    }
+
+    /** Call once the connection has closed. */
+    void close() {
+        tables.forEach(Table::clear);
+        release(heldBytes);
+    }
+
+    private void hold(long bytes) {
+        if (!connection.hold(bytes)) {
+            throw new InvalidInputException("this node has no memory for the connection's names");
+        }
+        heldBytes += bytes;
+    }
+
+    private void release(long bytes) {
+        connection.release(bytes);
+        heldBytes -= bytes;
+    }
+
+    private static long bytesOf(String name) {
+        return NAME_OVERHEAD_BYTES + (name.chars().allMatch(c -> c <= 0xFF) ? 1L : 2L) * name.length();
     }
 
     /** The names in batches that are refused stay here, so a client that keeps sending new ones must connect again. */
@@ -197,14 +226,31 @@ final class Translator {
         String define(int ref, String name) {
             if (ref >= ids.length) {
                 int oldLength = ids.length;
-                ids = Arrays.copyOf(ids, Math.min(Wire.MAX_NAMES, 2 * ref + 16));
+                int length = Math.min(Wire.MAX_NAMES, 2 * ref + 16);
+                hold((long) (length - oldLength) * SLOT_BYTES);
+                ids = Arrays.copyOf(ids, length);
                 Arrays.fill(ids, oldLength, ids.length, NameIds.UNKNOWN);
                 names = Arrays.copyOf(names, ids.length);
             }
+            hold(bytesOf(name));
             ids[ref] = NameIds.UNKNOWN;
             String replaced = Objects.requireNonNullElse(names[ref], "");
+            drop(ref);
             names[ref] = name;
             return replaced;
+        }
+
+        void clear() {
+            ids = new int[0];
+            names = new String[0];
+        }
+
+        private void drop(int ref) {
+            String name = names[ref];
+            if (name != null) {
+                release(bytesOf(name));
+                names[ref] = null;
+            }
         }
 
         int id(int ref) {
@@ -221,7 +267,7 @@ final class Translator {
             }
             ids[ref] = service.names().idOf(space, name(ref));
             if (ids[ref] != NameIds.UNKNOWN && space != NameSpace.INSTRUMENT) {
-                names[ref] = null;
+                drop(ref);
             }
             return ids[ref];
         }

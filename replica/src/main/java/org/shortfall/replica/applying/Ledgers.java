@@ -94,7 +94,7 @@ public final class Ledgers {
 
     /** Whether the newest ledger should be given nothing more until its identities have reached the disk. */
     boolean awaitsDisk() {
-        return store != null && store.isBehind();
+        return index.isBehind() || (store != null && store.isBehind());
     }
 
     /** A ledger that has been replaced may still be working off its queue, and is not listened to. */

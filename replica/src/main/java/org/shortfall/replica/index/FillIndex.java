@@ -21,8 +21,8 @@ import org.shortfall.storage.identities.IdentityStore;
 
 /** A replica's store of identities: the originals of numbered fills, and the segments of kept reports. Any thread may call it. The work is done on one executor, in the order of the calls. */
 public final class FillIndex implements OriginalSink {
-    /** About 100 MB. A disk that falls further behind gets a gap, rather than hold up the ledger or fill the heap. */
-    private static final int MOST_WAITING_BLOCKS = 1024;
+    /** About 50 MB, and five seconds of the peak. */
+    static final int MOST_WAITING_BLOCKS = 512;
 
     private record Parts(LocalIndex local, Searches searches, ReportFiles reports, Refill refill) {}
 
@@ -92,17 +92,18 @@ public final class FillIndex implements OriginalSink {
 
     @Override
     public void add(OriginalBlock block) {
-        if (waitingBlocks.get() < MOST_WAITING_BLOCKS) {
-            waitingBlocks.incrementAndGet();
-            addedTo = block.span().to();
-            executor.execute(() -> {
-                waitingBlocks.decrementAndGet();
-                Objects.requireNonNull(parts).local.add(block);
-                block.release();
-            });
-        } else {
+        waitingBlocks.incrementAndGet();
+        addedTo = block.span().to();
+        executor.execute(() -> {
+            waitingBlocks.decrementAndGet();
+            Objects.requireNonNull(parts).local.add(block);
             block.release();
-        }
+        });
+    }
+
+    /** Whether the disk lags so far that the ledger should be given no more for now. */
+    public boolean isBehind() {
+        return waitingBlocks.get() >= MOST_WAITING_BLOCKS;
     }
 
     /** Calls back once all that was added is durable. A snapshot waits for this, as no replay from it gives those again. */

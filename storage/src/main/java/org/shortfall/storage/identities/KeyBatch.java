@@ -82,9 +82,9 @@ public final class KeyBatch {
         probeSmallRuns(runs, count);
         for (int run = runs.sharing; run < runs.covers.size() && count > 0; run++) {
             Filter filter = runs.covers.get(run).run().filter;
-            filter.fetch(candidateHashes, count, firstWords);
+            filter.fetch(candidateHashes, count);
             for (int i = 0; i < count; i++) {
-                if (filter.mayHave(candidateHashes[i], firstWords[2 * i], firstWords[2 * i + 1])) {
+                if (filter.mayHave(candidateHashes[i])) {
                     ruledOutIn[candidates[i]] = 0;
                 }
             }
@@ -121,6 +121,6 @@ public final class KeyBatch {
         ruledOutIn = Arrays.copyOf(ruledOutIn, room);
         candidates = new int[room];
         candidateHashes = new long[room];
-        firstWords = new long[2 * room];
+        firstWords = new long[room];
     }
 }

@@ -51,10 +51,7 @@ final class Run implements AutoCloseable {
         int[] checksums =
                 IntStream.generate(header::getInt).limit(layout.filterChunks()).toArray();
         mapping = Arena.ofShared();
-        filter = new Filter(
-                file.map(layout.filterAt(), layout.filterLines() * Filter.LINE_BYTES, mapping),
-                checksums,
-                this::damaged);
+        filter = new Filter(file, layout, checksums, mapping, this::damaged);
     }
 
     static Run open(StoreFolder folder, RunName name) {
