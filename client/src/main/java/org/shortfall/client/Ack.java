@@ -26,6 +26,11 @@ public record Ack(
         this(outcome, reason, token, answer, false);
     }
 
+    /** For an input that was turned down before the journal. */
+    public static Ack refused(String reason, Token token) {
+        return new Ack(Outcome.REFUSED, reason, token, null);
+    }
+
     /** Its identity is taken and it was not applied, but it may differ from the original, which is no longer known. */
     public boolean isUncompared() {
         return outcome == Outcome.DUPLICATE && !reason.isEmpty();

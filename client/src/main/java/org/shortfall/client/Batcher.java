@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Answer;
-import org.shortfall.model.Clock;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Fill;
@@ -17,7 +16,6 @@ import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.OrderFill;
 import org.shortfall.model.StatementAdjustment;
-import org.shortfall.model.Times;
 import org.shortfall.model.Validator;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.NameSpace;
@@ -42,20 +40,17 @@ final class Batcher {
     private Waiters<Ack> acks = new Waiters<>(0);
     private boolean withAnswers;
 
-    /** The call whose records are being gathered, if any of them sets a value and so needs a stamp. */
-    private @Nullable Sending setsValues;
+    /** The call of all the gathered rows, unless they are of several. */
+    private @Nullable Sending onlyCall;
+
+    /** Whether a gathered record sets a value, and so needs a stamp. */
+    private boolean setsValues;
 
     /**
      * The lines in the gathered statement adjustments. No other kind of record can be long, so only these could take a
      * batch past its limit on bytes.
      */
     private int adjustedLines;
-
-    /** Whether the gathered executions have a trade date after today, for which a node might refuse them all. */
-    private boolean datedAhead;
-
-    /** In days since 1970. It is brought up to date only when a trade date is later. */
-    private long today;
 
     private int expectedRows;
     private boolean sentInputs;
@@ -77,8 +72,7 @@ final class Batcher {
         dictionary = context.dictionary();
     }
 
-    /** {@code stampedBy} is null for an input that needs no stamp. */
-    void submit(Input input, @Nullable Sending stampedBy, boolean answer, Handler<Ack> handler, int index) {
+    void submit(Input input, Sending sending, boolean needsStamp, boolean answer, Handler<Ack> handler, int index) {
         wantAnswers(answer);
         String account = input instanceof Input.ForAccount owned ? owned.account() : "";
         int number;
@@ -95,13 +89,18 @@ final class Batcher {
             handler.onFailure(index, ShortfallException.invalid(e));
             return;
         }
-        if (stampedBy != null) {
-            setsValues = stampedBy;
-        }
-        await(handler, index, account, number);
+        setsValues |= needsStamp;
+        await(sending, handler, index, account, number);
     }
 
-    void submit(TradeColumns rows, int row, int accountNumber, boolean answer, Handler<Ack> handler, int index) {
+    void submit(
+            TradeColumns rows,
+            int row,
+            int accountNumber,
+            Sending sending,
+            boolean answer,
+            Handler<Ack> handler,
+            int index) {
         wantAnswers(answer);
         try {
             add(rows, row, accountNumber);
@@ -109,7 +108,7 @@ final class Batcher {
             handler.onFailure(index, ShortfallException.invalid(e));
             return;
         }
-        await(handler, index, dictionary.name(NameSpace.ACCOUNT, accountNumber), accountNumber);
+        await(sending, handler, index, dictionary.name(NameSpace.ACCOUNT, accountNumber), accountNumber);
     }
 
     private void wantAnswers(boolean answer) {
@@ -119,7 +118,8 @@ final class Batcher {
         }
     }
 
-    private void await(Handler<Ack> handler, int index, String account, int number) {
+    private void await(Sending sending, Handler<Ack> handler, int index, String account, int number) {
+        onlyCall = acks.size() == 0 || onlyCall == sending ? sending : null;
         acks.add(handler, index, account, number);
         if (acks.size() == (postings == null ? MAX_RECORDS : Wire.MAX_POSTINGS)
                 || adjustedLines >= StatementAdjustment.MAX_LINES) {
@@ -127,9 +127,16 @@ final class Batcher {
         }
     }
 
-    /** A node refuses a batch whole, so two callers never share one that it might refuse. */
+    /** Call before a run of this many rows that has opening positions, so that a full batch does not part them. */
+    void makeRoomFor(int rows) {
+        if (acks.size() + rows > Wire.MAX_POSTINGS) {
+            sendInputs();
+        }
+    }
+
+    /** A batch of records has one stamp, so two callers never share one. */
     void endOfCaller() {
-        if (!records.isEmpty() || datedAhead) {
+        if (!records.isEmpty()) {
             sendInputs();
         }
     }
@@ -201,7 +208,7 @@ final class Batcher {
         ExecutionId id = execution.id();
         Validator.name("exec_id", id.execId());
         long tradeDay = id.tradeDate().toEpochDay();
-        Postings batch = executions(tradeDay);
+        Postings batch = postings(Postings.Type.EXECUTIONS);
         batch.addExecution(
                 ref(batch, NameSpace.SOURCE, id.source()),
                 tradeDay,
@@ -218,7 +225,7 @@ final class Batcher {
 
     private void add(TradeColumns rows, int row, int accountNumber) {
         long sequence = rows.sequences[row];
-        Postings batch = rows.isExecution(row) ? executions(sequence) : postings(Postings.Type.FILLS);
+        Postings batch = postings(rows.isExecution(row) ? Postings.Type.EXECUTIONS : Postings.Type.FILLS);
         int source = ref(batch, NameSpace.SOURCE, rows.sources[row]);
         int account = accountRef(batch, accountNumber);
         int book = ref(batch, NameSpace.BOOK, rows.books[row]);
@@ -234,19 +241,6 @@ final class Batcher {
         } else {
             batch.addFillOfMillionths(source, sequence, account, book, instrument, millionths, price, timeNs);
         }
-    }
-
-    private Postings executions(long tradeDay) {
-        if (tradeDay > today) {
-            today = Clock.SYSTEM.wallNs() / Times.NS_PER_DAY;
-        }
-        boolean isAhead = tradeDay > today;
-        if (isAhead && !datedAhead) {
-            sendInputs();
-        }
-        Postings batch = postings(Postings.Type.EXECUTIONS);
-        datedAhead |= isAhead;
-        return batch;
     }
 
     private void add(OpeningPosition position, int accountNumber) {
@@ -294,13 +288,15 @@ final class Batcher {
     private void sendInputs() {
         Postings batch = postings;
         postings = null;
-        datedAhead = false;
+
         if (acks.size() > 0) {
             List<Input> inputs = List.copyOf(records);
             Waiters<Ack> waiters = acks;
             boolean answers = withAnswers;
-            Sending stampedBy = setsValues;
-            setsValues = null;
+            Sending stampedBy = setsValues ? onlyCall : null;
+            boolean isWholeCall = onlyCall != null && onlyCall.inputs == acks.size();
+            onlyCall = null;
+            setsValues = false;
             expectedRows = withRoomToSpare(acks.size());
             sentInputs = true;
             records.clear();
@@ -310,7 +306,7 @@ final class Batcher {
                 Body body = batch != null
                         ? batch
                         : new Records(ThreadLocalRandom.current().nextLong(), stamp, false, inputs);
-                return new SubmitCall(context, router, settled, otherShards, body, answers, waiters);
+                return new SubmitCall(context, router, settled, otherShards, body, answers, waiters, isWholeCall);
             });
         }
     }

@@ -27,6 +27,15 @@ abstract class Call {
     @Nullable
     String declineReason;
 
+    /** How many copies have been sent and neither taken nor refused. One that was declined or lost may yet be saved. */
+    int openCopies;
+
+    /** A refusal that waits to hear what became of the other copies. */
+    @Nullable
+    Answered refusal;
+
+    record Answered(NodeLink from, Response response, long atNs) {}
+
     Call(@Nullable NodeLink only) {
         this.only = only;
     }
@@ -44,6 +53,11 @@ abstract class Call {
     /** Whether it is sent again ahead of later calls whenever they change site, which keeps their order. */
     final boolean keepsOrder() {
         return inputCount() > 0;
+    }
+
+    /** Whether the response says that an input was not taken, which another copy of the call could make untrue. */
+    boolean isRefusedBy(Response response) {
+        return false;
     }
 
     /** Whether its first response is its last. */

@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.NodeConfig;
@@ -32,6 +31,8 @@ final class ClusterClient implements ShortfallClient {
     private final Inbox inbox;
     private final Window inputs;
     private final Window reads;
+    private final Stretches stretches;
+
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
 
     ClusterClient(ClientOptions options) {
@@ -41,6 +42,7 @@ final class ClusterClient implements ShortfallClient {
         inbox = new Inbox(context.loop(), dispatcher::flush);
         inputs = new Window(context, inbox, "inputs");
         reads = new Window(context, inbox, "reads");
+        stretches = new Stretches(inputs, inbox);
         // The first flush starts the timer, which dials the nodes.
         inbox.offer(() -> {});
     }
@@ -67,25 +69,46 @@ final class ClusterClient implements ShortfallClient {
 
     @Override
     public CompletableFuture<List<Ack>> submitAll(List<? extends Input> all, Caller caller) {
-        return LoadNotices.around(
-                this, all, sent -> Gathered.acks(sent.size(), handler -> submitAll(sent, caller, false, handler)));
+        return ListAcks.of(cluster(), all, handler -> submitAll(all, caller, false, handler));
     }
 
+    /** Every form of submit comes here. */
     private void submitAll(List<? extends Input> given, Caller caller, boolean withAnswers, Handler<Ack> handler) {
         if (given instanceof TradeColumns rows) {
             rows.seal();
-            inputs.admit(
-                    rows.size(), handler, (from, to, acks) -> dispatcher.submit(rows, from, to, withAnswers, acks));
+            Sending sending = new Sending(caller, rows.size());
+            stretches.send(
+                    rows.size(),
+                    handler,
+                    (from, to, acks) -> dispatcher.submit(rows, from, to, sending, withAnswers, acks));
             return;
         }
         List<Input> all = List.copyOf(given);
-        Sending sending = new Sending(caller);
-        BiConsumer<List<Input>, Handler<Ack>> send = (stretch, done) ->
-                inputs.admit(stretch, done, (run, acks) -> dispatcher.submit(run, sending, withAnswers, acks));
-        if (cluster().shardCount() == 1) {
-            send.accept(all, handler);
+        List<String> parted = FlaggedLoad.partedAccounts(all, inputs.maxRun()).stream()
+                .filter(account -> !OpenLoads.has(this, account))
+                .toList();
+        if (parted.isEmpty()) {
+            send(all, caller, withAnswers, handler);
         } else {
-            Stretches.send(all, handler, send);
+            FlaggedLoad load = new FlaggedLoad(this, new LoadNotices(this, parted), all, handler);
+            send(load.inputs(), caller, withAnswers, load);
+        }
+    }
+
+    private void send(List<Input> all, Caller caller, boolean withAnswers, Handler<Ack> handler) {
+        Sending sending = new Sending(caller, all.size());
+        Window.Run<Ack> run = (from, to, acks) -> dispatcher.submit(all.subList(from, to), sending, withAnswers, acks);
+        if (cluster().shardCount() == 1) {
+            stretches.send(all.size(), handler, run);
+        } else {
+            stretches.send(all, handler, run);
+        }
+    }
+
+    /** Runs a caller's handler on the loop, or here if the client is closed. */
+    void tell(Runnable handler) {
+        if (!inbox.offer(handler)) {
+            handler.run();
         }
     }
 
@@ -170,8 +193,10 @@ final class ClusterClient implements ShortfallClient {
 
     @Override
     public void close() {
+        OpenLoads.forget(this);
         inbox.closeWith(() -> {
             try {
+                stretches.close(ShortfallException.closed());
                 dispatcher.close();
             } finally {
                 ended.complete(true);

@@ -102,6 +102,12 @@ final class Dictionary {
                 : number;
     }
 
+    /** For an account that a shard has answered for. An earlier release may have saved a name that is now refused. */
+    int numberOfExisting(String account) {
+        int number = find(NameSpace.ACCOUNT, account);
+        return number == NameNumbers.UNKNOWN ? add(NameSpace.ACCOUNT, account) : number;
+    }
+
     /** The name's number, or {@link NameNumbers#UNKNOWN}. It refuses a name that can't be sent. */
     int find(NameSpace space, String name) {
         int number = tables[space.index()].find(name);

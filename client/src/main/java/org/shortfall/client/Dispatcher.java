@@ -14,6 +14,7 @@ import java.util.function.ToIntFunction;
 import org.shortfall.model.Answer;
 import org.shortfall.model.FirmOrder;
 import org.shortfall.model.Input;
+import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.SettledRange;
 import org.shortfall.model.Subject;
 import org.shortfall.model.Timing;
@@ -107,6 +108,9 @@ final class Dispatcher {
     void submit(List<? extends Input> inputs, Sending sending, boolean withAnswers, Handler<Ack> handler) {
         context.dictionary().expectInputs(inputs);
         ToIntFunction<String> shardOf = context.cluster()::shardOf;
+        if (inputs.stream().anyMatch(OpeningPosition.class::isInstance)) {
+            batchers.forEach(batcher -> batcher.makeRoomFor(inputs.size()));
+        }
         for (int index = 0; index < inputs.size(); index++) {
             announceAny(settled.takeBefore(inputs.get(index), shardOf));
             submit(inputs.get(index), sending, withAnswers, handler, index);
@@ -115,7 +119,7 @@ final class Dispatcher {
     }
 
     /** The handler counts from the run's first row. */
-    void submit(TradeColumns rows, int from, int to, boolean withAnswers, Handler<Ack> handler) {
+    void submit(TradeColumns rows, int from, int to, Sending sending, boolean withAnswers, Handler<Ack> handler) {
         context.dictionary().expect(NameSpace.ACCOUNT, rows.accounts, from, to);
         context.dictionary().expect(NameSpace.INSTRUMENT, rows.instruments, from, to);
         ToIntFunction<String> shardOf = context.cluster()::shardOf;
@@ -125,7 +129,7 @@ final class Dispatcher {
             if (!rows.isExecution(row)) {
                 announceAny(settled.takeBefore(rows.sources[row], rows.sequences[row], account, shardOf));
             }
-            batcherOf(account).submit(rows, row, number, withAnswers, handler, row - from);
+            batcherOf(account).submit(rows, row, number, sending, withAnswers, handler, row - from);
         }
         batchers.forEach(Batcher::endOfCaller);
     }
@@ -140,15 +144,15 @@ final class Dispatcher {
         Subject subject = input instanceof Trade ? null : Subject.of(input);
         if (subject != null) {
             Handler<Ack> watched = races.watch(subject, sending, handler, again -> {
-                submit(input, new Sending(sending.caller), withAnswers, handler, again);
+                submit(input, new Sending(sending.caller, 1), withAnswers, handler, again);
                 batchers.forEach(Batcher::endOfCaller);
             });
-            batcherOf(input).submit(input, sending, withAnswers, watched, index);
+            batcherOf(input).submit(input, sending, true, withAnswers, watched, index);
         } else if (input instanceof Input.ForAccount || FirmOrder.isOrdered(input)) {
-            batcherOf(input).submit(input, null, withAnswers, handler, index);
+            batcherOf(input).submit(input, sending, false, withAnswers, handler, index);
         } else {
             Handler<Ack> every = new EveryShard<>(batchers.size(), Ack::and, handler);
-            batchers.forEach(batcher -> batcher.submit(input, null, withAnswers, every, index));
+            batchers.forEach(batcher -> batcher.submit(input, sending, false, withAnswers, every, index));
         }
     }
 
@@ -221,7 +225,7 @@ final class Dispatcher {
     }
 
     private void announce(List<SettledRange> ranges) {
-        submit(ranges, new Sending(Caller.now()), false, new Handler<>() {
+        submit(ranges, new Sending(Caller.now(), ranges.size()), false, new Handler<>() {
             @Override
             public void onResult(int index, Ack ack) {}
 

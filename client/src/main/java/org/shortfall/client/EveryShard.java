@@ -37,7 +37,7 @@ final class EveryShard<T> implements Handler<T> {
             return;
         }
         if (failure != null) {
-            whole.onFailure(index, failure);
+            whole.onFailure(index, joined == null ? failure : failure.despite("another shard has taken it"));
         } else if (joined != null) {
             whole.onResult(index, joined);
         }

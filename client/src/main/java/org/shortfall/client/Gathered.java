@@ -2,7 +2,6 @@ package org.shortfall.client;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.shortfall.cluster.ClusterConfig;
@@ -14,32 +13,7 @@ final class Gathered {
     private Gathered() {}
 
     static CompletableFuture<List<Ack>> acks(ShortfallClient client, List<? extends Input> inputs, boolean answers) {
-        return acks(inputs.size(), handler -> client.submitAll(inputs, answers, handler));
-    }
-
-    static CompletableFuture<List<Ack>> acks(int count, Consumer<Handler<Ack>> submit) {
-        if (count == 0) {
-            return CompletableFuture.completedFuture(List.of());
-        }
-        CompletableFuture<List<Ack>> future = new CompletableFuture<>();
-        Ack[] acks = new Ack[count];
-        submit.accept(new Handler<>() {
-            private int missing = acks.length;
-
-            @Override
-            public void onResult(int index, Ack ack) {
-                acks[index] = ack;
-                if (--missing == 0) {
-                    future.complete(List.of(acks));
-                }
-            }
-
-            @Override
-            public void onFailure(int index, ShortfallException failure) {
-                future.completeExceptionally(failure);
-            }
-        });
-        return future;
+        return ListAcks.of(client.cluster(), inputs, handler -> client.submitAll(inputs, answers, handler));
     }
 
     static <T> Handler<T> into(CompletableFuture<T> future) {

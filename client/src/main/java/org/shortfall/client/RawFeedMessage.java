@@ -3,6 +3,7 @@ package org.shortfall.client;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedOutcome;
 import org.shortfall.protocol.NameSpace;
@@ -19,24 +20,60 @@ record RawFeedMessage(FeedMessage header, TickColumns ticks) {
         Arrays.setAll(
                 messages,
                 part -> part(part, part == parts - 1, routers.getFirst().dictionary()));
-        Handler<FeedOutcome> every = new EveryShard<>(parts * routers.size(), RawFeedMessage::graver, handler);
         boolean someAnswer =
                 routers.stream().anyMatch(router -> router.choice().home().isAnswering());
+        Handler<List<FeedOutcome>> everyShard = new EveryShard<>(
+                routers.size(),
+                (first, next) -> Stream.concat(first.stream(), next.stream()).toList(),
+                concluding(handler));
         for (ShardRouter router : routers) {
             NodeLink home = router.choice().home();
-            boolean isAwaited = !someAnswer || home.isAnswering() || home.isOpeningForTheFirstTime();
+            CompletableFuture<FeedOutcome> outcome = new CompletableFuture<>();
+            if (!someAnswer || home.isAnswering() || home.isOpeningForTheFirstTime()) {
+                var _ = outcome.whenComplete((taken, failure) -> {
+                    if (failure instanceof ShortfallException known) {
+                        everyShard.onFailure(0, known);
+                    } else {
+                        everyShard.onResult(0, List.of(taken));
+                    }
+                });
+            } else if (home.isOpen()) {
+                // It gets the message when it wakes, and reports any gap to a later one.
+                everyShard.onResult(0, List.of());
+            } else {
+                everyShard.onFailure(0, ShortfallException.unavailable(home.describe()));
+                continue;
+            }
+            Handler<FeedOutcome> everyPart = new EveryShard<>(parts, RawFeedMessage::graver, Gathered.into(outcome));
             for (FeedMessage message : messages) {
-                if (isAwaited) {
-                    router.start(new PublishCall(router, message, every));
-                } else if (home.isOpen()) {
-                    // It gets the message when it wakes, and reports any gap to a later one.
-                    router.start(new PublishCall(router, message, Gathered.into(new CompletableFuture<>())));
-                    every.onResult(0, FeedOutcome.ACCEPTED);
-                } else {
-                    every.onFailure(0, ShortfallException.unavailable(home.describe()));
-                }
+                router.start(new PublishCall(router, message, everyPart));
             }
         }
+    }
+
+    /** A refusal says that no price changed, which is untrue if another shard has taken the message. */
+    private static Handler<List<FeedOutcome>> concluding(Handler<FeedOutcome> handler) {
+        return new Handler<>() {
+            @Override
+            public void onResult(int index, List<FeedOutcome> shards) {
+                FeedOutcome gravest =
+                        shards.stream().reduce(RawFeedMessage::graver).orElseThrow();
+                if (gravest.status() == FeedOutcome.Status.REFUSED
+                        && shards.stream().anyMatch(shard -> shard.status() == FeedOutcome.Status.ACCEPTED)) {
+                    handler.onFailure(
+                            index,
+                            ShortfallException.unavailable(
+                                    gravest.cause() + "; another shard has taken the message, so send an image"));
+                } else {
+                    handler.onResult(index, gravest);
+                }
+            }
+
+            @Override
+            public void onFailure(int index, ShortfallException failure) {
+                handler.onFailure(index, failure);
+            }
+        };
     }
 
     private FeedMessage part(int part, boolean last, Dictionary dictionary) {

@@ -71,7 +71,7 @@ final class ReadCall extends Call {
         int[] numbers = waiters.accountNumbers();
         for (int row = 0; row < waiters.size(); row++) {
             if (numbers[row] == NameNumbers.UNKNOWN && answers.has(row)) {
-                numbers[row] = context.dictionary().accountNumber(waiters.account(row));
+                numbers[row] = context.dictionary().numberOfExisting(waiters.account(row));
             }
         }
     }

@@ -71,6 +71,18 @@ public final class Reconciler {
         cutOff(statement.accounts().stream()
                 .map(account -> new CutOff(account, cutOffNs, statement.hasCashOf(account)))
                 .toList());
+        try {
+            return bookBreaks(statement, cutOffNs, operator, reason);
+        } catch (InvalidInputException e) {
+            throw new PartlyAppliedException(e);
+        } catch (ShortfallException e) {
+            throw e.reason() == ShortfallException.Reason.INVALID
+                    ? new PartlyAppliedException(e)
+                    : e.despite("its cut-offs are set");
+        }
+    }
+
+    private Seen<List<Break>> bookBreaks(Statement statement, long cutOffNs, String operator, String reason) {
         Map<String, List<Break>> booked = new HashMap<>();
         Set<String> left = statement.accounts();
         for (int attempt = 0; !left.isEmpty(); attempt++) {

@@ -12,10 +12,14 @@ final class Sending {
 
     final Caller caller;
 
+    /** How many inputs the call has. */
+    final int inputs;
+
     /** By shard. It throws if the call may not go on. */
     final Map<Integer, LongSupplier> stamps = new HashMap<>();
 
-    Sending(Caller caller) {
+    Sending(Caller caller, int inputs) {
+        this.inputs = inputs;
         this.caller = caller;
     }
 

@@ -2,19 +2,27 @@ package org.shortfall.client;
 
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Outcome;
 import org.shortfall.model.Timing;
+import org.shortfall.protocol.Records;
 import org.shortfall.protocol.service.Failure;
+import org.shortfall.protocol.service.Receipt;
 import org.shortfall.protocol.wire.Response;
 
 /** One shard's links and its calls in flight. Each call is sent, and sent again elsewhere, until it ends or times out. */
 final class ShardRouter {
+    /** How long a refusal waits for a node that has another copy. Such a node has usually only been slow. */
+    private static final long OTHER_COPIES_NS = TimeUnit.SECONDS.toNanos(1);
 
     private final Context context;
     private final int shard;
@@ -24,6 +32,7 @@ final class ShardRouter {
     private final Map<Long, Call> calls = new LinkedHashMap<>();
     private final InputQueue inputs = new InputQueue(System.nanoTime());
     private long lastId;
+    private @Nullable ShortfallException closedBy;
 
     /** The links that a call is waiting to write to, as a mask. Later calls must not pass it. */
     private int backedUp;
@@ -73,6 +82,10 @@ final class ShardRouter {
 
     /** The timeout counts from {@code sinceNs}. */
     void start(Call call, long sinceNs) {
+        if (closedBy != null) {
+            call.fail(closedBy);
+            return;
+        }
         call.startedNs = sinceNs;
         if (call.keepsOrder()) {
             inputs.add(call);
@@ -152,6 +165,35 @@ final class ShardRouter {
         if (call == null) {
             return;
         }
+        if (response instanceof Response.Failed(long _, Failure failure)
+                && failure.cause() == Failure.Cause.UNAVAILABLE) {
+            onFailure(call, from, failure);
+            return;
+        }
+        call.openCopies--;
+        if (call.refusal == null && !call.isRefusedBy(response)) {
+            deliver(call, from, response);
+            return;
+        }
+        if (call.refusal == null || rankOf(response) > rankOf(call.refusal.response())) {
+            call.refusal = new Call.Answered(from, response, System.nanoTime());
+        }
+        call.holders &= ~from.bit();
+        dispatch(call, System.nanoTime());
+    }
+
+    /** Ranks the answers to a call's copies: by the inputs that they took, and then by the reasons that they know. */
+    private static long rankOf(Response response) {
+        if (!(response instanceof Response.Acked(long _, Receipt receipt))) {
+            return -1;
+        }
+        long taken = Arrays.stream(receipt.outcomes())
+                .filter(outcome -> outcome != Outcome.REFUSED)
+                .count();
+        return 2 * taken + (receipt.reasons().containsValue(Records.REFUSED_BEFORE) ? 0 : 1);
+    }
+
+    private void deliver(Call call, NodeLink from, Response response) {
         if (response instanceof Response.Failed(long _, Failure failure)) {
             onFailure(call, from, failure);
             return;
@@ -161,7 +203,14 @@ final class ShardRouter {
             inputs.onAnswered(call, System.nanoTime());
             releaseInputs();
         }
-        call.onResponse(from, response);
+        try {
+            call.onResponse(from, response);
+        } catch (RuntimeException e) {
+            // The call may be forgotten already, so nothing else would end it.
+            end(call);
+            call.fail(ShortfallException.unavailable(
+                    "the answer of " + from.node().name() + " could not be read: " + e));
+        }
     }
 
     /** {@code wasStopping} is true for a node that had said that it was not serving, as before a planned stop. */
@@ -185,6 +234,7 @@ final class ShardRouter {
     }
 
     void close(ShortfallException failure) {
+        closedBy = failure;
         List.copyOf(calls.values()).forEach(call -> fail(call, failure));
         inputs.drain().forEach(call -> call.fail(failure));
         links.forEach(NodeLink::close);
@@ -203,6 +253,17 @@ final class ShardRouter {
     }
 
     private void dispatch(Call call, long nowNs) {
+        Call.Answered refusal = call.refusal;
+        if (refusal != null && (call.holders == 0 || nowNs - refusal.atNs() > OTHER_COPIES_NS)) {
+            deliver(call, refusal.from(), refusal.response());
+        } else if (refusal != null) {
+            unsettled = true;
+        } else {
+            place(call, nowNs);
+        }
+    }
+
+    private void place(Call call, long nowNs) {
         if (isOverdue(call, nowNs)) {
             fail(call, timedOut(call));
             return;
@@ -242,10 +303,12 @@ final class ShardRouter {
             return;
         }
         call.holders |= link.bit();
+        call.openCopies++;
         call.sentNs[link.member()] = System.nanoTime();
         try {
             call.sendOn(link);
         } catch (InvalidInputException | UncheckedIOException unencodable) {
+            call.openCopies--;
             fail(call, ShortfallException.invalid(unencodable));
         }
     }

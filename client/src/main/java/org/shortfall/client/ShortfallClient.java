@@ -53,9 +53,12 @@ public interface ShortfallClient extends AutoCloseable {
         return Gathered.acks(this, List.of(input), true).thenApply(List::getFirst);
     }
 
-    /** Completes once all are acknowledged. If it fails, any of them may have been saved: send them all again. */
+    /**
+     * Completes once each has its outcome. If it fails as invalid or overloaded, none was taken. After any other failure
+     * some may have been saved: send them all again.
+     */
     default CompletableFuture<List<Ack>> submitAll(List<? extends Input> inputs) {
-        return LoadNotices.around(this, inputs, all -> Gathered.acks(this, all, false));
+        return Gathered.acks(this, inputs, false);
     }
 
     /** The same, for a server that passes on another's call. */

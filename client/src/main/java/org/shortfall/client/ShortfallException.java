@@ -42,6 +42,13 @@ public final class ShortfallException extends RuntimeException {
         return new ShortfallException(Reason.UNAVAILABLE, message);
     }
 
+    /** The same failure, for a call that has or may have changed something. It no longer says that nothing changed. */
+    ShortfallException despite(String change) {
+        return reason == Reason.INVALID || reason == Reason.OVERLOADED
+                ? unavailable(getMessage() + "; " + change)
+                : this;
+    }
+
     static ShortfallException closed() {
         return unavailable("the client is closed");
     }

@@ -1,5 +1,6 @@
 package org.shortfall.client;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,7 @@ import org.shortfall.model.Token;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.NameSpace;
 import org.shortfall.protocol.Postings;
+import org.shortfall.protocol.Records;
 import org.shortfall.protocol.service.AnswerRows;
 import org.shortfall.protocol.service.Receipt;
 import org.shortfall.protocol.wire.Request;
@@ -16,6 +18,8 @@ import org.shortfall.protocol.wire.Response;
 
 /** A batch of inputs on its way to one shard. */
 final class SubmitCall extends Call {
+    private static final String ANOTHER_COPY = "it was sent more than once, and another copy may be saved";
+
     private final Context context;
     private final ShardRouter router;
     private final SettledRanges settled;
@@ -27,6 +31,12 @@ final class SubmitCall extends Call {
     private final long batch = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
     private int copies;
 
+    /** Whether the batch is all of one call, which may then be refused whole. */
+    private final boolean isWholeCall;
+
+    /** Runs once no copy of it is waited for. */
+    private Runnable next = () -> {};
+
     SubmitCall(
             Context context,
             ShardRouter router,
@@ -34,8 +44,10 @@ final class SubmitCall extends Call {
             List<CarriedWaits> otherShards,
             Body body,
             boolean withAnswers,
-            Waiters<Ack> waiters) {
+            Waiters<Ack> waiters,
+            boolean isWholeCall) {
         super(null);
+        this.isWholeCall = isWholeCall;
         this.context = context;
         this.router = router;
         this.settled = settled;
@@ -63,6 +75,7 @@ final class SubmitCall extends Call {
         long position = Math.max(receipt.position(), answers == null ? 0 : answers.newestPosition());
         context.saw(router.shard(), position);
         settled.add(router.shard(), body, receipt.outcomes(), router.dictionary());
+        next.run();
         Token token = context.emptyToken().including(router.shard(), position);
         if (receipt.number() == 0) {
             acknowledge(receipt, token, from);
@@ -76,7 +89,7 @@ final class SubmitCall extends Call {
 
             @Override
             public void onFailure(int index, ShortfallException failure) {
-                fail(failure);
+                waiters.failAll(failure);
             }
         });
         otherShards.forEach(shard -> shard.await(receipt.number(), everywhere));
@@ -93,7 +106,25 @@ final class SubmitCall extends Call {
         for (int row = 0; row < waiters.size(); row++) {
             Answer answer = answers == null ? null : waiters.answer(answers, row, elapsedMs);
             boolean isPlain = answer == null && receipt.outcomes()[row] == Outcome.SAVED;
-            waiters.deliver(row, isPlain ? plain : ack(receipt, row, plain.token(), answer));
+            if (isPlain) {
+                waiters.deliver(row, plain);
+            } else {
+                deliver(row, ack(receipt, row, token, answer));
+            }
+        }
+    }
+
+    /**
+     * A shard remembers that it refused a record, though not why, and refuses its later copies too. It keeps no such memory
+     * of a posting, so another copy of that may yet be taken.
+     */
+    private void deliver(int row, Ack ack) {
+        if (ack.reason().equals(Records.REFUSED_BEFORE)) {
+            waiters.fail(row, ShortfallException.unavailable(ack.reason()));
+        } else if (ack.outcome() == Outcome.REFUSED && openCopies > 0 && body instanceof Postings) {
+            waiters.fail(row, ShortfallException.unavailable(ack.reason() + "; " + ANOTHER_COPY));
+        } else {
+            waiters.deliver(row, ack);
         }
     }
 
@@ -105,13 +136,43 @@ final class SubmitCall extends Call {
 
     @Override
     void fail(ShortfallException failure) {
-        // An earlier copy may have been saved by another node, so a refusal for
-        // overload can't promise that nothing changed.
-        boolean mayBeSaved = copies > 1 && failure.reason() == ShortfallException.Reason.OVERLOADED;
-        waiters.failAll(
-                mayBeSaved
-                        ? ShortfallException.unavailable(failure.getMessage() + "; an earlier copy may be saved")
-                        : failure);
+        if (failure.reason() == ShortfallException.Reason.INVALID
+                && openCopies == 0
+                && waiters.size() > 1
+                && !isWholeCall) {
+            sendInHalves();
+        } else {
+            waiters.failAll(openCopies > 0 ? failure.despite(ANOTHER_COPY) : failure);
+            next.run();
+        }
+    }
+
+    /** A node refuses a batch whole, so this finds the rows at fault. One half follows the other, which keeps their order. */
+    private void sendInHalves() {
+        SubmitCall first = part(0, waiters.size() / 2);
+        SubmitCall second = part(waiters.size() / 2, waiters.size());
+        first.next = () -> router.start(second, startedNs);
+        second.next = next;
+        router.start(first, startedNs);
+    }
+
+    private SubmitCall part(int from, int to) {
+        Body part = body instanceof Records records
+                ? new Records(
+                        ThreadLocalRandom.current().nextLong(),
+                        records.stamp(),
+                        false,
+                        records.inputs().subList(from, to))
+                : ((Postings) body).rows(from, to);
+        return new SubmitCall(context, router, settled, otherShards, part, withAnswers, waiters.rows(from, to), false);
+    }
+
+    @Override
+    boolean isRefusedBy(Response response) {
+        if (!(response instanceof Response.Acked(long _, Receipt receipt))) {
+            return true;
+        }
+        return !receipt.reasons().isEmpty() && Arrays.asList(receipt.outcomes()).contains(Outcome.REFUSED);
     }
 
     @Override

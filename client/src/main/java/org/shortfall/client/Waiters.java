@@ -60,9 +60,21 @@ final class Waiters<T> {
         handlers.get(row).onResult(indexes[row], result);
     }
 
+    void fail(int row, ShortfallException failure) {
+        handlers.get(row).onFailure(indexes[row], failure);
+    }
+
     void failAll(ShortfallException failure) {
         for (int row = 0; row < size(); row++) {
-            handlers.get(row).onFailure(indexes[row], failure);
+            fail(row, failure);
         }
+    }
+
+    Waiters<T> rows(int from, int to) {
+        Waiters<T> some = new Waiters<>(to - from);
+        for (int row = from; row < to; row++) {
+            some.add(handlers.get(row), indexes[row], accounts[row], accountNumbers[row]);
+        }
+        return some;
     }
 }

@@ -6,12 +6,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Bounds the items that are in flight, and passes those that it admits to the loop. Any thread may call it. */
 final class Window {
-    private static final Logger LOG = LoggerFactory.getLogger(Window.class);
 
     /** A long list enters in runs of this many, so that it need not fit at once. */
     static final int MAX_RUN = 1024;
@@ -28,6 +25,10 @@ final class Window {
         this.what = what;
         room = new Semaphore(context.options().maxInFlight());
         maxRun = Math.min(MAX_RUN, context.options().maxInFlight());
+    }
+
+    int maxRun() {
+        return maxRun;
     }
 
     /** Runs {@code start} on the loop for each run of the items, with a handler that counts from the run's start. */
@@ -97,7 +98,7 @@ final class Window {
                 "the client is at its limit of " + context.options().maxInFlight() + " " + what + " in flight");
     }
 
-    /** Gives a run's room back as its last item ends, and keeps one caller's faulty handler from harming another's. */
+    /** Gives a run's room back as its last item ends. */
     private final class Admitted<T> implements Handler<T> {
         private final Handler<T> handler;
         private final int offset;
@@ -105,7 +106,7 @@ final class Window {
         private int open;
 
         Admitted(Handler<T> handler, int offset, int items, int permits) {
-            this.handler = handler;
+            this.handler = new GuardedHandler<>(handler);
             this.offset = offset;
             this.open = items;
             this.permits = permits;
@@ -114,21 +115,13 @@ final class Window {
         @Override
         public void onResult(int index, T result) {
             countEnd();
-            try {
-                handler.onResult(offset + index, result);
-            } catch (RuntimeException e) {
-                LOG.error("A handler threw on a result", e);
-            }
+            handler.onResult(offset + index, result);
         }
 
         @Override
         public void onFailure(int index, ShortfallException failure) {
             countEnd();
-            try {
-                handler.onFailure(offset + index, failure);
-            } catch (RuntimeException e) {
-                LOG.error("A handler threw on a failure", e);
-            }
+            handler.onFailure(offset + index, failure);
         }
 
         private void countEnd() {

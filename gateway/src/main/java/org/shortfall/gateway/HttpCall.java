@@ -67,6 +67,10 @@ final class HttpCall {
 
     /** Checks the token again, since the body may have taken a long time to come. */
     CompletableFuture<HttpReply> answer() {
+        // A malformed read token must be found before anything is changed.
+        if (bearer != null) {
+            var _ = after();
+        }
         return bearer == null
                 ? route.endpoint().answer(this)
                 : bearer.whenAllowed(() -> route.endpoint().answer(this));

@@ -5,6 +5,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
+import org.shortfall.client.PartlyAppliedException;
 import org.shortfall.client.ShortfallException;
 import org.shortfall.model.Grant;
 import org.shortfall.model.InvalidInputException;
@@ -63,6 +64,7 @@ final class HttpFailure extends RuntimeException {
         return switch (thrown) {
             case CompletionException wrapper when wrapper.getCause() != null -> of(wrapper.getCause());
             case HttpFailure failure -> failure;
+            case PartlyAppliedException _ -> new HttpFailure(HttpResponseStatus.UNPROCESSABLE_ENTITY, message);
             case LaterTokenException _ -> busy(message);
             case InvalidInputException _ -> new HttpFailure(HttpResponseStatus.BAD_REQUEST, message);
             case ShortfallException failure -> new HttpFailure(statusOf(failure.reason()), message);

@@ -1,24 +1,30 @@
 package org.shortfall.gateway;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.client.Ack;
-import org.shortfall.client.Reconciler;
 import org.shortfall.client.ShortfallClient;
+import org.shortfall.client.ShortfallException;
 import org.shortfall.client.TradeColumns;
 import org.shortfall.model.CloseSource;
 import org.shortfall.model.CutOff;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Outcome;
 import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.Role;
 import org.shortfall.model.Tick;
@@ -106,11 +112,12 @@ record InputEndpoints(
             // A row must never be booked without its flag, so the flags are saved first.
             requireRoom(inputs);
             return client.submitAll(List.copyOf(unknownTimes), call.caller)
-                    .thenComposeAsync(_ -> submit(client, call, inputs), Gateway.WORKERS);
+                    .thenComposeAsync(_ -> sendRest(client, call, inputs), Gateway.WORKERS)
+                    .thenCompose(acks -> reply(call, acks));
         });
     }
 
-    /** A row may give its account's cut-off. All cut-offs are set first, and no row is sent if one is refused. */
+    /** A row may give its account's cut-off. Those are set first, and an account whose cut-off is refused gets no row. */
     private HttpRoute openings(String path, RowKind kind) {
         List<String> fields =
                 Stream.concat(kind.columns().stream(), Stream.of(AS_OF)).toList();
@@ -129,12 +136,52 @@ record InputEndpoints(
                         }
                         return kind.read(row);
                     }));
-            return cutOffs.isEmpty()
-                    ? submit(admin, call, inputs)
-                    : CompletableFuture.runAsync(
-                                    () -> new Reconciler(admin).cutOff(List.copyOf(cutOffs.values())), Gateway.WORKERS)
-                            .thenCompose(_ -> submit(admin, call, inputs));
+            if (cutOffs.isEmpty()) {
+                return submit(admin, call, inputs);
+            }
+            requireRoom(inputs);
+            List<CutOff> first = List.copyOf(cutOffs.values());
+            return admin.submitAll(first, call.caller)
+                    .thenComposeAsync(acks -> sendAfterCutOffs(call, first, acks, inputs), Gateway.WORKERS)
+                    .thenCompose(acks -> reply(call, acks));
         });
+    }
+
+    private CompletableFuture<List<Ack>> sendAfterCutOffs(
+            HttpCall call, List<CutOff> cutOffs, List<Ack> acks, List<Input> inputs) {
+        Map<String, Ack> refused = new HashMap<>();
+        for (int i = 0; i < acks.size(); i++) {
+            if (acks.get(i).outcome() == Outcome.REFUSED) {
+                refused.put(cutOffs.get(i).account(), acks.get(i));
+            }
+        }
+        if (refused.size() == acks.size()) {
+            acks.getFirst().requireNotRefused();
+        }
+        Function<Input, @Nullable Ack> refusalOf = input -> refused.get(((Input.ForAccount) input).account());
+        return sendRest(
+                        admin,
+                        call,
+                        inputs.stream()
+                                .filter(input -> refusalOf.apply(input) == null)
+                                .toList())
+                .thenApply(sent -> {
+                    Iterator<Ack> next = sent.iterator();
+                    return inputs.stream()
+                            .map(input -> Objects.requireNonNullElseGet(refusalOf.apply(input), next::next))
+                            .toList();
+                });
+    }
+
+    /** For the rows of a call that has already saved something, and so can no longer be answered 400. */
+    private static CompletableFuture<List<Ack>> sendRest(ShortfallClient client, HttpCall call, List<Input> inputs) {
+        return send(client, call, inputs)
+                .exceptionallyCompose(failure -> ShortfallException.is(ShortfallException.Reason.INVALID, failure)
+                        ? CompletableFuture.completedFuture(Collections.nCopies(
+                                inputs.size(),
+                                Ack.refused(
+                                        String.valueOf(HttpFailure.of(failure).getMessage()), call.after())))
+                        : CompletableFuture.failedFuture(failure));
     }
 
     private void requireRoom(List<Input> inputs) {
@@ -145,9 +192,16 @@ record InputEndpoints(
 
     private CompletableFuture<HttpReply> submit(ShortfallClient client, HttpCall call, List<Input> inputs) {
         requireRoom(inputs);
-        Token after = call.after();
+        return send(client, call, inputs).thenCompose(acks -> reply(call, acks));
+    }
+
+    private CompletableFuture<HttpReply> reply(HttpCall call, List<Ack> acks) {
+        return CompletableFuture.completedFuture(AckReplies.of(acks, call.after()));
+    }
+
+    private static CompletableFuture<List<Ack>> send(ShortfallClient client, HttpCall call, List<Input> inputs) {
         // Of two such inputs the later time wins, so one that waited would undo a later call.
-        CompletableFuture<List<Ack>> sent = !(inputs instanceof TradeColumns)
+        return !(inputs instanceof TradeColumns)
                         && inputs.stream()
                                 .anyMatch(input -> input instanceof Tick || input instanceof PriceConfirmation)
                 ? call.caller
@@ -155,7 +209,6 @@ record InputEndpoints(
                         .toCompletableFuture()
                         .thenComposeAsync(_ -> client.submitAll(inputs, call.caller), Gateway.WORKERS)
                 : client.submitAll(inputs, call.caller);
-        return sent.thenApply(acks -> AckReplies.of(acks, after));
     }
 
     private static PlainRows plainRows(byte[] body, HttpCall call) {

@@ -16,7 +16,9 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import org.shortfall.cluster.Access;
 import org.shortfall.cluster.ClusterFolder;
@@ -93,6 +95,33 @@ final class HttpCluster implements AutoCloseable {
     /** Single quotes in the body stand for double ones. */
     Result post(String node, String path, String body) throws Exception {
         return send(request(node, path, "admin").POST(HttpRequest.BodyPublishers.ofString(body.replace('\'', '"'))));
+    }
+
+    /** Sends the rows again after a 503, as every caller must. */
+    JsonNode save(String path, String body) throws Exception {
+        return patiently(() -> post("a1", path, body)).ok();
+    }
+
+    JsonNode read(String path) throws Exception {
+        return patiently(() -> get("a1", path)).ok();
+    }
+
+    static Result patiently(Callable<Result> call) throws Exception {
+        AtomicReference<Result> last = new AtomicReference<>();
+        await(() -> {
+            last.set(call.call());
+            return last.get().status() != 503;
+        });
+        return last.get();
+    }
+
+    /** The first name with this start that is an account's of the shard. */
+    String nameIn(int shard, String prefix) {
+        return IntStream.iterate(0, i -> i + 1)
+                .mapToObj(i -> prefix + i)
+                .filter(name -> folder.config().shardOf(name) == shard)
+                .findFirst()
+                .orElseThrow();
     }
 
     Result send(HttpRequest.Builder request) throws Exception {

@@ -44,6 +44,7 @@ import org.shortfall.model.Reason;
 import org.shortfall.model.Scenarios;
 import org.shortfall.model.SettledRange;
 import org.shortfall.model.Tick;
+import org.shortfall.model.Trade;
 import org.shortfall.protocol.Epoch;
 import org.shortfall.protocol.Records;
 
@@ -61,6 +62,7 @@ public final class PlainShard {
     private final Map<String, Tick> ticks = new HashMap<>();
     private final Map<List<Object>, Object> contents = new HashMap<>();
     private final Set<Object> seen = new HashSet<>();
+    private final Set<Object> refused = new HashSet<>();
     private final Map<String, Set<Reason>> conflicts = new HashMap<>();
     private final PlainSuspicions suspicions = new PlainSuspicions();
     private final Map<List<String>, Quantity> openings = new HashMap<>();
@@ -100,8 +102,15 @@ public final class PlainShard {
                 apply(epoch);
             }
             boolean repeat = item.body() instanceof Records records && !seen.add(records.requestId());
+            int row = 0;
             for (Input input : item.inputs()) {
-                outcomes.put(marginsAt.size(), apply(input, repeat));
+                Object copy =
+                        item.body() instanceof Records records ? List.of(records.requestId(), row++) : new Object();
+                Outcome outcome = refused.contains(copy) ? Outcome.REFUSED : apply(input, repeat);
+                if (outcome == Outcome.REFUSED && !(input instanceof Trade)) {
+                    refused.add(copy);
+                }
+                outcomes.put(marginsAt.size(), outcome);
                 while (waiting.removeIf(this::place)) {}
                 vectors.endInput(market);
                 marginsAt.add(margins());

@@ -52,6 +52,7 @@ final class FeedIntake {
     private final MentionTracker mentions;
     private final Timekeeper time;
     private final Map<String, LocalFeed> feeds = new TreeMap<>();
+    private final MessageParts unfinished = new MessageParts();
 
     /** By name, or by id where the shard has a name for the instrument but no terms yet. */
     private final Map<Object, HeldTick> held = new HashMap<>();
@@ -63,7 +64,22 @@ final class FeedIntake {
         this.time = time;
     }
 
+    /** Every part of a message is checked before any is taken, so that a refusal changes nothing. */
     FeedOutcome take(FeedMessage message, long nowNs) {
+        List<FeedMessage> parts = unfinished.add(message);
+        for (FeedMessage part : parts.size() > 1 ? parts : List.<FeedMessage>of()) {
+            if (faultIn(part, catalogue.resolve(part.ticks()), nowNs) != null) {
+                return takePart(part, nowNs);
+            }
+        }
+        FeedOutcome outcome = FeedOutcome.ACCEPTED;
+        for (FeedMessage part : parts) {
+            outcome = takePart(part, nowNs);
+        }
+        return outcome;
+    }
+
+    private FeedOutcome takePart(FeedMessage message, long nowNs) {
         if (!feeds.containsKey(message.feed())) {
             dropUnusedFeeds(nowNs);
         }

@@ -223,6 +223,30 @@ public final class Postings implements Body {
         addRow(account, book, instrument, quantity);
     }
 
+    /** A batch of these rows alone, with only the literals that they use. */
+    public Postings rows(int from, int to) {
+        Postings some = new Postings(type, to - from);
+        some.fractional = fractional;
+        for (int row = from; row < to; row++) {
+            int copy = some.size++;
+            for (NameSpace space : type.spaces()) {
+                int ref = ref(space, row);
+                some.setRef(space, copy, ref < 0 ? some.addLiteral(literal(ref)) : ref);
+            }
+            some.sequences[copy] = sequences[row];
+            some.quantities[copy] = quantities[row];
+            some.prices[copy] = prices[row];
+            some.timesNs[copy] = timesNs[row];
+            some.priced.set(copy, priced.get(row));
+            if (type == Type.EXECUTIONS) {
+                some.executions.set(copy, executions.tradeDay(row), executions.isSell(row) ? Side.SELL : Side.BUY);
+                some.executions.execIds().add(executions.execIds(), row);
+                some.executions.orders().add(executions.orders(), row);
+            }
+        }
+        return some;
+    }
+
     public void clear() {
         size = 0;
         fractional = false;

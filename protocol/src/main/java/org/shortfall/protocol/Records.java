@@ -15,6 +15,9 @@ public record Records(long requestId, long stamp, boolean toCarry, List<Input> i
     public static final int MAX_INPUTS = 1024;
     public static final long UNSTAMPED = 0;
 
+    /** The reason that a late copy is given. The shard does not keep the first's. */
+    public static final String REFUSED_BEFORE = "an earlier copy of it was refused: send it again to learn why";
+
     public Records(long requestId, List<Input> inputs) {
         this(requestId, UNSTAMPED, false, inputs);
     }

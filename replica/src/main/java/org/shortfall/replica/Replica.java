@@ -231,7 +231,7 @@ public final class Replica {
                 stages,
                 environment::log);
         Comparer comparer = new Comparer(index, submissions, progress, stages.sequencer(), clock);
-        vetting = new Vetting(queries);
+        vetting = new Vetting(queries, stages.sequencer());
         service = new Service(
                 settings.shard(),
                 stages,

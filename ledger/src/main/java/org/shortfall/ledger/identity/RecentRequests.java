@@ -12,29 +12,29 @@ import org.shortfall.protocol.ByteReader;
 
 /**
  * The latest batches of records, by request id. Terms have no identity of their own, so without this a delayed copy of
- * a batch would undo a later change.
+ * a batch would undo a later change. A refused input leaves no other trace, so a delayed copy would be judged afresh.
  */
 public final class RecentRequests implements Section {
     public static final int REMEMBERED = 65_536;
 
-    private record Request(long id, BitSet done) {}
+    /** Which of a request's inputs have set their terms, and which were refused. Nobody changes the sets. */
+    public record Request(long id, BitSet done, BitSet refused) {}
 
     private final Map<Long, Request> byId = new HashMap<>();
     private final Queue<Request> oldestFirst = new ArrayDeque<>();
 
-    /** Which of the request's inputs have set their terms: none, for a new request. The caller must not change it. */
-    public BitSet done(long requestId) {
+    /** What its earlier copies did: nothing, for a new request. */
+    public Request of(long requestId) {
         Request request = byId.get(requestId);
-        return request == null ? new BitSet() : request.done;
+        return request == null ? new Request(requestId, new BitSet(), new BitSet()) : request;
     }
 
     /** A request that gets further on a second try is queued again, and its first place in the queue is then void. */
-    public void remember(long requestId, BitSet done) {
-        if (done(requestId).equals(done)) {
+    public void remember(Request request) {
+        if (of(request.id).equals(request)) {
             return;
         }
-        Request request = new Request(requestId, done);
-        byId.put(requestId, request);
+        byId.put(request.id, request);
         oldestFirst.add(request);
         if (oldestFirst.size() > REMEMBERED) {
             Request dropped = oldestFirst.remove();
@@ -44,13 +44,19 @@ public final class RecentRequests implements Section {
 
     @Override
     public Items freeze() {
-        return Items.of(
-                new ArrayList<>(oldestFirst),
-                (request, out) -> out.i64(request.id).bytes(request.done.toByteArray()));
+        return Items.of(new ArrayList<>(oldestFirst), (request, out) -> {
+            out.i64(request.id).bytes(request.done.toByteArray());
+            if (!request.refused.isEmpty()) {
+                out.bytes(request.refused.toByteArray());
+            }
+        });
     }
 
     @Override
     public void restore(ByteReader item) {
-        remember(item.i64(), BitSet.valueOf(item.bytes()));
+        remember(new Request(
+                item.i64(),
+                BitSet.valueOf(item.bytes()),
+                item.remaining() > 0 ? BitSet.valueOf(item.bytes()) : new BitSet()));
     }
 }

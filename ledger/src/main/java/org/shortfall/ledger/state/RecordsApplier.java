@@ -25,6 +25,7 @@ import org.shortfall.ledger.backoffice.statements.LateInputs;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.core.Verdicts;
 import org.shortfall.ledger.effects.Effects;
+import org.shortfall.ledger.identity.RecentRequests;
 import org.shortfall.ledger.names.Names;
 import org.shortfall.model.Account;
 import org.shortfall.model.AccountChange;
@@ -60,6 +61,7 @@ import org.shortfall.model.PriceOverride;
 import org.shortfall.model.PriceRelease;
 import org.shortfall.model.Report;
 import org.shortfall.model.RevokeToken;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.Scenarios;
 import org.shortfall.model.SessionReport;
 import org.shortfall.model.SettledRange;
@@ -114,7 +116,9 @@ public final class RecordsApplier {
     }
 
     void apply(Records records, Verdicts verdicts) {
-        BitSet doneBefore = state.requests.done(records.requestId());
+        RecentRequests.Request before = state.requests.of(records.requestId());
+        BitSet doneBefore = before.done();
+        BitSet refused = (BitSet) before.refused().clone();
         BitSet done = new BitSet();
         // After a fork, inputs are always carried: a session that began before it may have thought that this was the
         // only shard, and not asked for that.
@@ -132,16 +136,27 @@ public final class RecordsApplier {
                 // Every other input has its own.
                 verdict = Verdict.DUPLICATE;
                 acceptance.addCopy(input);
+            } else if (refused.get(i)) {
+                verdict = Verdict.refused(Records.REFUSED_BEFORE);
             } else {
                 verdict = acceptance.hasRoomFor(input) ? apply(input, subject, records.stamp()) : Propagation.FULL;
                 acceptance.add(input, verdict);
             }
             done.set(i, subject != null && verdict.outcome() != Outcome.REFUSED);
+            refused.set(i, isRefusedForGood(input, verdict));
             conclude(i, input, verdict, verdicts);
         }
         done.or(doneBefore);
-        state.requests.remember(records.requestId(), done);
+        state.requests.remember(new RecentRequests.Request(records.requestId(), done, refused));
         verdicts.setNumber(acceptance.finish());
+    }
+
+    /** A question may yet change the outcome. A trade leaves the same state as it does in postings, which have no request id. */
+    private boolean isRefusedForGood(Input input, Verdict verdict) {
+        return verdict.outcome() == Outcome.REFUSED
+                && verdict.question() == null
+                && !(input instanceof Trade || input instanceof OrderFill)
+                && state.versions.has(RuleChange.REMEMBERED_REFUSALS);
     }
 
     void apply(Comparisons comparisons, Verdicts verdicts) {

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -42,6 +43,7 @@ class FakeNode implements ShardService {
     final List<Gate> gates = new CopyOnWriteArrayList<>();
     final List<String> literalsRead = new CopyOnWriteArrayList<>();
     final AtomicInteger inputsTaken = new AtomicInteger();
+    final Queue<Integer> batchSizes = new LinkedBlockingQueue<>();
     final BlockingQueue<Follower> followers = new LinkedBlockingQueue<>();
     final BlockingQueue<Runnable> heldReplies = new LinkedBlockingQueue<>();
     final Map<String, Long> marks = new ConcurrentHashMap<>();
@@ -131,6 +133,7 @@ class FakeNode implements ShardService {
             reply.fail(Failure.unavailable("no leader"));
             return;
         }
+        batchSizes.add(body.inputCount());
         answer(reply, state.apply(body, withAnswers));
         inputsTaken.addAndGet(body.inputCount());
     }

@@ -23,6 +23,7 @@ import org.shortfall.model.CloseSource;
 import org.shortfall.model.FirmOrder;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
+import org.shortfall.model.LoadNotice;
 import org.shortfall.model.Method;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Outcome;
@@ -91,7 +92,9 @@ class SubmitTest extends WithCluster {
 
         assertThat(client.submitAll(inputs).join()).extracting(Ack::outcome).containsOnly(Outcome.SAVED);
         for (int shard : List.of(1, 2)) {
-            assertThat(cluster.shard(shard).saved())
+            assertThat(cluster.shard(shard).saved().stream()
+                            .filter(input -> !(input instanceof LoadNotice))
+                            .toList())
                     .isEqualTo(inputs.stream()
                             .filter(input -> shard
                                     == (input instanceof Input.ForAccount owned

@@ -1,0 +1,146 @@
+package org.shortfall.node.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.node.session.FakeCluster.ADMIN;
+import static org.shortfall.node.session.FakeCluster.assertFails;
+import static org.shortfall.node.session.FakeCluster.await;
+import static org.shortfall.node.session.FakeCluster.fill;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.shortfall.client.Ack;
+import org.shortfall.client.Handler;
+import org.shortfall.client.LoadNotices;
+import org.shortfall.client.ShortfallClient;
+import org.shortfall.client.ShortfallException;
+import org.shortfall.model.CloseSource;
+import org.shortfall.model.Input;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.LoadNotice;
+import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.Outcome;
+import org.shortfall.protocol.Records;
+
+/** A caller's inputs keep their order and their flags, whatever else the client is doing. */
+class CallOrderTest extends WithCluster {
+    @Test
+    void aThreadsNextCallWaitsBehindItsListButAnotherThreadsDoesNot() throws Exception {
+        ShortfallClient client = cluster.pinned();
+        FakeNode deciding = cluster.node("a1");
+        deciding.holding = true;
+
+        CompletableFuture<?> list = client.submitAll(List.of(Instrument.stock("OAK", 1), fill(1, second, 1)));
+        CompletableFuture<?> next = client.submit(fill(2, second, 1));
+        CompletableFuture.supplyAsync(() -> client.submit(fill(3, second, 1)).join())
+                .join();
+        Runnable stamps = deciding.heldReplies.take();
+        deciding.holding = false;
+        stamps.run();
+
+        CompletableFuture.allOf(list, next).join();
+        assertThat(cluster.shard(2).saved())
+                .containsExactly(fill(3, second, 1), fill(1, second, 1), fill(2, second, 1));
+    }
+
+    @Test
+    void aHandlersLoadIsFlaggedUntilBeforeItsFirstAcknowledgement() {
+        CompletableFuture<List<Input>> savedByThen = new CompletableFuture<>();
+
+        cluster.pinned().submitAll(openings(first, 3000), false, new Handler<>() {
+            @Override
+            public void onResult(int index, Ack ack) {
+                savedByThen.complete(cluster.shard(1).saved());
+            }
+
+            @Override
+            public void onFailure(int index, ShortfallException failure) {
+                savedByThen.completeExceptionally(failure);
+            }
+        });
+
+        assertThat(notices(savedByThen.join())).containsExactly("0 begun", "3001 ended");
+    }
+
+    @Test
+    void openingsThatAnotherInputOrASmallWindowPartsAreFlagged() {
+        List<Input> parted = new ArrayList<>(openings(first, 2));
+        parted.add(1, fill(1, first, 1));
+        cluster.pinned().submitAll(parted).join();
+        cluster.open(cluster.options(ADMIN).pinnedToSite().withMaxInFlight(4))
+                .submitAll(openings(second, 5))
+                .join();
+
+        assertThat(notices(cluster.shard(1).saved())).containsExactly("0 begun", "4 ended");
+        assertThat(notices(cluster.shard(2).saved())).containsExactly("0 begun", "6 ended");
+    }
+
+    @Test
+    void aCallInsideALoadOfSeveralDoesNotEndItsFlag() {
+        LoadNotices load = new LoadNotices(cluster.pinned(), List.of(first));
+
+        load.begin();
+        cluster.pinned().submitAll(openings(first, 2000)).join();
+        load.end();
+
+        assertThat(notices(cluster.shard(1).saved())).containsExactly("0 begun", "2001 ended");
+    }
+
+    @Test
+    void callsThatArriveTogetherEachKeepTheirOpeningsInOneBatch() {
+        ShortfallClient client = cluster.pinned();
+
+        // A stage of a future runs on the client's thread, which sends nothing until all four calls are made.
+        client.submit(fill(1, first, 1)).join();
+        cluster.node("a1").holding = true;
+        CompletableFuture<?> calls = client.submit(fill(2, first, 1))
+                .thenCompose(_ -> CompletableFuture.allOf(IntStream.range(0, 4)
+                        .mapToObj(_ -> client.submitAll(openings(first, 600)))
+                        .toArray(CompletableFuture<?>[]::new)));
+        await(() -> !cluster.node("a1").heldReplies.isEmpty());
+        cluster.node("a1").holding = false;
+        cluster.node("a1").heldReplies.remove().run();
+
+        calls.join();
+        assertThat(cluster.node("a1").batchSizes).allMatch(size -> size == 1 || size == 600);
+    }
+
+    @Test
+    void aRefusalIsFinalOnlyOnceEveryCopyHasBeenRefused() {
+        ShortfallClient client = cluster.roaming();
+        client.submit(new CloseSource("venue")).join();
+        cluster.node("a1").freeze();
+
+        assertFails(
+                client.submit(fill(1, first, 1)), ShortfallException.Reason.UNAVAILABLE, "another copy may be saved");
+        assertThat(client.submit(fill(1, first, 1)).join().outcome()).isEqualTo(Outcome.REFUSED);
+    }
+
+    @Test
+    void aNameThatAnEarlierReleaseSavedCanBeRead() {
+        String old = IntStream.iterate(0, i -> i + 1)
+                .mapToObj(i -> "ELM\u00a0FUND" + i)
+                .filter(name -> cluster.folder.config().shardOf(name) == 1)
+                .findFirst()
+                .orElseThrow();
+        cluster.shard(1).apply(new Records(1, List.of(fill(1, old, 5))), false);
+
+        assertThat(cluster.pinned().read(old).join().orElseThrow().margin().equity())
+                .isEqualTo("5.00");
+    }
+
+    private static List<Input> openings(String account, int count) {
+        return IntStream.range(0, count)
+                .<Input>mapToObj(i -> new OpeningPosition(account, "", "S" + i, 1))
+                .toList();
+    }
+
+    private static List<String> notices(List<Input> saved) {
+        return IntStream.range(0, saved.size())
+                .filter(at -> saved.get(at) instanceof LoadNotice)
+                .mapToObj(at -> at + (((LoadNotice) saved.get(at)).ended() ? " ended" : " begun"))
+                .toList();
+    }
+}
