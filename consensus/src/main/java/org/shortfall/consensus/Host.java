@@ -44,6 +44,9 @@ public interface Host {
      */
     void installSnapshot(Snapshot snapshot);
 
+    /** A boot of this peer that is new to this voter has answered it. */
+    default void onPeerStarted(int member) {}
+
     /** What operators call a voter. */
     default String nameOf(int member) {
         return "member " + member;

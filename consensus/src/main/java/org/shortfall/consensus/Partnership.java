@@ -38,6 +38,7 @@ final class Partnership {
     private int heldFrom = NOBODY;
     private boolean heldFromHasStopped;
     private boolean holdsNoMore;
+    private boolean saidPaired;
 
     Partnership(List<Link> links, Standing standing, EntryLog log, Host host, long pairAfterNs) {
         this.links = links;
@@ -52,6 +53,11 @@ final class Partnership {
     /** The peer without which this voter forms no majority, or {@link Sequencer#NOBODY}. */
     int partner() {
         return partner;
+    }
+
+    /** Whether each of a pair holds the other's promise. Only then may either restart. */
+    boolean isPaired() {
+        return partner != NOBODY && heldFrom == partner && heard[partner].vouches();
     }
 
     /** Whether this voter and that peer may be a majority by themselves. */
@@ -133,6 +139,11 @@ final class Partnership {
         }
         review(links.getFirst(), links.getLast(), leader);
         review(links.getLast(), links.getFirst(), leader);
+        if (isPaired() && !saidPaired) {
+            saidPaired = true;
+            host.onEvent("paired with %s, because %s is dark"
+                    .formatted(host.nameOf(partner), host.nameOf(otherThan(partner).peer())));
+        }
     }
 
     /** A voter that is about to stop lets go, and any promise of its own becomes final. */
@@ -210,18 +221,17 @@ final class Partnership {
                 && leader != third.peer()
                 && log.end().term() == standing.term()
                 && !peerIsStopping) {
-            promise(id, third.peer());
+            promise(id);
         }
     }
 
-    private void promise(int peer, int third) {
+    private void promise(int peer) {
         if (heldFrom != peer) {
             hold(NOBODY);
         }
         partner = peer;
         offer = log.end();
         serial++;
-        host.onEvent("paired with " + host.nameOf(peer) + ", because " + host.nameOf(third) + " is dark");
         announce();
     }
 
@@ -240,6 +250,7 @@ final class Partnership {
             return;
         }
         partner = NOBODY;
+        saidPaired = false;
         host.onEvent("no longer paired: " + why);
         withdraw();
     }

@@ -68,6 +68,7 @@ public final class Sequencer {
         voter.clock().advanceTo(nowNs);
         if (envelope.message() instanceof Hello hello && link.acceptsNewBoot(hello)) {
             roles.onPeerRestarted(from);
+            voter.host().onPeerStarted(from);
         }
         if (link.admits(envelope)) {
             voter.detector().heard(from);
@@ -251,6 +252,17 @@ public final class Sequencer {
             roles.onPartnerStopped();
         }
         advance();
+    }
+
+    /** Whether the shard would go on, with no operator, if this voter crashed and came back. */
+    public boolean mayRestart() {
+        Partnership partnership = voter.partnership();
+        return voter.standing().verified()
+                && !isLeftOut()
+                && (partnership.partner() == NOBODY || partnership.isPaired())
+                && voter.links().stream()
+                        .filter(link -> partnership.worksWith(link.peer()))
+                        .allMatch(link -> link.inTouch() && link.peerTrust() == Trust.VERIFIED);
     }
 
     /** Whether the other two are still paired, so that this voter could not yet stand in for one of them. */

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * A voter's view, for operators.
  *
  * @param partner the member without which this node forms no majority while the third is dark, or {@link Sequencer#NOBODY}
+ * @param paired it and its partner each hold the other's promise, so that either may restart
  * @param verified its vote and its copies count toward a majority, which takes a disk that is trusted and working
  * @param waitingFor in plain words, why this node cannot serve; null when it can
  */
@@ -15,6 +16,7 @@ public record Status(
         long term,
         int leader,
         int partner,
+        boolean paired,
         boolean verified,
         boolean damaged,
 

@@ -20,6 +20,7 @@ record VoterStatus(Voter voter, Roles roles, SnapshotServer snapshots, SnapshotF
                 standing.term(),
                 roles.leader(),
                 voter.partnership().partner(),
+                voter.partnership().isPaired(),
                 standing.verified()
                         && standing.repairIsDurable()
                         && !standing.logIsFull()

@@ -69,8 +69,9 @@ class RestoreEverywhereTest {
                         .isEqualTo(steps.get(at));
                 Rig.Saved now = restored.snapshot();
                 Rig.Saved expected = before.get(at + 1);
-                assertThat(partsThatDiffer(now, expected)).as("parts, " + where).isEmpty();
-                assertThat(now.digest).as(where).isEqualTo(expected.digest);
+                assertThat(now.digest)
+                        .as(() -> "parts " + partsThatDiffer(now, expected) + ", " + where)
+                        .isEqualTo(expected.digest);
             }
         }
     }

@@ -1,5 +1,6 @@
 package org.shortfall.node;
 
+import org.shortfall.replica.peers.Disputes;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -28,6 +29,7 @@ public final class Node implements AutoCloseable {
 
     private final SlotWatch slots = new SlotWatch();
     private final NodeConfig config;
+    private final Disputes disputes;
     private final CertificateWatch certificates;
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
     private final AtomicBoolean rebuilding = new AtomicBoolean();
@@ -37,6 +39,7 @@ public final class Node implements AutoCloseable {
     private Node(ClusterFolder cluster, NodeConfig config) {
         this.cluster = cluster;
         this.config = config;
+        disputes = new Disputes(cluster.config().memberNumber(config));
         // The replay can find damage, and ask for a rebuild, before the replica's constructor has returned.
         synchronized (this) {
             running = startReplica();
@@ -137,7 +140,7 @@ public final class Node implements AutoCloseable {
     }
 
     private RunningReplica startReplica() {
-        return new RunningReplica(cluster, config, this::fail, reason -> {
+        return new RunningReplica(cluster, config, disputes, this::fail, reason -> {
             if (rebuilding.compareAndSet(false, true)) {
                 Thread.ofPlatform()
                         .name(config.name() + "-rebuild")

@@ -1,5 +1,6 @@
 package org.shortfall.node;
 
+import org.shortfall.replica.peers.Disputes;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -38,7 +39,7 @@ final class RunningReplica implements AutoCloseable {
     private final List<NetworkLoop> clientLoops;
     private ClusterLinks clusterLinks;
 
-    RunningReplica(ClusterFolder cluster, NodeConfig node, Consumer<Throwable> onFailure, Consumer<String> onDiverged) {
+    RunningReplica(ClusterFolder cluster, NodeConfig node, Disputes disputes, Consumer<Throwable> onFailure, Consumer<String> onDiverged) {
         try {
             DataFolder folder = opened.keep(DataFolders.open(cluster, node));
             loop = opened.keep(new NetworkLoop(node.name() + "-sequencer"));
@@ -54,6 +55,7 @@ final class RunningReplica implements AutoCloseable {
                                     settings(cluster.config(), node, sizing),
                                     folder,
                                     files,
+                                    disputes,
                                     stages,
                                     Clock.SYSTEM,
                                     new SecureRandom(),

@@ -18,6 +18,7 @@ public record InputBatch(long origin, long request, long batchId, ByteBuffer bod
     public static final long NO_BATCH = 0;
     private static final int VERSION_WITHOUT_BATCH = 1;
     private static final int VERSION = 2;
+    private static final int VERSION_OF_CHECKPOINT = 3;
     private static final int MOST_HEADER_BYTES = 8 + 10 + 10 + 10;
 
     public InputBatch(long origin, long request, ByteBuffer body) {
@@ -28,13 +29,22 @@ public record InputBatch(long origin, long request, long batchId, ByteBuffer bod
         return body.remaining();
     }
 
+    /** Whether every replica takes a snapshot after the entry with this payload. */
+    public static boolean isCheckpoint(byte[] payload) {
+        return payload.length > 0 && payload[0] == VERSION_OF_CHECKPOINT;
+    }
+
     public static byte[] pack(List<InputBatch> batches) {
+        return pack(batches, false);
+    }
+
+    public static byte[] pack(List<InputBatch> batches, boolean isCheckpoint) {
         ByteWriter header = new ByteWriter(MOST_HEADER_BYTES);
         int length = 1;
         for (InputBatch batch : batches) {
             length += batch.writeHeader(header).size() + batch.sizeBytes();
         }
-        ByteBuffer out = ByteBuffer.allocate(length).put((byte) VERSION);
+        ByteBuffer out = ByteBuffer.allocate(length).put((byte) (isCheckpoint ? VERSION_OF_CHECKPOINT : VERSION));
         for (InputBatch batch : batches) {
             batch.writeHeader(header);
             out.put(header.array(), 0, header.size()).put(batch.body.duplicate());
@@ -60,13 +70,13 @@ public record InputBatch(long origin, long request, long batchId, ByteBuffer bod
         ByteReader in = new ByteReader(payload);
         in.slice(offset);
         int version = in.u8();
-        if (version != VERSION && version != VERSION_WITHOUT_BATCH) {
+        if (version < VERSION_WITHOUT_BATCH || version > VERSION_OF_CHECKPOINT) {
             throw new InvalidInputException("an entry has the unknown format version " + version);
         }
         while (in.remaining() > 0) {
             long origin = in.i64();
             long request = in.varint();
-            long batchId = version == VERSION ? in.varint() : NO_BATCH;
+            long batchId = version == VERSION_WITHOUT_BATCH ? NO_BATCH : in.varint();
             int length = in.count("a batch's length", payload.length);
             int start = in.position();
             in.slice(length);

@@ -1,5 +1,8 @@
 package org.shortfall.replica;
 
+import org.shortfall.replica.files.Checkpoints;
+import org.shortfall.replica.peers.Disputes;
+import java.util.OptionalLong;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
@@ -106,6 +109,7 @@ public final class Replica {
     private final SnapshotTransfers transfers;
     private final FillIndex index;
     private final Applier applier;
+    private final Disputes disputes;
     private final StateHashes hashes;
     private final MemberVersions versions;
     private final StatusReport report;
@@ -131,12 +135,14 @@ public final class Replica {
      * Recovers from the folder, which blocks on the disk.
      *
      * @param files opens the same folder for reading
+     * @param disputes the same for each replica that one process starts in this folder
      * @param random must differ at each start
      */
     public Replica(
             ReplicaSettings settings,
             DataFolder folder,
             Supplier<Audit> files,
+            Disputes disputes,
             Stages given,
             Clock clock,
             java.util.random.RandomGenerator random,
@@ -149,6 +155,9 @@ public final class Replica {
         environment = router;
         this.folder = folder;
         folder.archiveOn(stages.archive(), stages.snapshots());
+        this.disputes = disputes;
+        hashes = disputes.hashes();
+        disputes.onStart(folder.rewind());
         Recovered recovered = Recovered.from(folder, stages.snapshots(), environment::log);
         journal = recovered.journal();
         JournalWriter writer = new JournalWriter(journal, stages.journal(), this::onDurable);
@@ -174,7 +183,8 @@ public final class Replica {
                 this::unsweptEpochs,
                 new PriceEffects());
         Clock agreed = desk.agreedClock();
-        intake = new Intake(sequencer, admission, versions, agreed, environment::after);
+        Checkpoints checkpoints = new Checkpoints(settings.snapshotEveryBytes(), hashes, clock);
+        intake = new Intake(sequencer, admission, versions, checkpoints, agreed, environment::after);
         submissions = new Submissions(boot, self, intake, clock, environment);
         Answers answers = new Answers(desk.freshness(), lateTicks, progress, clock);
         stream = new ShortfallStream(answers, stages.applyThread());
@@ -192,9 +202,8 @@ public final class Replica {
                 answers,
                 stream,
                 warmUp);
-        taker = new SnapshotTaker(folder, writer, index, stages, settings.snapshotEveryBytes(), this::onSnapshotTaken);
-        applier = new Applier(sequencer, submissions, taker, ledgers, desk, progress, environment.heap());
-        hashes = new StateHashes(self);
+        taker = new SnapshotTaker(folder, writer, index, stages, checkpoints, this::onSnapshotTaken);
+        applier = new Applier(sequencer, submissions, taker, ledgers, desk, progress, hashes, environment.heap());
         room = new ShardRoom(
                 settings.members(),
                 self,
@@ -246,7 +255,7 @@ public final class Replica {
                 queries,
                 vetting,
                 room);
-        applier.restore(recovered.snapshot());
+        restore(recovered.snapshot());
     }
 
     /** Safe on any thread. */
@@ -335,6 +344,7 @@ public final class Replica {
             nextHeartbeatNs = nowNs + STREAM_HEARTBEAT_NS;
             stages.applyThread().execute(stream::heartbeat);
             taker.review(room.wantsEarlySnapshots());
+            disputes.review(nowNs, sequencer::mayRestart).ifPresent(this::replayUpTo);
         }
         if ((heartbeatDue && room.review(nowNs)) || nowNs - nextReportNs >= 0) {
             reportToPeers();
@@ -448,9 +458,31 @@ public final class Replica {
         long oldestInUse = sequencer.oldestSnapshotInUse();
         stages.snapshots().execute(() -> transfers.trim(oldestInUse));
         report.count("snapshots");
+        onOwnHash(snapshot, digest);
+    }
+
+    private void restore(Snapshot snapshot) {
+        applier.restore(snapshot, facts -> onOwnHash(snapshot, new StateDigest(facts, OptionalLong.empty())));
+    }
+
+    private void onOwnHash(Snapshot snapshot, StateDigest digest) {
         hashes.onOwnHash(snapshot.index(), digest);
         reportToPeers();
         actOnVerdict();
+    }
+
+    private void replayUpTo(long disputedIndex) {
+        reportToPeers();
+        stages.snapshots().execute(() -> {
+            OptionalLong base = folder.rewind().baseBefore(disputedIndex);
+            stages.sequencer().execute(() -> {
+                if (disputes.onBaseFound(base)) {
+                    environment.rebuild("its state differs from a peer's, so it applies its journal again from entry "
+                            + base.orElseThrow());
+                }
+                actOnVerdict();
+            });
+        });
     }
 
     private void dropHistory(long bytes) {
@@ -461,7 +493,7 @@ public final class Replica {
 
     private void reportToPeers() {
         nextReportNs = clock.monotonicNs() + REPORT_EVERY_NS;
-        List<byte[]> message = Topic.STATE_HASHES.wrap(hashes.report());
+        List<byte[]> message = Topic.STATE_HASHES.wrap(disputes.report());
         for (int step = 1; step < Settings.VOTERS; step++) {
             int peer = (self + step) % Settings.VOTERS;
             environment.send(peer, message, false);
@@ -471,9 +503,7 @@ public final class Replica {
     }
 
     private void actOnVerdict() {
-        boolean trusted = hashes.verdict() == StateHashes.Verdict.TRUSTED;
-        applier.setTrusted(trusted);
-        if (!trusted) {
+        if (hashes.verdict() != StateHashes.Verdict.TRUSTED) {
             progress.setReadable(false);
             stages.applyThread().execute(() -> stream.interrupt("this node's state differs from a peer's"));
         }
@@ -503,14 +533,11 @@ public final class Replica {
                 }
                 case VERSION -> versions.onReport(member, Topic.content(message));
                 case ROOM -> room.onReport(member, Topic.content(message), clock.monotonicNs());
-                case FILL_INDEX -> {
-                    // The index of a replica whose state may be wrong must not spread.
-                    if (hashes.verdict() == StateHashes.Verdict.TRUSTED) {
-                        index.onPeerMessage(member, Topic.content(message));
-                    }
-                }
+                case FILL_INDEX ->
+                    index.onPeerMessage(
+                            member, Topic.content(message), hashes.verdict() != StateHashes.Verdict.TRUSTED);
                 case STATE_HASHES -> {
-                    hashes.onReport(member, Topic.content(message));
+                    disputes.onReport(member, Topic.content(message), clock.monotonicNs());
                     actOnVerdict();
                 }
                 case BEACON, TO_FORWARD, URGENT_TO_FORWARD, FORWARDED ->
@@ -550,7 +577,7 @@ public final class Replica {
         @Override
         public void onSnapshotReceived(Snapshot snapshot) {
             report.count("snapshots_received");
-            applier.restore(snapshot);
+            restore(snapshot);
             // Some pending inputs may be in the part of the journal that the snapshot replaced. This replica will never
             // apply those entries, so it could not acknowledge them without sending them again.
             submissions.sendAllAgain();
@@ -564,6 +591,12 @@ public final class Replica {
             intake.onLeaderChanged();
             submissions.onLeaderChanged(leader);
             tellDesk(leader, term);
+        }
+
+        /** A peer must hear of a dispute before it can have caught up, or it would answer from a copy of the wrong side. */
+        @Override
+        public void onPeerStarted(int member) {
+            stages.sequencer().execute(Replica.this::reportToPeers);
         }
 
         @Override

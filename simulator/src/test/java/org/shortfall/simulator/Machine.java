@@ -1,5 +1,8 @@
 package org.shortfall.simulator;
 
+import org.shortfall.replica.ReplicaState;
+import java.lang.reflect.Field;
+import org.shortfall.replica.peers.Disputes;
 import static org.shortfall.simulator.Timeline.MS;
 
 import java.io.ByteArrayOutputStream;
@@ -71,10 +74,12 @@ final class Machine implements Environment {
     private Incarnation process;
     private Stages stages;
     private Replica replica;
+    private Disputes disputes;
 
     Machine(int site, Timeline timeline, Network network, long snapshotEveryBytes, boolean fullSize) {
         this.fullSize = fullSize;
         this.site = site;
+        disputes = new Disputes(site);
         this.timeline = timeline;
         this.network = network;
         this.snapshotEveryBytes = snapshotEveryBytes;
@@ -119,7 +124,7 @@ final class Machine implements Environment {
                     new StorageOptions(timeline.chance(0.5) || keepsLeastHistory ? 0 : 4096 * KIB, 128 << 10, archive);
             DataFolder folder = DataFolder.open(disk, identity, options, this::log);
             Judge.require(identityWasDamaged || !disk.exists("damaged"), "Saved", () -> "an identity file was lost");
-            replica = new Replica(settings(), folder, this::audit, stages, process, timeline.random.split(), this);
+            replica = new Replica(settings(), folder, this::audit, disputes, stages, process, timeline.random.split(), this);
             tick(process, stages, replica);
             network.reportBreak(site, (site + 1) % 3);
             network.reportBreak(site, (site + 2) % 3);
@@ -185,6 +190,7 @@ final class Machine implements Environment {
         log("dies");
         process.die();
         replica = null;
+        disputes = new Disputes(site);
         disk.killProcess();
     }
 
@@ -204,6 +210,19 @@ final class Machine implements Environment {
                     timeline.random.nextLong(
                             8 * Math.min(disk.sizeOf(file), timeline.chance(0.5) ? 200 : Long.MAX_VALUE / 8)));
         }
+    }
+
+    /** Changes the state in memory alone, as a flipped bit would. No figure depends on the name that it adds. */
+    void strayWrite() {
+        drive(driven -> {
+            try {
+                Field field = Replica.class.getDeclaredField("progress");
+                field.setAccessible(true);
+                ((ReplicaState) field.get(driven)).latest().names().books().intern("stray");
+            } catch (ReflectiveOperationException e) {
+                throw new LinkageError("a replica has no such field", e);
+            }
+        });
     }
 
     void pauseFor(long durationNs) {
@@ -275,8 +294,12 @@ final class Machine implements Environment {
 
     @Override
     public void rebuild(String reason) {
+        log("starts again, because " + reason);
         rebuilds++;
+        // The process lives on, with what it knows of disputes.
+        Disputes kept = disputes;
         kill();
+        disputes = kept;
         timeline.after(10 * MS, this::start);
     }
 }

@@ -1,5 +1,6 @@
 package org.shortfall.simulator;
 
+import java.util.OptionalLong;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.simulator.Timeline.MS;
@@ -38,6 +39,10 @@ final class Scenario {
 
     static void play(long seed, Consumer<Scenario> script) {
         play(new Scenario(new Simulation(seed)), script);
+    }
+
+    static void playWithSnapshotsEvery(long bytes, Consumer<Scenario> script) {
+        play(new Scenario(new Simulation(1, false, OptionalLong.of(bytes))), script);
     }
 
     static void playAtFullSize(Consumer<Scenario> script) {

@@ -1,5 +1,6 @@
 package org.shortfall.simulator;
 
+import java.util.OptionalLong;
 import static org.shortfall.simulator.Timeline.MS;
 import static org.shortfall.simulator.Timeline.SECOND;
 
@@ -45,10 +46,14 @@ final class Simulation {
 
     /** Unless it is {@code fullSize}, its bounds are tiny, so that a short run with little traffic meets them all. */
     Simulation(long seed, boolean fullSize) {
+        this(seed, fullSize, fullSize ? OptionalLong.of(ReplicaSettings.SNAPSHOT_EVERY_BYTES) : OptionalLong.empty());
+    }
+
+    Simulation(long seed, boolean fullSize, OptionalLong statedSnapshotEveryBytes) {
         timeline = new Timeline(seed);
         network = new Network(timeline, machines);
         judge = new Judge(timeline);
-        long snapshotEveryBytes = fullSize ? ReplicaSettings.SNAPSHOT_EVERY_BYTES : timeline.between(40_000, 400_000);
+        long snapshotEveryBytes = statedSnapshotEveryBytes.orElseGet(() -> timeline.between(40_000, 400_000));
         for (int site = 0; site < 3; site++) {
             machines.add(new Machine(site, timeline, network, snapshotEveryBytes, fullSize));
         }

@@ -100,6 +100,10 @@ public final class DataFolder implements AutoCloseable {
         return new ForkFiles(disk, fillIndex());
     }
 
+    public Rewind rewind() {
+        return new Rewind(disk);
+    }
+
     public Snapshots snapshots() {
         return new Snapshots(disk);
     }

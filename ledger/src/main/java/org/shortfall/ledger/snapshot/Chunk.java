@@ -1,5 +1,6 @@
 package org.shortfall.ledger.snapshot;
 
+import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
 
 /**
@@ -12,6 +13,13 @@ import org.shortfall.protocol.ByteWriter;
 public record Chunk(byte[] bytes, long hash) {
     public static byte[] last(long stateHash) {
         return Part.END.startChunk(new ByteWriter()).i64(stateHash).toArray();
+    }
+
+    /** The state hash in a snapshot's last chunk. */
+    public static long stateHash(byte[] last) {
+        ByteReader in = new ByteReader(last);
+        var _ = Part.ofChunk(in);
+        return in.i64();
     }
 
     static long hashOfItem(Part part, byte[] bytes, int offset, int length) {

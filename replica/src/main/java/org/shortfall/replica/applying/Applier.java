@@ -1,5 +1,7 @@
 package org.shortfall.replica.applying;
 
+import org.shortfall.replica.peers.StateHashes;
+import java.util.function.LongConsumer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -33,12 +35,12 @@ public final class Applier {
     private final Ledgers ledgers;
     private final PriceDesk desk;
     private final ReplicaState progress;
+    private final StateHashes hashes;
     private final Heap heap;
     private final Deque<Contact> unappliedContacts = new ArrayDeque<>();
 
     private @Nullable Run run;
     private long restores;
-    private boolean trusted = true;
 
     /** One ledger's life, from a snapshot on. */
     private static final class Run {
@@ -71,7 +73,9 @@ public final class Applier {
             Ledgers ledgers,
             PriceDesk desk,
             ReplicaState progress,
+            StateHashes hashes,
             Heap heap) {
+        this.hashes = hashes;
         this.heap = heap;
         this.sequencer = sequencer;
         this.submissions = submissions;
@@ -82,12 +86,13 @@ public final class Applier {
     }
 
     /** Replaces the ledger. No entry is taken from the sequencer until the new one holds the snapshot. */
-    public void restore(Snapshot snapshot) {
+    public void restore(Snapshot snapshot, LongConsumer onStateHash) {
         long restore = ++restores;
         run = null;
         progress.dropLatest();
         snapshots.onRestored(snapshot);
-        ledgers.restore(snapshot, snapshots.segmentPages(), ledger -> {
+        hashes.onLoading(snapshot.index());
+        ledgers.restore(snapshot, snapshots.segmentPages(), onStateHash, ledger -> {
             if (restore == restores) {
                 run = new Run(ledger, new LedgerQueue(ledger, snapshot.index(), heap.sizeBytes()));
                 progress.setLatest(ledger);
@@ -96,8 +101,8 @@ public final class Applier {
     }
 
     /** A replica that doubts its state goes on applying, but answers and acknowledges nothing. */
-    public void setTrusted(boolean isTrusted) {
-        trusted = isTrusted;
+    private boolean isTrusted() {
+        return hashes.verdict() == StateHashes.Verdict.TRUSTED;
     }
 
     /** The last entry that every worker has applied; -1 while a snapshot loads. */
@@ -121,14 +126,14 @@ public final class Applier {
             current.willLast = true;
             current.ledger.prepareFirstWorker();
         }
+        snapshots.beginIfDue(
+                current.ledger, sequencer.isLogFull() && current.queue.givenIndex() >= sequencer.commitIndex());
         Entry entry;
         while (!current.queue.isFull(current.catchingUp && current.willLast)
                 && !ledgers.awaitsDisk()
+                && !waitsForSnapshot(current)
                 && (entry = sequencer.nextCommitted()) != null) {
             give(entry, current);
-        }
-        if (sequencer.isLogFull() && current.queue.givenIndex() >= sequencer.commitIndex()) {
-            snapshots.onLogFull(current.ledger);
         }
         if (current.willLast && !current.preparing && current.queue.givenIndex() >= sequencer.commitIndex()) {
             current.preparing = true;
@@ -136,15 +141,23 @@ public final class Applier {
         }
         choosePace(current, nowNs);
         progress.setReadable(
-                trusted && !current.catchingUp && current.queue.appliedIndex() >= sequencer.caughtUpIndex());
+                isTrusted() && !current.catchingUp && current.queue.appliedIndex() >= sequencer.caughtUpIndex());
         noteContact(current);
+    }
+
+    /** A replica that answers never waits. Any other lets its snapshot move, and skips no hash that a dispute may need. */
+    private boolean waitsForSnapshot(Run current) {
+        if (!snapshots.isBusy() || progress.readable() != null) {
+            return false;
+        }
+        return current.queue.wouldStarveSnapshot() || (snapshots.wouldSkipCheckpoint() && hashes.isAnyDisputed());
     }
 
     private void give(Entry entry, Run current) {
         long inputBytes = 0;
         List<InputBatch> batches = InputBatch.unpack(entry.payload());
         for (InputBatch batch : batches) {
-            Submissions.Call waiting = trusted ? submissions.claim(batch) : null;
+            Submissions.Call waiting = isTrusted() ? submissions.claim(batch) : null;
             if (waiting == null) {
                 current.ledger.apply(batch.body(), batch.batchId());
             } else {

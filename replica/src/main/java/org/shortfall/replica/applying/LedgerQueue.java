@@ -12,6 +12,9 @@ final class LedgerQueue {
     /** A ledger that is catching up replays further ahead of its workers, which are busy with their first valuation. */
     private static final long HEAP_PER_BYTE_IN_REPLAY = 512;
 
+    /** Each of a snapshot's thousands of slices waits for all that is queued, so a long queue would starve it for minutes. */
+    private static final long MOST_BYTES_IN_REPLAY_BESIDE_SNAPSHOT = 256 << 10;
+
     private static final int ENTRY_OVERHEAD_BYTES = 256;
 
     /** An entry, with the bytes and the bodies that the ledger had been given by its end. */
@@ -40,6 +43,10 @@ final class LedgerQueue {
 
     boolean isFull(boolean isReplaying) {
         return given.bytes - applied.bytes >= (isReplaying ? mostBytesInReplay : MOST_BYTES);
+    }
+
+    boolean wouldStarveSnapshot() {
+        return given.bytes - applied.bytes >= MOST_BYTES_IN_REPLAY_BESIDE_SNAPSHOT;
     }
 
     void onGiven(Entry entry, int bodies) {

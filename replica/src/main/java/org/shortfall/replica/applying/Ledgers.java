@@ -1,5 +1,6 @@
 package org.shortfall.replica.applying;
 
+import java.util.function.LongConsumer;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -63,8 +64,8 @@ public final class Ledgers {
         this.warmUp = warmUp;
     }
 
-    /** {@code ready} gets, on the sequencer's thread, a ledger that holds the snapshot. */
-    void restore(Snapshot snapshot, int segmentPages, Consumer<Ledger> ready) {
+    /** {@code ready} gets, on the sequencer's thread, a ledger that holds the snapshot. {@code loaded} gets its state hash first. */
+    void restore(Snapshot snapshot, int segmentPages, LongConsumer loaded, Consumer<Ledger> ready) {
         Connections connections = new Connections();
         newest = connections;
         lateTicks.dropLedger();
@@ -77,9 +78,11 @@ public final class Ledgers {
         Runnable announce = () -> index.whenWhole(newStore, () -> {
             ledger.passOriginalsTo(index);
             lateTicks.follow(ledger);
-            stages.sequencer().execute(() -> ready.accept(ledger));
+            // By then the index knows which originals it must have, so the node can tell whether it lacks any.
+            applyThread.execute(() -> stages.sequencer().execute(() -> ready.accept(ledger)));
         });
         if (snapshot.equals(Snapshot.NONE)) {
+            stages.sequencer().execute(() -> loaded.accept(0));
             announce.run();
         } else {
             SnapshotLoader.load(
@@ -88,7 +91,10 @@ public final class Ledgers {
                     ledger,
                     newStore,
                     stages.snapshots(),
-                    _ -> announce.run());
+                    hash -> {
+                        stages.sequencer().execute(() -> loaded.accept(hash));
+                        announce.run();
+                    });
         }
     }
 

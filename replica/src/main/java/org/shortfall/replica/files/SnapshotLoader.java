@@ -1,5 +1,7 @@
 package org.shortfall.replica.files;
 
+import org.shortfall.ledger.snapshot.Chunk;
+import java.util.function.LongConsumer;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.shortfall.ledger.Ledger;
@@ -19,10 +21,11 @@ public final class SnapshotLoader {
     private final Ledger ledger;
     private final IdentityStore store;
     private final Executor disk;
-    private final Consumer<Tag> done;
+    private final LongConsumer done;
+    private byte[] lastChunk = {};
     private boolean ended;
 
-    private SnapshotLoader(SnapshotReader file, Ledger ledger, IdentityStore store, Executor disk, Consumer<Tag> done) {
+    private SnapshotLoader(SnapshotReader file, Ledger ledger, IdentityStore store, Executor disk, LongConsumer done) {
         this.file = file;
         this.ledger = ledger;
         this.store = store;
@@ -30,8 +33,9 @@ public final class SnapshotLoader {
         this.done = done;
     }
 
+    /** {@code done} gets the state hash. */
     public static void load(
-            Snapshots snapshots, SnapshotId id, Ledger ledger, IdentityStore store, Executor disk, Consumer<Tag> done) {
+            Snapshots snapshots, SnapshotId id, Ledger ledger, IdentityStore store, Executor disk, LongConsumer done) {
         disk.execute(() -> {
             SnapshotLoader loader = new SnapshotLoader(snapshots.read(id), ledger, store, disk, done);
             for (int i = 0; i < CHUNKS_AHEAD; i++) {
@@ -46,12 +50,14 @@ public final class SnapshotLoader {
         }
         byte[] chunk = SnapshotChunks.read(file);
         if (chunk != null) {
+            lastChunk = chunk;
             // An earlier release's snapshot holds every report, and they must not pile up on the heap.
             ledger.restore(chunk, () -> store.whenNotBehind(() -> disk.execute(this::passChunk)));
         } else {
             ended = true;
             file.close();
-            ledger.finishRestore(done);
+            byte[] last = lastChunk;
+            ledger.finishRestore(_ -> done.accept(Chunk.stateHash(last)));
         }
     }
 }

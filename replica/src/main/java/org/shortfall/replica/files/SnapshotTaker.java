@@ -17,12 +17,9 @@ import org.shortfall.storage.SnapshotId;
 import org.shortfall.storage.SnapshotWriter;
 import org.shortfall.storage.identities.IdentityStore;
 
-/** Writes a snapshot whenever the journal has grown enough. Every replica picks the same entries to do so at. */
+/** Writes a snapshot at each of the journal's {@link Checkpoints}, and between them while room is short. */
 public final class SnapshotTaker {
     private static final int JOURNAL_BYTES_PER_OPEN_BYTE = 16;
-
-    // Replaying and storing an entry costs something, however small it is.
-    private static final int ENTRY_OVERHEAD_BYTES = 1024;
 
     /** The most that an entry takes on disk beyond its payload, when it has a sync to itself. */
     private static final int SYNC_BYTES = 4096;
@@ -36,12 +33,14 @@ public final class SnapshotTaker {
     private final JournalWriter journal;
     private final FillIndex fillIndex;
     private final Stages stages;
-    private final long everyBytes;
+    private final Checkpoints checkpoints;
     private final Listener listener;
-    private long bytesSinceLast;
     private long appliedIndex;
     private long appliedTerm;
     private boolean busy;
+
+    /** The last entry was a checkpoint, and its snapshot has not begun. */
+    private boolean atCheckpoint;
 
     /** While children's snapshots are being written no later one may be, or a restart would never come to the fork again. */
     private int unwrittenForks;
@@ -80,24 +79,25 @@ public final class SnapshotTaker {
             JournalWriter journal,
             FillIndex fillIndex,
             Stages stages,
-            long everyBytes,
+            Checkpoints checkpoints,
             Listener listener) {
         this.folder = folder;
         this.journal = journal;
         this.fillIndex = fillIndex;
         this.stages = stages;
-        this.everyBytes = everyBytes;
+        this.checkpoints = checkpoints;
         this.listener = listener;
         footprint = measure();
     }
 
     /** A snapshot holds each log's open segment of reports, so those are kept small beside the journal between two. */
     public int segmentPages() {
-        return IdentityStore.pagesWithin(everyBytes / JOURNAL_BYTES_PER_OPEN_BYTE);
+        return IdentityStore.pagesWithin(checkpoints.everyBytes() / JOURNAL_BYTES_PER_OPEN_BYTE);
     }
 
     public void onRestored(Snapshot snapshot) {
-        bytesSinceLast = 0;
+        checkpoints.restartAt(snapshot.index());
+        atCheckpoint = false;
         appliedIndex = snapshot.index();
         latest = snapshot;
         previousSnapshotBytes = snapshot.sizeBytes();
@@ -129,33 +129,38 @@ public final class SnapshotTaker {
         appliedTerm = entry.term();
         sinceBegun.add(entry.payload().length, inputBytes);
         sinceDurable.add(entry.payload().length, inputBytes);
-        bytesSinceLast += ENTRY_OVERHEAD_BYTES + entry.payload().length;
-        boolean isDue = bytesSinceLast >= everyBytes;
-        if (isDue) {
-            bytesSinceLast = 0;
-        }
+        atCheckpoint = checkpoints.onApplied(entry);
+        beginIfDue(ledger, false);
+    }
+
+    /**
+     * Call between entries, also when none comes: a shard whose log or disk is full takes no more until there is a snapshot.
+     *
+     * @param hasAllOfFullLog whether {@code ledger} has been given all of a log that is full
+     */
+    public void beginIfDue(Ledger ledger, boolean hasAllOfFullLog) {
+        boolean isEarlyDue = early
+                && sinceBegun.payloadBytes + SYNC_BYTES * sinceBegun.entries >= Footprint.EARLY_SNAPSHOT_EVERY_BYTES;
         if (!busy
                 && unwrittenForks == 0
-                && (isDue
-                        || (early
-                                && sinceBegun.payloadBytes + SYNC_BYTES * sinceBegun.entries
-                                        >= Footprint.EARLY_SNAPSHOT_EVERY_BYTES))) {
+                && appliedIndex > latest.index()
+                && (atCheckpoint || isEarlyDue || hasAllOfFullLog)) {
             begin(ledger);
         }
     }
 
-    /**
-     * Call when {@code ledger} has been given all of a full log. A snapshot that falls due during another is skipped, and now no
-     * entry will come to bring the next.
-     */
-    public void onLogFull(Ledger ledger) {
-        if (!busy && unwrittenForks == 0 && appliedIndex > latest.index()) {
-            begin(ledger);
-        }
+    /** Whether one more entry would skip a checkpoint, because an earlier snapshot is still being written. */
+    public boolean wouldSkipCheckpoint() {
+        return atCheckpoint;
+    }
+
+    public boolean isBusy() {
+        return busy;
     }
 
     private void begin(Ledger ledger) {
         busy = true;
+        atCheckpoint = false;
         sinceBegun.set(new Growth());
         ledger.snapshot(new FileSink(appliedIndex, appliedTerm));
     }

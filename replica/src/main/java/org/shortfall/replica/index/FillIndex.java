@@ -1,5 +1,6 @@
 package org.shortfall.replica.index;
 
+import org.shortfall.storage.identities.SegmentFile;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -118,9 +119,19 @@ public final class FillIndex implements OriginalSink {
         runAndReview(index -> index.searches.find(lookups, reply));
     }
 
-    /** Throws {@link org.shortfall.model.InvalidInputException} if the message can't be read. */
-    public void onPeerMessage(int peer, byte[] message) {
+    /**
+     * Throws {@link org.shortfall.model.InvalidInputException} if the message can't be read.
+     *
+     * @param isDisputed the replica's originals may be wrong, and must not spread. A file of reports is proved by its name
+     */
+    public void onPeerMessage(int peer, byte[] message, boolean isDisputed) {
         IndexMessage decoded = IndexMessage.decode(message);
+        if (isDisputed
+                && (decoded instanceof IndexMessage.Ask
+                        || (decoded instanceof IndexMessage.Fetch fetch
+                                && SegmentFile.ofName(fetch.name()).isEmpty()))) {
+            return;
+        }
         runAndReview(index -> {
             switch (decoded) {
                 case IndexMessage.Ask ask -> index.searches.onAsk(peer, ask);

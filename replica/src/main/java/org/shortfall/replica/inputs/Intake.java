@@ -1,5 +1,6 @@
 package org.shortfall.replica.inputs;
 
+import org.shortfall.replica.files.Checkpoints;
 import static org.shortfall.replica.inputs.Priority.BACKLOG;
 import static org.shortfall.replica.inputs.Priority.LIVE;
 
@@ -32,6 +33,7 @@ public final class Intake {
     private final Sequencer sequencer;
     private final Admission admission;
     private final MemberVersions versions;
+    private final Checkpoints checkpoints;
     private final Clock clock;
     private final Deque<InputBatch> epochs = new ArrayDeque<>();
     private final FairQueue inputs = new FairQueue();
@@ -45,10 +47,11 @@ public final class Intake {
     /** A leader can't tell what its predecessors' last entries hold, so each term activates the version again. */
     private Version activatedInTerm = Version.V1;
 
-    public Intake(Sequencer sequencer, Admission admission, MemberVersions versions, Clock clock, Spacing.Timer timer) {
+    public Intake(Sequencer sequencer, Admission admission, MemberVersions versions, Checkpoints checkpoints, Clock clock, Spacing.Timer timer) {
         this.sequencer = sequencer;
         this.admission = admission;
         this.versions = versions;
+        this.checkpoints = checkpoints;
         this.clock = clock;
         spacing = new Spacing(clock, timer, this::proposeNow);
     }
@@ -97,7 +100,7 @@ public final class Intake {
     }
 
     private boolean canPropose() {
-        return (!epochs.isEmpty() || nextPriority(0) != null) && sequencer.canPropose();
+        return (!epochs.isEmpty() || nextPriority(0) != null || checkpoints.isDue()) && sequencer.canPropose();
     }
 
     /** Whose batch may join an entry that has this many bytes of inputs. */
@@ -148,7 +151,11 @@ public final class Intake {
             batches.add(epochs.remove());
             termHasEpoch = true;
         }
-        if (sequencer.propose(InputBatch.pack(batches)) != Sequencer.Proposal.ACCEPTED) {
+        boolean isCheckpoint = checkpoints.isDue();
+        if (isCheckpoint) {
+            checkpoints.onProposed(sequencer.lastIndex() + 1);
+        }
+        if (sequencer.propose(InputBatch.pack(batches, isCheckpoint)) != Sequencer.Proposal.ACCEPTED) {
             throw new IllegalStateException("the sequencer refused an entry that it had room for");
         }
         admission.onProposed(sequencer.lastIndex(), inputBytes, nowNs);

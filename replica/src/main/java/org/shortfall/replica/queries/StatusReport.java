@@ -90,12 +90,13 @@ public final class StatusReport {
         Status core = sequencer.status();
         String waitingFor = core.waitingFor();
         if (hashes.verdict() != StateHashes.Verdict.TRUSTED) {
-            return "its state differs from a peer's, so it answers nothing until the third replica says which is right";
-        } else if (waitingFor != null) {
-            return "waiting for " + waitingFor;
+            return "its state differs from a peer's, so it answers nothing until the third replica, or a replay of the journal, says which is right";
         } else if (progress.latest() == null && index.missingSegments() > 0) {
             return "fetching text identities from its peers: %d files of the fill index to go"
-                    .formatted(index.missingSegments());
+                            .formatted(index.missingSegments())
+                    + (core.leader() == Sequencer.NOBODY && waitingFor != null ? "; and waiting for " + waitingFor : "");
+        } else if (waitingFor != null) {
+            return "waiting for " + waitingFor;
         } else if (!progress.hasOwnAccounts()) {
             return "waiting for its shard and its cluster.toml to have the same slot table";
         } else if (progress.readable() == null) {
@@ -128,7 +129,10 @@ public final class StatusReport {
         Status core = sequencer.status();
         String explanation = explanation();
         boolean serving = progress.isServing(clock.monotonicNs());
-        boolean verified = core.verified() && !isCopyingIndex(core);
+        boolean verified = core.verified()
+                && progress.latest() != null
+                && hashes.verdict() == StateHashes.Verdict.TRUSTED
+                && !isCopyingIndex(core);
         List<NodeStatus.Peer> peers =
                 core.peers().stream().map(peer -> describe(peer, core)).toList();
         Map<String, Long> totals = new TreeMap<>(counters);
@@ -137,7 +141,7 @@ public final class StatusReport {
         gauges.putAll(history.gauges());
         totals.put("entries", core.commitIndex());
         gauges.put("suspicion_timeout_ms", TimeUnit.NANOSECONDS.toMillis(core.suspicionTimeoutNs()));
-        gauges.put("paired", core.partner() == Sequencer.NOBODY ? 0L : 1L);
+        gauges.put("paired", core.paired() ? 1L : 0L);
         gauges.put("waiting_input_bytes", intake.waitingBytes());
         Ledger ledger = progress.latest();
         gauges.put(

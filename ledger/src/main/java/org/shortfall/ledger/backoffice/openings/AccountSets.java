@@ -1,10 +1,10 @@
 package org.shortfall.ledger.backoffice.openings;
 
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import org.roaringbitmap.IntConsumer;
 import org.roaringbitmap.RoaringBitmap;
 import org.shortfall.ledger.snapshot.Items;
@@ -13,8 +13,7 @@ import org.shortfall.protocol.ByteReader;
 
 /** A set of accounts for each instrument. Freezing copies no set: one is copied when it next changes. */
 public final class AccountSets implements Section {
-    /** Sorted, since the order of a hash table depends on how it was filled, and a restore fills it otherwise. */
-    private final Map<Integer, RoaringBitmap> byInstrument = new TreeMap<>();
+    private final Map<Integer, RoaringBitmap> byInstrument = new HashMap<>();
 
     /** The instruments whose sets no snapshot is reading. */
     private final BitSet writable = new BitSet();

@@ -1,0 +1,66 @@
+package org.shortfall.replica.files;
+
+import org.shortfall.replica.peers.StateHashes;
+import java.util.concurrent.TimeUnit;
+import org.shortfall.consensus.Entry;
+import org.shortfall.model.Clock;
+import org.shortfall.protocol.InputBatch;
+
+/**
+ * Tells a leader when to mark an entry as a checkpoint, at which every replica takes a snapshot and compares its state. The
+ * mark is in the journal, so no replica's own count decides where that is.
+ */
+public final class Checkpoints {
+    /** On a quiet shard, this bounds how long a replica that has diverged goes unnoticed. */
+    private static final long LONGEST_INTERVAL_NS = TimeUnit.MINUTES.toNanos(5);
+
+    // Replaying and storing an entry costs something, however small it is.
+    private static final int ENTRY_OVERHEAD_BYTES = 1024;
+
+    private final long everyBytes;
+    private final StateHashes hashes;
+    private final Clock clock;
+    private long bytesSinceLast;
+    private long lastAtNs;
+    private long appliedIndex;
+    private long proposedIndex;
+
+    public Checkpoints(long everyBytes, StateHashes hashes, Clock clock) {
+        this.hashes = hashes;
+        this.everyBytes = everyBytes;
+        this.clock = clock;
+    }
+
+    /** In a dispute they come only by time, so that the snapshots and hashes which can settle it are not pushed out. */
+    public boolean isDue() {
+        boolean hasGrown = bytesSinceLast >= everyBytes && hashes.verdict() == StateHashes.Verdict.TRUSTED;
+        return appliedIndex >= proposedIndex
+                && bytesSinceLast > 0
+                && (hasGrown || clock.monotonicNs() - lastAtNs >= LONGEST_INTERVAL_NS);
+    }
+
+    public void onProposed(long index) {
+        proposedIndex = index;
+    }
+
+    long everyBytes() {
+        return everyBytes;
+    }
+
+    void restartAt(long index) {
+        appliedIndex = index;
+        bytesSinceLast = 0;
+        lastAtNs = clock.monotonicNs();
+    }
+
+    /** Says whether the entry is a checkpoint. */
+    boolean onApplied(Entry entry) {
+        if (InputBatch.isCheckpoint(entry.payload())) {
+            restartAt(entry.index());
+            return true;
+        }
+        appliedIndex = entry.index();
+        bytesSinceLast += ENTRY_OVERHEAD_BYTES + entry.payload().length;
+        return false;
+    }
+}
