@@ -36,9 +36,8 @@ the replica does not condemn its folder.
 
 ## What remains
 
-A crash after the verdict and before that one rename is durable forgets the verdict, as does a restart while only two
-replicas disagree. The node is then where any diverged node is between two snapshots: wrong until the next comparison.
-Reporting the hash of the snapshot that a node starts from would shorten that to half a second.
+A crash after the verdict and before that one rename is durable forgets the verdict. The node then reports the hash of the snapshot
+that it starts from, so the [dispute](disputes.md) begins again.
 
 ## What is kept
 

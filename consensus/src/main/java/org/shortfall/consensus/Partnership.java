@@ -142,7 +142,8 @@ final class Partnership {
         if (isPaired() && !saidPaired) {
             saidPaired = true;
             host.onEvent("paired with %s, because %s is dark"
-                    .formatted(host.nameOf(partner), host.nameOf(otherThan(partner).peer())));
+                    .formatted(
+                            host.nameOf(partner), host.nameOf(otherThan(partner).peer())));
         }
     }
 

@@ -167,7 +167,8 @@ final class Roles {
             leadership.advance();
             handOverIfReady(leadership.handOver());
         }
-        boolean canLead = !fetch.installing() && !voter.partnership().hasMadeFinalPromise();
+        boolean canLead =
+                !fetch.installing() && !voter.partnership().hasMadeFinalPromise() && !standing.awaitsFirstState();
         if (isElecting() && election.advance(canLead, following != null)) {
             takeOffice();
         }

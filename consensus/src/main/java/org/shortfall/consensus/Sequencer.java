@@ -157,6 +157,11 @@ public final class Sequencer {
         voter.standing().setReplaying(replaying);
     }
 
+    /** A log that must begin with a snapshot from elsewhere is not begun without one, whoever is attested. */
+    public void setAwaitsFirstState(boolean awaits) {
+        voter.standing().setAwaitsFirstState(awaits);
+    }
+
     public int leader() {
         return roles.leader();
     }

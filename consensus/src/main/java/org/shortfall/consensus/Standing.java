@@ -23,6 +23,7 @@ final class Standing {
     private boolean retiring;
     private boolean readyToLead = true;
     private boolean replaying;
+    private boolean awaitsFirstState;
     private boolean logFull;
     private boolean detoured;
     private long detouredAt;
@@ -132,6 +133,14 @@ final class Standing {
 
     void setReplaying(boolean isReplaying) {
         replaying = isReplaying;
+    }
+
+    void setAwaitsFirstState(boolean awaits) {
+        awaitsFirstState = awaits;
+    }
+
+    boolean awaitsFirstState() {
+        return awaitsFirstState;
     }
 
     boolean readyToLead() {

@@ -117,6 +117,9 @@ record VoterStatus(Voter voter, Roles roles, SnapshotServer snapshots, SnapshotF
         if (links.stream().noneMatch(Link::audible)) {
             return "either other member: this node is cut off from both";
         }
+        if (voter.standing().awaitsFirstState() && voter.standing().verified()) {
+            return "a peer or the parent shard to give it the accounts: a forked shard never begins without them";
+        }
         long damaged =
                 links.stream().filter(link -> link.peerTrust() == Trust.DAMAGED).count()
                         + (voter.standing().trust() == Trust.DAMAGED ? 1 : 0);

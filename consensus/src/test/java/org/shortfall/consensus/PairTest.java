@@ -186,6 +186,25 @@ class PairTest {
         assertThat(cluster.acceptsWrites()).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {A, B})
+    void eitherMayCrashFromTheMomentThatOneSaysItIsPaired(int lost) {
+        cluster.network.heal();
+        cluster.awaitHealthy();
+        cluster.await("the pair to end", 2000, () -> cluster.status(A).partner() == NOBODY);
+        cluster.await("the pair to end", 2000, () -> cluster.status(B).partner() == NOBODY);
+        cluster.network.isolate(C);
+        cluster.await(
+                "a pair",
+                2000,
+                () -> cluster.status(A).paired() || cluster.status(B).paired());
+        cluster.network.cut(A, B);
+        cluster.runMs(10);
+        cluster.restart(lost);
+        swapDarknessTo(C);
+        assertThat(cluster.acceptsWrites()).isTrue();
+    }
+
     private void swapDarknessTo(int site) {
         cluster.network.heal();
         cluster.network.isolate(site);

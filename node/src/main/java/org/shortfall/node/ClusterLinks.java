@@ -24,15 +24,25 @@ final class ClusterLinks implements AutoCloseable {
 
     private final Opened opened = new Opened();
 
-    ClusterLinks(ClusterFolder cluster, NodeConfig node, Replica replica, List<NetworkLoop> clientLoops) {
+    ClusterLinks(
+            ClusterFolder cluster,
+            NodeConfig node,
+            Replica replica,
+            List<NetworkLoop> clientLoops,
+            Runnable fetchFromParent) {
         try {
-            replica.forks().adopt(forkOf(cluster.config(), node));
+            boolean isChild = cluster.config().slots().isNew(node.shard());
+            replica.forks().adopt(forkOf(cluster.config(), node), isChild);
             if (cluster.config().shardCount() > 1) {
                 ShardSender sender = opened.keep(
                         new ShardSender(ClientOptions.ofNode(cluster, node).withTimeout(OTHER_SHARD_PATIENCE)));
                 opened.keep(new Courier(sender, node, replica));
                 opened.keep(new LagWatch(sender.client(), node, replica.propagationLag()));
-                opened.keep(new ChildWatch(sender.client(), node, replica.forks()));
+                opened.keep(new ChildWatch(
+                        sender.client(), node, replica.forks(), () -> DataFolders.forkCopy(cluster, node)));
+                if (isChild) {
+                    opened.keep(new ParentWatch(sender.client(), node, replica.forks(), fetchFromParent));
+                }
                 replica.forks()
                         .reachOtherShardsBy((shard, query) -> sender.client()
                                 .query(shard, query, Consistency.CONFIRMED)

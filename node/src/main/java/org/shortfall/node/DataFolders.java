@@ -15,6 +15,7 @@ import org.shortfall.storage.ChildFolder;
 import org.shortfall.storage.DataFolder;
 import org.shortfall.storage.FileDisk;
 import org.shortfall.storage.FolderIdentity;
+import org.shortfall.storage.ForkCopy;
 import org.shortfall.storage.StorageOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +55,20 @@ final class DataFolders {
                 identity(cluster, node),
                 options,
                 event -> LOG.error("{} {}", node.name(), event));
+    }
+
+    /** Gives the empty folder of a forked shard's node its parent's state, if that can be had now. */
+    static void fetchFromParent(ClusterFolder cluster, NodeConfig node) {
+        ChildFolder.ofEmpty(FileDisk.open(cluster.dataFolder(node)), identity(cluster, node))
+                .ifPresent(child -> {
+                    try (child) {
+                        ParentFetch.tryInto(child, cluster, node);
+                    }
+                });
+    }
+
+    static ForkCopy forkCopy(ClusterFolder cluster, NodeConfig node) {
+        return new ForkCopy(FileDisk.open(cluster.dataFolder(node)));
     }
 
     private static FileDisk openArchive(Path archive, NodeConfig node) {

@@ -1,6 +1,5 @@
 package org.shortfall.node;
 
-import org.shortfall.replica.peers.Disputes;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -17,6 +16,7 @@ import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.model.Build;
 import org.shortfall.model.Input;
+import org.shortfall.replica.peers.Disputes;
 import org.shortfall.transport.Tls;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -140,20 +140,31 @@ public final class Node implements AutoCloseable {
     }
 
     private RunningReplica startReplica() {
-        return new RunningReplica(cluster, config, disputes, this::fail, reason -> {
-            if (rebuilding.compareAndSet(false, true)) {
-                Thread.ofPlatform()
-                        .name(config.name() + "-rebuild")
-                        .uncaughtExceptionHandler((_, e) -> fail(e))
-                        .start(() -> rebuild(reason));
-            }
-        });
+        return new RunningReplica(
+                cluster,
+                config,
+                disputes,
+                this::fail,
+                reason -> rebuildSoon(reason, () -> {}),
+                () -> rebuildSoon(
+                        "none of its shard's nodes has the accounts, and it fetches them from the parent",
+                        () -> DataFolders.fetchFromParent(cluster, config)));
     }
 
-    private synchronized void rebuild(String reason) {
+    private void rebuildSoon(String reason, Runnable whileStopped) {
+        if (rebuilding.compareAndSet(false, true)) {
+            Thread.ofPlatform()
+                    .name(config.name() + "-rebuild")
+                    .uncaughtExceptionHandler((_, e) -> fail(e))
+                    .start(() -> rebuild(reason, whileStopped));
+        }
+    }
+
+    private synchronized void rebuild(String reason, Runnable whileStopped) {
         if (!ended.isDone()) {
             LOG.error("{} starts again, because {}", config.name(), reason);
             running.close();
+            whileStopped.run();
             rebuilding.set(false);
             running = startReplica();
         }

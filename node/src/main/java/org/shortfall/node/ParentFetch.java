@@ -14,11 +14,12 @@ import org.shortfall.protocol.service.Query;
 import org.shortfall.storage.ChildFolder;
 import org.shortfall.storage.DamagedFileException;
 import org.shortfall.storage.ForkFiles;
+import org.shortfall.storage.ForkReceiver;
 import org.shortfall.storage.PendingFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A forked shard's node fetches its first state from a node of the parent, at its own site if it can. */
+/** Fetches the files of a fork from a node of the parent. A forked shard's node has its first state so, from its own site if it can. */
 final class ParentFetch {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
     private static final Duration REST = Duration.ofMillis(100);
@@ -28,12 +29,12 @@ final class ParentFetch {
     private static final int FEW_FILES = 64;
 
     private final ShortfallClient client;
-    private final ChildFolder folder;
+    private final ForkReceiver folder;
     private final int version;
     private boolean wasAnswered;
     private boolean hasCaughtUp;
 
-    private ParentFetch(ShortfallClient client, ChildFolder folder, int version) {
+    ParentFetch(ShortfallClient client, ForkReceiver folder, int version) {
         this.client = client;
         this.folder = folder;
         this.version = version;
@@ -52,9 +53,7 @@ final class ParentFetch {
 
     private static boolean fetch(ChildFolder folder, ClusterFolder cluster, NodeConfig node) {
         int parent = cluster.config().slots().parentOf(node.shard());
-        List<NodeConfig> sources = cluster.config().members(parent).stream()
-                .sorted(Comparator.comparing(source -> !source.site().equals(node.site())))
-                .toList();
+        List<NodeConfig> sources = sources(cluster, node);
         LOG.info("{} fetches its accounts from shard {}, once that has taken the new slot table", node.name(), parent);
         try (ShortfallClient client = open(cluster, node);
                 ShortfallClient early =
@@ -74,6 +73,23 @@ final class ParentFetch {
             }
             return true;
         }
+    }
+
+    /** Tries each of the parent's nodes once, and otherwise leaves the folder empty. */
+    static void tryInto(ChildFolder folder, ClusterFolder cluster, NodeConfig node) {
+        try (ShortfallClient client = open(cluster, node)) {
+            ParentFetch fetch =
+                    new ParentFetch(client, folder, cluster.config().slots().version());
+            if (sources(cluster, node).stream().noneMatch(fetch::from)) {
+                folder.abandon();
+            }
+        }
+    }
+
+    private static List<NodeConfig> sources(ClusterFolder cluster, NodeConfig node) {
+        return cluster.config().members(cluster.config().slots().parentOf(node.shard())).stream()
+                .sorted(Comparator.comparing(source -> !source.site().equals(node.site())))
+                .toList();
     }
 
     private static ShortfallClient open(ClusterFolder cluster, NodeConfig node) {
@@ -102,7 +118,16 @@ final class ParentFetch {
         return names;
     }
 
-    private boolean from(NodeConfig source) {
+    boolean isKnownToLack(NodeConfig source) {
+        try {
+            return namesAt(source).isEmpty();
+        } catch (CompletionException _) {
+            return false;
+        }
+    }
+
+    /** Says whether the folder now has a whole copy. */
+    boolean from(NodeConfig source) {
         try {
             List<String> names = namesAt(source);
             if (names.isEmpty()) {

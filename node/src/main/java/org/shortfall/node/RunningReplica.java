@@ -1,6 +1,5 @@
 package org.shortfall.node;
 
-import org.shortfall.replica.peers.Disputes;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -22,6 +21,7 @@ import org.shortfall.model.Input;
 import org.shortfall.replica.Replica;
 import org.shortfall.replica.ReplicaSettings;
 import org.shortfall.replica.Stages;
+import org.shortfall.replica.peers.Disputes;
 import org.shortfall.storage.DataFolder;
 import org.shortfall.transport.NetworkLoop;
 import org.shortfall.transport.PeerMesh;
@@ -37,9 +37,17 @@ final class RunningReplica implements AutoCloseable {
     private final StageThreads threads;
     private final Replica replica;
     private final List<NetworkLoop> clientLoops;
+    private final Runnable fetchFromParent;
     private ClusterLinks clusterLinks;
 
-    RunningReplica(ClusterFolder cluster, NodeConfig node, Disputes disputes, Consumer<Throwable> onFailure, Consumer<String> onDiverged) {
+    RunningReplica(
+            ClusterFolder cluster,
+            NodeConfig node,
+            Disputes disputes,
+            Consumer<Throwable> onFailure,
+            Consumer<String> onDiverged,
+            Runnable fetchFromParent) {
+        this.fetchFromParent = fetchFromParent;
         try {
             DataFolder folder = opened.keep(DataFolders.open(cluster, node));
             loop = opened.keep(new NetworkLoop(node.name() + "-sequencer"));
@@ -74,7 +82,7 @@ final class RunningReplica implements AutoCloseable {
             clientLoops = IntStream.range(0, sizing.clientLoops())
                     .mapToObj(i -> opened.keep(new NetworkLoop(node.name() + "-clients-" + i)))
                     .toList();
-            clusterLinks = new ClusterLinks(cluster, node, replica, clientLoops);
+            clusterLinks = new ClusterLinks(cluster, node, replica, clientLoops, fetchFromParent);
             opened.keep(() -> clusterLinks.close());
         } catch (RuntimeException e) {
             close();
@@ -133,7 +141,7 @@ final class RunningReplica implements AutoCloseable {
     /** Takes a configuration with a later slot table. The replica runs on, and its clients must connect again. */
     void relink(ClusterFolder cluster, NodeConfig node) {
         clusterLinks.close();
-        clusterLinks = new ClusterLinks(cluster, node, replica, clientLoops);
+        clusterLinks = new ClusterLinks(cluster, node, replica, clientLoops, fetchFromParent);
     }
 
     @Override

@@ -1,11 +1,9 @@
 package org.shortfall.replica;
 
-import org.shortfall.replica.files.Checkpoints;
-import org.shortfall.replica.peers.Disputes;
-import java.util.OptionalLong;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -43,6 +41,7 @@ import org.shortfall.replica.applying.DamageGuard;
 import org.shortfall.replica.applying.EpochEncoder;
 import org.shortfall.replica.applying.Ledgers;
 import org.shortfall.replica.applying.WarmUp;
+import org.shortfall.replica.files.Checkpoints;
 import org.shortfall.replica.files.Forks;
 import org.shortfall.replica.files.JournalWriter;
 import org.shortfall.replica.files.Recovered;
@@ -59,6 +58,7 @@ import org.shortfall.replica.inputs.RepeatFilter;
 import org.shortfall.replica.inputs.Submission;
 import org.shortfall.replica.inputs.Submissions;
 import org.shortfall.replica.inputs.Vetting;
+import org.shortfall.replica.peers.Disputes;
 import org.shortfall.replica.peers.IndexLinks;
 import org.shortfall.replica.peers.MemberVersions;
 import org.shortfall.replica.peers.PeerRouter;
@@ -327,7 +327,8 @@ public final class Replica {
         submissions.expire(nowNs);
         gates.expire(nowNs);
         warmUp.review(nowNs);
-        forks.review(nowNs);
+        forks.review(nowNs, sequencer.lastIndex(), taker.isWritingFork());
+        sequencer.setAwaitsFirstState(forks.awaitsFirstState());
         sequencer.setReadyToLead(progress.isServing(nowNs));
         sequencer.setReplaying(progress.readable() == null);
         if (sequencer.commitIndex() != lastCommitIndex || applier.appliedIndex() < lastCommitIndex) {

@@ -26,6 +26,7 @@ public final class ReplicaState {
     private volatile boolean warm;
     private volatile boolean retired;
     private volatile boolean leftOut;
+    private volatile boolean mayLackForkFiles;
     private volatile boolean awaitsOtherShards;
 
     /** The newest whole ledger, or null while a snapshot loads. Its names are good even while it is too far behind to answer. */
@@ -108,6 +109,16 @@ public final class ReplicaState {
     /** A replica that can't yet stand in for either peer must not say that it is ready. */
     void setLeftOut(boolean isLeftOut) {
         leftOut = isLeftOut;
+    }
+
+    /** Whether its shard has forked, and the children may yet need files that this node does not have. */
+    public boolean mayLackForkFiles() {
+        return mayLackForkFiles;
+    }
+
+    /** Any thread may call it. */
+    public void setMayLackForkFiles(boolean mayLack) {
+        mayLackForkFiles = mayLack;
     }
 
     public boolean isRetired() {

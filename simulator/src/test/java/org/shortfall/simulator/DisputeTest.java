@@ -48,6 +48,23 @@ class DisputeTest {
     }
 
     @Test
+    void disputantsGiveTheThirdTheFilesOfReportsThatItNeedsToDecide() {
+        play(1, s -> {
+            TextIdentitiesTest.start(s).settle();
+            s.awaitSnapshots(s.c, 1);
+            s.c.kill();
+            String lost = TextIdentitiesTest.files(s.c, "reports").getFirst();
+            dispute(s, s.a);
+            s.restart(s.c, () -> s.c.disk.delete(lost));
+
+            assertThat(s.simulation.timeline.runUntil(() -> s.c.disk.exists(lost), 5 * Timeline.SECOND))
+                    .as("the file has come")
+                    .isTrue();
+            s.run(5000);
+        });
+    }
+
+    @Test
     void aRestartDoesNotEndADispute() {
         play(s -> {
             s.clientsUse(s.a, s.b);
@@ -94,8 +111,8 @@ class DisputeTest {
 
     private static void expectNobodyHasTheStrayWrite(Scenario s, Machine... machines) {
         for (Machine machine : machines) {
-            machine.call(service -> assertThat(service.names().idOf(NameSpace.BOOK, "stray"))
-                    .isNegative());
+            machine.call(service ->
+                    assertThat(service.names().idOf(NameSpace.BOOK, "stray")).isNegative());
         }
         s.run(10);
     }

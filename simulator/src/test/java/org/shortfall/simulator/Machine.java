@@ -1,11 +1,9 @@
 package org.shortfall.simulator;
 
-import org.shortfall.replica.ReplicaState;
-import java.lang.reflect.Field;
-import org.shortfall.replica.peers.Disputes;
 import static org.shortfall.simulator.Timeline.MS;
 
 import java.io.ByteArrayOutputStream;
+import java.lang.reflect.Field;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -21,7 +19,9 @@ import org.shortfall.protocol.service.ShardService;
 import org.shortfall.replica.Environment;
 import org.shortfall.replica.Replica;
 import org.shortfall.replica.ReplicaSettings;
+import org.shortfall.replica.ReplicaState;
 import org.shortfall.replica.Stages;
+import org.shortfall.replica.peers.Disputes;
 import org.shortfall.storage.DataFolder;
 import org.shortfall.storage.FolderIdentity;
 import org.shortfall.storage.History;
@@ -124,7 +124,8 @@ final class Machine implements Environment {
                     new StorageOptions(timeline.chance(0.5) || keepsLeastHistory ? 0 : 4096 * KIB, 128 << 10, archive);
             DataFolder folder = DataFolder.open(disk, identity, options, this::log);
             Judge.require(identityWasDamaged || !disk.exists("damaged"), "Saved", () -> "an identity file was lost");
-            replica = new Replica(settings(), folder, this::audit, disputes, stages, process, timeline.random.split(), this);
+            replica = new Replica(
+                    settings(), folder, this::audit, disputes, stages, process, timeline.random.split(), this);
             tick(process, stages, replica);
             network.reportBreak(site, (site + 1) % 3);
             network.reportBreak(site, (site + 2) % 3);

@@ -1,12 +1,12 @@
 package org.shortfall.simulator;
 
-import java.util.OptionalLong;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.simulator.Timeline.MS;
 import static org.shortfall.simulator.Timeline.SECOND;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.shortfall.model.CloseSource;
 import org.shortfall.protocol.Records;

@@ -143,14 +143,14 @@ class TextIdentitiesTest {
         });
     }
 
-    private static DropCopy start(Scenario played) {
+    static DropCopy start(Scenario played) {
         DropCopy venue = new DropCopy(played.simulation);
         played.run(3000);
         played.simulation.machines.forEach(machine -> played.awaitSnapshots(machine, 1));
         return venue;
     }
 
-    private static List<String> files(Machine machine, String prefix) {
+    static List<String> files(Machine machine, String prefix) {
         return machine.disk.subfolder(FOLDER).list().stream()
                 .filter(name -> name.startsWith(prefix) && !name.endsWith(".tmp"))
                 .map(name -> FOLDER + "/" + name)

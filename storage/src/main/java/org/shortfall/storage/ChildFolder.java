@@ -5,12 +5,14 @@ import java.util.Optional;
 import java.util.Set;
 
 /** The data folder of a forked shard's node, while it fetches its parent's {@link ForkFiles}. It is locked meanwhile. */
-public final class ChildFolder implements AutoCloseable {
+public final class ChildFolder implements ForkReceiver, AutoCloseable {
     private final Disk disk;
     private final Disk.Lock lock;
     private final FolderIdentity identity;
+    private final Origin outcome;
 
-    private ChildFolder(Disk disk, FolderIdentity identity) {
+    private ChildFolder(Disk disk, FolderIdentity identity, Origin outcome) {
+        this.outcome = outcome;
         this.disk = disk;
         this.lock = disk.lock();
         this.identity = identity;
@@ -28,7 +30,16 @@ public final class ChildFolder implements AutoCloseable {
 
     /** Empty for any other folder. */
     public static Optional<ChildFolder> open(Disk disk, FolderIdentity identity) {
-        return awaitsParent(disk, identity) ? Optional.of(new ChildFolder(disk, identity)) : Optional.empty();
+        return awaitsParent(disk, identity)
+                ? Optional.of(new ChildFolder(disk, identity, Origin.INITIALISED))
+                : Optional.empty();
+    }
+
+    /** For a folder that was lost, unless it has had a peer's snapshot since. It still counts as lost once it has fetched. */
+    public static Optional<ChildFolder> ofEmpty(Disk disk, FolderIdentity identity) {
+        return SnapshotFile.list(disk).isEmpty()
+                ? Optional.of(new ChildFolder(disk, identity, Origin.REBUILT))
+                : Optional.empty();
     }
 
     private static boolean awaitsParent(Disk disk, FolderIdentity identity) {
@@ -44,6 +55,7 @@ public final class ChildFolder implements AutoCloseable {
      * Drops all but these files of the fill index, whose names say what they hold, and returns the names that are still to
      * fetch. An earlier try's snapshot goes too, as it may have come from another node.
      */
+    @Override
     public List<String> keepOnly(List<String> names) {
         PendingFile.deleteLeftovers(disk);
         SnapshotFile.list(disk).forEach(file -> disk.delete(file.name()));
@@ -54,6 +66,7 @@ public final class ChildFolder implements AutoCloseable {
         return names.stream().filter(name -> !index.exists(name)).toList();
     }
 
+    @Override
     public PendingFile receive(String name) {
         if (name.contains("/")) {
             throw new StorageException(name + " is not the name of a file");
@@ -61,13 +74,14 @@ public final class ChildFolder implements AutoCloseable {
         return new PendingFile(SnapshotFile.isName(name) ? disk : disk.subfolder(DataFolder.FILL_INDEX), name);
     }
 
-    /** From here on it is a founding node's folder, whose journal starts after the snapshot. */
+    /** From here on it is a data folder whose journal starts after the snapshot. */
+    @Override
     public void finish() {
         List<SnapshotFile> snapshots = SnapshotFile.list(disk);
         if (snapshots.size() != 1 || !snapshots.getFirst().isIntact()) {
             throw new DamagedFileException("The snapshot that " + disk + " fetched is damaged");
         }
-        startJournalAs(Origin.INITIALISED);
+        startJournalAs(outcome);
     }
 
     /**

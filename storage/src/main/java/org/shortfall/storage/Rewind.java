@@ -22,7 +22,8 @@ public final class Rewind {
                 .filter(each -> each < index)
                 .max()
                 .orElse(0);
-        boolean hasGap = snapshots.stream().anyMatch(file -> file.received() && file.id().index() > base);
+        boolean hasGap =
+                snapshots.stream().anyMatch(file -> file.received() && file.id().index() > base);
         return hasGap || Segment.holdingAllAfter(base, Segment.list(disk)).isEmpty()
                 ? OptionalLong.empty()
                 : OptionalLong.of(base);

@@ -1,10 +1,9 @@
 package org.shortfall.replica.applying;
 
-import org.shortfall.replica.peers.StateHashes;
-import java.util.function.LongConsumer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.consensus.Contact;
 import org.shortfall.consensus.Entry;
@@ -17,6 +16,7 @@ import org.shortfall.protocol.InputBatch;
 import org.shortfall.replica.ReplicaState;
 import org.shortfall.replica.files.SnapshotTaker;
 import org.shortfall.replica.inputs.Submissions;
+import org.shortfall.replica.peers.StateHashes;
 import org.shortfall.replica.room.Heap;
 
 /** Feeds committed entries to the ledger at its pace, and works out from that whether this replica may answer. */

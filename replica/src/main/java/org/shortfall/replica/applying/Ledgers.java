@@ -1,10 +1,10 @@
 package org.shortfall.replica.applying;
 
-import java.util.function.LongConsumer;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.consensus.Snapshot;
@@ -86,12 +86,7 @@ public final class Ledgers {
             announce.run();
         } else {
             SnapshotLoader.load(
-                    folder.snapshots(),
-                    SnapshotTransfers.id(snapshot),
-                    ledger,
-                    newStore,
-                    stages.snapshots(),
-                    hash -> {
+                    folder.snapshots(), SnapshotTransfers.id(snapshot), ledger, newStore, stages.snapshots(), hash -> {
                         stages.sequencer().execute(() -> loaded.accept(hash));
                         announce.run();
                     });

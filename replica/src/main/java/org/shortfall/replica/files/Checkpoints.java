@@ -1,10 +1,10 @@
 package org.shortfall.replica.files;
 
-import org.shortfall.replica.peers.StateHashes;
 import java.util.concurrent.TimeUnit;
 import org.shortfall.consensus.Entry;
 import org.shortfall.model.Clock;
 import org.shortfall.protocol.InputBatch;
+import org.shortfall.replica.peers.StateHashes;
 
 /**
  * Tells a leader when to mark an entry as a checkpoint, at which every replica takes a snapshot and compares its state. The

@@ -35,6 +35,9 @@ public final class Forks {
     private volatile @Nullable Fork wanted;
     private volatile BiFunction<Integer, Query<?>, CompletableFuture<?>> otherShards = (shard, _) ->
             CompletableFuture.failedFuture(new IllegalStateException("there is no way to shard " + shard));
+    private volatile boolean isChild;
+    private volatile boolean isEmpty = true;
+    private volatile int passedVersion;
     private boolean submitted;
     private long lastTryNs;
 
@@ -46,8 +49,14 @@ public final class Forks {
         lastTryNs = nowNs - RETRY_NS;
     }
 
-    /** The node has this table, and the replica answers only while its shard has the same. Safe on any thread. */
-    public void adopt(Fork table) {
+    /**
+     * The node has this table, and the replica answers only while its shard has the same. Safe on any thread.
+     *
+     * @param isNew whether the table forks this shard from another
+     */
+    public void adopt(Fork table, boolean isNew) {
+        isChild = isNew;
+        progress.setMayLackForkFiles(!table.children().isEmpty());
         progress.setSlotsVersion(table.version());
         wanted = table;
     }
@@ -55,6 +64,24 @@ public final class Forks {
     /** {@code ask} puts a query to a shard. Safe on any thread. */
     public void reachOtherShardsBy(BiFunction<Integer, Query<?>, CompletableFuture<?>> ask) {
         otherShards = ask;
+    }
+
+    /** Whether this is a forked shard's replica with nothing in its log. It must not begin the shard. Safe on any thread. */
+    public boolean awaitsFirstState() {
+        return isChild && isEmpty;
+    }
+
+    /** Whether this replica has written that version's files by now, if it ever will. Safe on any thread. */
+    public boolean isPast(int version) {
+        return passedVersion >= version;
+    }
+
+    /** The node has that version's files, or no child needs them. Safe on any thread. */
+    public void onFilesSeenTo(int version) {
+        Fork fork = wanted;
+        if (fork != null && fork.version() == version) {
+            progress.setMayLackForkFiles(false);
+        }
     }
 
     /** Whether the files for this version's children are still kept. It reads the disk. */
@@ -72,10 +99,14 @@ public final class Forks {
     }
 
     /** Any node may journal the fork. Its first copy begins it, and whichever body follows finishes it. */
-    public void review(long nowNs) {
+    public void review(long nowNs, long lastIndex, boolean isWritingFiles) {
         Fork fork = wanted;
         Ledger ledger = progress.latest();
-        if (fork == null || ledger == null || submitted || nowNs - lastTryNs < RETRY_NS) {
+        isEmpty = lastIndex == 0;
+        if (ledger != null && !isWritingFiles) {
+            passedVersion = ledger.ownership().version();
+        }
+        if (fork == null || ledger == null || awaitsFirstState() || submitted || nowNs - lastTryNs < RETRY_NS) {
             return;
         }
         Ownership ownership = ledger.ownership();

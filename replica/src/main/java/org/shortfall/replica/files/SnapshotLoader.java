@@ -1,11 +1,9 @@
 package org.shortfall.replica.files;
 
-import org.shortfall.ledger.snapshot.Chunk;
-import java.util.function.LongConsumer;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.shortfall.ledger.Ledger;
-import org.shortfall.model.Tag;
+import org.shortfall.ledger.snapshot.Chunk;
 import org.shortfall.protocol.SnapshotChunks;
 import org.shortfall.storage.SnapshotId;
 import org.shortfall.storage.SnapshotReader;

@@ -154,6 +154,10 @@ public final class SnapshotTaker {
         return atCheckpoint;
     }
 
+    public boolean isWritingFork() {
+        return unwrittenForks > 0;
+    }
+
     public boolean isBusy() {
         return busy;
     }

@@ -1,6 +1,5 @@
 package org.shortfall.replica.index;
 
-import org.shortfall.storage.identities.SegmentFile;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,6 +18,7 @@ import org.shortfall.protocol.Original;
 import org.shortfall.protocol.service.Reply;
 import org.shortfall.storage.Disk;
 import org.shortfall.storage.identities.IdentityStore;
+import org.shortfall.storage.identities.SegmentFile;
 
 /** A replica's store of identities: the originals of numbered fills, and the segments of kept reports. Any thread may call it. The work is done on one executor, in the order of the calls. */
 public final class FillIndex implements OriginalSink {

@@ -1,6 +1,5 @@
 package org.shortfall.replica.inputs;
 
-import org.shortfall.replica.files.Checkpoints;
 import static org.shortfall.replica.inputs.Priority.BACKLOG;
 import static org.shortfall.replica.inputs.Priority.LIVE;
 
@@ -18,6 +17,7 @@ import org.shortfall.model.Version;
 import org.shortfall.protocol.Activation;
 import org.shortfall.protocol.EntryTime;
 import org.shortfall.protocol.InputBatch;
+import org.shortfall.replica.files.Checkpoints;
 import org.shortfall.replica.peers.MemberVersions;
 
 /** The leader's queue of batches, packed into entries. Epochs go at once, and inputs as {@link Admission} allows. */
@@ -47,7 +47,13 @@ public final class Intake {
     /** A leader can't tell what its predecessors' last entries hold, so each term activates the version again. */
     private Version activatedInTerm = Version.V1;
 
-    public Intake(Sequencer sequencer, Admission admission, MemberVersions versions, Checkpoints checkpoints, Clock clock, Spacing.Timer timer) {
+    public Intake(
+            Sequencer sequencer,
+            Admission admission,
+            MemberVersions versions,
+            Checkpoints checkpoints,
+            Clock clock,
+            Spacing.Timer timer) {
         this.sequencer = sequencer;
         this.admission = admission;
         this.versions = versions;

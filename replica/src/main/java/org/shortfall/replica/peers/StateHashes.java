@@ -56,7 +56,9 @@ public final class StateHashes {
         void add(long index, StateDigest digest) {
             // A replica that replays values nothing, which takes nothing back.
             said.merge(
-                    index, digest, (old, now) -> old.facts() == now.facts() && now.valuations().isEmpty() ? old : now);
+                    index,
+                    digest,
+                    (old, now) -> old.facts() == now.facts() && now.valuations().isEmpty() ? old : now);
             passed.add(index);
             if (passed.size() > REMEMBERED) {
                 passed.pollFirst();
@@ -80,8 +82,8 @@ public final class StateHashes {
         LongStream differences(Part part, Member other) {
             return said.tailMap(Math.max(outvotedThrough, other.outvotedThrough), false).descendingKeySet().stream()
                     .mapToLong(Long::longValue)
-                    .filter(index ->
-                            hash(part, index).isPresent() && other.hash(part, index).isPresent())
+                    .filter(index -> hash(part, index).isPresent()
+                            && other.hash(part, index).isPresent())
                     .filter(index -> part == Part.FACTS || agrees(Part.FACTS, other, index))
                     .takeWhile(index -> !agrees(part, other, index));
         }
@@ -163,7 +165,8 @@ public final class StateHashes {
     /** Whether any two differ, so that this replica's next hash may be the one that they wait for. */
     public boolean isAnyDisputed() {
         return verdict != Verdict.TRUSTED
-                || Arrays.stream(Part.values()).anyMatch(part -> member(self + 1).differs(part, member(self + 2)));
+                || Arrays.stream(Part.values())
+                        .anyMatch(part -> member(self + 1).differs(part, member(self + 2)));
     }
 
     /** The first of the entries at which this replica's facts now differ from a peer's. */

@@ -94,7 +94,9 @@ public final class StatusReport {
         } else if (progress.latest() == null && index.missingSegments() > 0) {
             return "fetching text identities from its peers: %d files of the fill index to go"
                             .formatted(index.missingSegments())
-                    + (core.leader() == Sequencer.NOBODY && waitingFor != null ? "; and waiting for " + waitingFor : "");
+                    + (core.leader() == Sequencer.NOBODY && waitingFor != null
+                            ? "; and waiting for " + waitingFor
+                            : "");
         } else if (waitingFor != null) {
             return "waiting for " + waitingFor;
         } else if (!progress.hasOwnAccounts()) {
@@ -114,6 +116,9 @@ public final class StatusReport {
         if (!room.shortage().isEmpty()) {
             return "serving, but " + room.shortage();
         }
+        if (progress.mayLackForkFiles()) {
+            return "serving, but still without the files that its shard keeps for a new shard: replace no other node yet";
+        }
         return isCopyingIndex(core)
                 ? "serving, but still copying the fill index: replace no other node yet"
                 : "serving";
@@ -132,6 +137,7 @@ public final class StatusReport {
         boolean verified = core.verified()
                 && progress.latest() != null
                 && hashes.verdict() == StateHashes.Verdict.TRUSTED
+                && !progress.mayLackForkFiles()
                 && !isCopyingIndex(core);
         List<NodeStatus.Peer> peers =
                 core.peers().stream().map(peer -> describe(peer, core)).toList();

@@ -96,7 +96,8 @@ class StateHashesTest {
 
     private static void tell(StateHashes hashes, int member, String digests) {
         hashes.onReport(
-                member, new ByteReader(of(member, digests).report(new ByteWriter()).toArray()));
+                member,
+                new ByteReader(of(member, digests).report(new ByteWriter()).toArray()));
     }
 
     private static StateHashes of(int member, String digests) {

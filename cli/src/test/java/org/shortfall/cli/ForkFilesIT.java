@@ -1,0 +1,163 @@
+package org.shortfall.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.shortfall.client.ShortfallClient;
+import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.node.Node;
+import org.shortfall.protocol.service.NodeStatus;
+import org.shortfall.protocol.service.Query;
+
+/** The accounts that a fork moves outlast the loss of disks, before and after the new shard has begun. */
+@Timeout(240)
+class ForkFilesIT {
+    private static final String SNAPSHOT_EVERY = "shortfall.snapshotEveryBytes";
+    private static final List<String> PARENT = List.of("a1", "b1", "c1");
+    private static final List<String> CHILD = List.of("a2", "b2", "c2");
+    private static final int ACCOUNTS = 8;
+
+    @TempDir
+    Path scratch;
+
+    private final Map<String, Node> nodes = new HashMap<>();
+    private UpCluster cluster;
+
+    @BeforeEach
+    void startOneShard() throws Exception {
+        System.setProperty(SNAPSHOT_EVERY, "4000");
+        cluster = new UpCluster(scratch, 1);
+        PARENT.forEach(this::start);
+        awaitReady(PARENT);
+        cluster.load(
+                "accounts",
+                IntStream.range(0, ACCOUNTS)
+                        .mapToObj(i -> "A" + i + ",100")
+                        .collect(Collectors.joining("\n", "account,cash\n", "")));
+    }
+
+    @AfterEach
+    void stopAll() {
+        nodes.values().forEach(Node::close);
+        System.clearProperty(SNAPSHOT_EVERY);
+    }
+
+    @Test
+    void aParentsNodeThatIsReplacedIsReadyOnlyWithTheFilesForItsChild() throws Exception {
+        reshardWhileStopped();
+        PARENT.forEach(this::start);
+        awaitReady(PARENT);
+        ClusterFolder folder = ClusterFolder.open(cluster.path);
+        String stays = IntStream.range(0, ACCOUNTS)
+                .mapToObj(i -> "A" + i)
+                .filter(account -> folder.config().shardOf(account) == 1)
+                .findFirst()
+                .orElseThrow();
+        for (int i = 0; i < 12; i++) {
+            cluster.load("cash", "source,sequence,account,amount\nbank,%d,%s,1".formatted(i, stays));
+        }
+        // A node that has started again keeps no log from before its snapshot.
+        for (String node : PARENT) {
+            stop(node);
+            start(node);
+            awaitReady(PARENT);
+        }
+
+        for (String node : PARENT) {
+            lose(node);
+            start(node);
+            awaitReady(PARENT);
+            assertThat(status(node).counters().get("snapshots_received")).isPositive();
+            try (Stream<Path> files = Files.list(cluster.data(node).resolve("fork"))) {
+                assertThat(files).anyMatch(file -> file.toString().endsWith("-received"));
+            }
+        }
+        CHILD.forEach(this::start);
+        awaitReady(CHILD);
+        assertThat(cluster.exported("a")).hasSize(ACCOUNTS);
+    }
+
+    @Test
+    void aNewShardWhoseDisksAreAllLostBeginsFromItsParentAndNeverEmpty() throws Exception {
+        reshardWhileStopped();
+        for (String node : CHILD) {
+            lose(node);
+            start(node);
+        }
+        attest("a2", "c2");
+        Thread.sleep(1500);
+        for (String node : CHILD) {
+            assertThat(status(node).role()).isEqualTo("candidate");
+        }
+        assertThat(status("a2").explanation()).contains("a forked shard never begins without them");
+
+        PARENT.forEach(this::start);
+        for (String node : CHILD) {
+            Shell.await("the parent's state", () -> status(node).position() > 0);
+        }
+        attest("a2", "c2");
+        awaitReady(CHILD);
+        assertThat(cluster.exported("a")).hasSize(ACCOUNTS).allMatch(row -> row.contains(",100.00,"));
+    }
+
+    private void reshardWhileStopped() {
+        PARENT.forEach(this::stop);
+        cluster.output("reshard", "--shards", 2);
+    }
+
+    private void attest(String... names) throws Exception {
+        for (String node : names) {
+            Shell.await(
+                    "the attestation of " + node,
+                    () -> cluster.run("attest", node, "--reason", "all disks are lost"),
+                    result -> result.exitCode() == 0);
+        }
+    }
+
+    private void start(String node) {
+        nodes.put(node, Node.start(ClusterFolder.open(cluster.path), node));
+    }
+
+    private void stop(String node) {
+        if (nodes.containsKey(node)) {
+            nodes.remove(node).close();
+        }
+    }
+
+    private void lose(String node) throws IOException {
+        stop(node);
+        Files.move(
+                cluster.data(node), Files.createTempDirectory(scratch, "lost").resolve(node));
+    }
+
+    private void awaitReady(List<String> names) throws Exception {
+        for (String node : names) {
+            Shell.await(node, () -> status(node), status -> status.serving() && status.verified());
+        }
+    }
+
+    private NodeStatus status(String node) throws Exception {
+        try (ShortfallClient client = ClientOption.connect(ClusterFolder.open(cluster.path))) {
+            return Shell.await(
+                    "a reply from " + node,
+                    () -> client.queryNode(node, new Query.Status())
+                            .exceptionally(_ -> null)
+                            .join(),
+                    Objects::nonNull);
+        }
+    }
+}
