@@ -71,7 +71,7 @@ class BookedOnceTest {
     @ParameterizedTest
     @CsvSource({
         "X, 1, 96, REFUSED", "ISIN, 1, 96, REFUSED", "X, 1, 119, REFUSED", "X, 1, 87, REFUSED",
-        "X, 1, 120, SAVED", "X, 1, 73, SAVED", "X, 2, 96, SAVED", "Y, 1, 96, SAVED"
+        "X, 1, 120, REFUSED", "X, 1, 73, REFUSED", "X, 2, 96, SAVED", "Y, 1, 96, SAVED"
     })
     void aDividendOfTheSameDayAndAmountIsRefusedUnderAnyIdentity(String name, long amount, long hour, Outcome outcome) {
         desk.rig.apply(new Alias("X", "ISIN"), new Dividend("monday", 1, "X", ONE, 96 * HOUR));

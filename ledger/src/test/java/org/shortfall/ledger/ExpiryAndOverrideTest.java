@@ -43,6 +43,7 @@ class ExpiryAndOverrideTest {
         desk.fill("A", "OIL", 1, "10", 1);
         desk.rig.apply(new OpeningPosition("B", "one", "CALL", 5), new OpeningPosition("B", "two", "CALL", -7));
         assertThat(desk.rig.read("A").feeds()).isNotZero();
+        desk.tick("OIL", "-35", 2);
 
         desk.rig.apply(new Expiry("OIL", price("-37.63")), new Expiry("CALL", price("1.5")));
 
@@ -87,7 +88,7 @@ class ExpiryAndOverrideTest {
 
     @Test
     void whatCannotExpireOrBeOverriddenIsRefusedByName() {
-        desk.send(new Expiry("OIL", ONE));
+        desk.send(new Expiry("OIL", 9 * ONE));
 
         desk.send(Inputs.currency("CHF", 1));
         assertThat(desk.refusal(new Expiry("CHF", 1))).contains("CHF is a currency");

@@ -28,6 +28,11 @@ public enum RuleChange {
     // Openings.
     DATED_NAMES_IN_OPENINGS(V5, "An opening with no cut-off is refused under a name that has changed hands."),
 
+    // Corporate actions.
+    NEAR_TWINS(V5, "A split or a dividend that is much like another of those days is refused."),
+    MATCHED_REVERSALS(V5, "A negative dividend takes back no more than went ex at its time."),
+    SETTLED_NEAR_THE_MARK(V5, "A stock, bond or future is settled only at a price that its mark could move to."),
+
     // Outcomes.
     REMEMBERED_REFUSALS(V5, "The late copy of a refused request is refused too."),
 

@@ -42,6 +42,14 @@ public final class DividendPayer {
     /** A clearing house may adjust the options for a dividend of over 5% of the price. */
     private static final int LARGE_DIVIDENDS_IN_PRICE = 20;
 
+    /** A day's interest is under this share of the price at any rate below 36%. */
+    private static final int DAILY_DIVIDENDS_IN_PRICE = 1000;
+
+    /** Over a long weekend, and less than a week, as some funds pay weekly. */
+    private static final long TWINS_APART_NS = 5 * Times.NS_PER_DAY;
+
+    private static final long HALF_A_CENT = Decimals.ONE / 200;
+
     private final Sections state;
     private final Dividends dividends;
     private final Effects effects;
@@ -110,15 +118,44 @@ public final class DividendPayer {
         }
         // The name may be that of a stock which has since been merged into this one.
         int named = state.names.instruments().idAt(dividend.instrument(), dividend.exTimeNs());
-        Dividend twin = dividends.twinOf(dividends.anyOf(named) ? named : id, dividend);
+        int payer = dividends.anyOf(named) ? named : id;
+        if (dividend.amount() < 0 && state.versions.has(RuleChange.MATCHED_REVERSALS)) {
+            return ofReversal(dividend, payer);
+        }
+        Dividend twin = dividends.twinOf(payer, dividend);
         return twin == null
-                ? null
+                ? ofNearTwin(dividend, payer)
                 : "%s already has a dividend of %s that goes ex at %s, as %s. If it pays both, take that one back and send their sum"
                         .formatted(
                                 dividend.instrument(),
                                 Decimals.format(twin.amount()),
                                 Times.toInstant(twin.exTimeNs()),
                                 twin.id());
+    }
+
+    /** At any other time it would charge other holders than were paid. */
+    private @Nullable String ofReversal(Dividend reversal, int id) {
+        long net = dividends.netNear(id, reversal.exTimeNs(), 0).getOrDefault(reversal.exTimeNs(), 0L);
+        return net + reversal.amount() >= 0
+                ? null
+                : "a negative amount takes back a dividend with the same ex_time, and those of %s come to %s"
+                        .formatted(reversal.instrument(), Decimals.format(net));
+    }
+
+    /** Vendors round an amount, and differ over the day. Only a fund that pays a trifle each day really pays again so soon. */
+    private @Nullable String ofNearTwin(Dividend dividend, int id) {
+        if (!state.versions.has(RuleChange.NEAR_TWINS)) {
+            return null;
+        }
+        long amount = dividend.amount();
+        boolean mayBeDaily = amount <= state.adjustments.markInForce(id) / DAILY_DIVIDENDS_IN_PRICE;
+        long withinNs = mayBeDaily ? Dividends.SHORTEST_DAY_NS - 1 : TWINS_APART_NS;
+        return dividends.netNear(id, dividend.exTimeNs(), withinNs).entrySet().stream()
+                .filter(net -> net.getValue() > 0 && Math.abs(net.getValue() - amount) <= Math.min(amount / 10, Math.max(amount / 100, HALF_A_CENT)))
+                .findFirst()
+                .map(net -> "%s already pays %s at %s, which looks like the same dividend. If it pays both, take that one back and send their sum"
+                        .formatted(dividend.instrument(), Decimals.format(net.getValue()), Times.toInstant(net.getKey())))
+                .orElse(null);
     }
 
     /** What this shard's own fills have against a dividend, or null. */

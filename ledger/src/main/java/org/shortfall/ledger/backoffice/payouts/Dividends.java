@@ -1,5 +1,7 @@
 package org.shortfall.ledger.backoffice.payouts;
 
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -37,7 +39,7 @@ public final class Dividends implements Section {
     private static final Comparator<Entry> BY_EX_TIME = Comparator.comparing(Entry::dividend, STORED_ORDER);
 
     /** The day on which clocks go forward. */
-    private static final long SHORTEST_DAY_NS = Duration.ofHours(23).toNanos();
+    static final long SHORTEST_DAY_NS = Duration.ofHours(23).toNanos();
     /** No instrument has more dividends than this between their ex dates and their pay dates. */
     private static final int MOST_UNPAID = 8;
 
@@ -87,6 +89,14 @@ public final class Dividends implements Section {
                 .count();
         boolean isDue = dividend.amount() > 0 ? twins.size() <= opposites : twins.size() < opposites;
         return twins.isEmpty() || isDue ? null : twins.getLast();
+    }
+
+    /** What the instrument's dividends of each ex time come to, less what was taken back, within this time of another. */
+    SortedMap<Long, Long> netNear(int instrument, long exTimeNs, long withinNs) {
+        return byInstrument.getOrDefault(instrument, Collections.emptyNavigableSet()).stream()
+                .map(Entry::dividend)
+                .filter(other -> Math.abs(other.exTimeNs() - exTimeNs) <= withinNs)
+                .collect(Collectors.toMap(Dividend::exTimeNs, Dividend::amount, Long::sum, TreeMap::new));
     }
 
     /** Notes a late trade's or an opening's share of the instrument's latest dividends, or is null if it has none. */

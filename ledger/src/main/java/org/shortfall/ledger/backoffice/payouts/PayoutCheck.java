@@ -1,5 +1,6 @@
 package org.shortfall.ledger.backoffice.payouts;
 
+import org.shortfall.model.RuleChange;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.marks.Plausibility;
 import org.shortfall.ledger.state.Sections;
@@ -15,17 +16,14 @@ import org.shortfall.model.Kind;
 record PayoutCheck(Sections state) {
     private static final String IF_RIGHT = ". If it is right, override that mark first";
 
-    /**
-     * Why the settlement price looks like a misprint, or null. A price of zero or less is not questioned: an instrument
-     * may end worthless, and a future may settle below zero.
-     */
+    /** Why the settlement price looks like a misprint, or null. */
     @Nullable
     String ofSettlement(int id, long price) {
         Terms terms = state.instruments.get(id).terms();
         long mark = state.adjustments.markInForce(id);
         boolean isMisprint = terms.kind().isOption()
                 ? isTooMuchForOption(terms, mark, price)
-                : price > 0 && mark > 0 && !Plausibility.isOfSameMagnitude(terms, mark, price);
+                : isFarFromMark(terms, mark, price);
         return !isMisprint
                 ? null
                 : "%s can't be settled at %s, as its mark is %s%s"
@@ -37,6 +35,13 @@ record PayoutCheck(Sections state) {
                                                 ? " and an option ends at what it is in the money by"
                                                 : "")
                         + IF_RIGHT;
+    }
+
+    /** Files give 0 or -1 for a contract that has no price, so those are judged like any other. A mark of zero is none. */
+    private boolean isFarFromMark(Terms terms, long mark, long price) {
+        return state.versions.has(RuleChange.SETTLED_NEAR_THE_MARK)
+                ? mark != 0 && !Plausibility.ofMark(terms, mark, price, state.versions.active())
+                : price > 0 && mark > 0 && !Plausibility.isOfSameMagnitude(terms, mark, price);
     }
 
     /**

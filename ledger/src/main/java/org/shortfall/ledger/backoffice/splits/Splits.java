@@ -37,6 +37,9 @@ public final class Splits {
     /** A fill may be dated this far past the shard's time and still show that a split's time has come. */
     private static final long CLOCK_LEAD_NS = 1_000_000_000L;
 
+    /** Sources date one split by its record date, its pay date or its first trade. No stock splits twice so soon. */
+    private static final long TWINS_APART_NS = 14 * Times.NS_PER_DAY;
+
     private static final int FINGERPRINT = 0;
 
     private final Sections state;
@@ -156,6 +159,9 @@ public final class Splits {
             } else if (other.effectiveNs() > split.effectiveNs() && !calendar.isToCome(other)) {
                 return "a later split of %s, at %s, has taken effect"
                         .formatted(name, Times.toInstant(other.effectiveNs()));
+            } else if (state.versions.has(RuleChange.NEAR_TWINS) && areTwins(split, other)) {
+                return "%s already has that split at %s, by %s %d"
+                        .formatted(name, Times.toInstant(other.effectiveNs()), other.source(), other.sequence());
             }
         }
         if (state.versions.has(RuleChange.FIRM_WIDE_SPLITS)) {
@@ -171,6 +177,14 @@ public final class Splits {
                 ? null
                 : "the split of %s is too late for shard %d, which can no longer tell its fills apart up to %s"
                         .formatted(name, state.progress.tag().shard(), Times.toInstant(forgottenNs));
+    }
+
+    /** A source that numbers two splits within the hour means two: no two ways to date one differ so little. */
+    private static boolean areTwins(Split one, Split other) {
+        long apartNs = Math.abs(one.effectiveNs() - other.effectiveNs());
+        return apartNs <= TWINS_APART_NS
+                && !(apartNs < Times.NS_PER_DAY / 24 && one.source().equals(other.source()))
+                && one.newShares() * other.oldShares() == one.oldShares() * other.newShares();
     }
 
     public boolean anyToCome() {
