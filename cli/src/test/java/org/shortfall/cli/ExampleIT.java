@@ -96,8 +96,8 @@ class ExampleIT {
                 "source,sequence,instrument,new_shares,old_shares,effective\nold,2,PENNY,1,5,2021-01-04T14:30:00Z\nold,1,PENNY,1,2,2020-01-06T14:30:00Z");
         assertThat(figures("PENNY")).isEqualTo("100000.00 25000.00");
 
-        cluster.load("expiries", "instrument,price\nCL,-20");
-        assertThat(figures("OIL")).isEqualTo("-20000.00 0.00");
+        cluster.load("expiries", "instrument,price\nCL,-30");
+        assertThat(figures("OIL")).isEqualTo("-30000.00 0.00");
 
         cluster.load("cash", "source,sequence,account,amount,currency\nbank,1,OIL,30000,EUR");
         cluster.load("instruments", "instrument,kind,price,long_rate\nEUR,fx,1.1,0.05");

@@ -160,7 +160,7 @@ public final class Splits {
                 return "a later split of %s, at %s, has taken effect"
                         .formatted(name, Times.toInstant(other.effectiveNs()));
             } else if (state.versions.has(RuleChange.NEAR_TWINS) && areTwins(split, other)) {
-                return "%s already has that split at %s, by %s %d"
+                return "%s already splits by that ratio at %s, by %s %d"
                         .formatted(name, Times.toInstant(other.effectiveNs()), other.source(), other.sequence());
             }
         }
