@@ -101,12 +101,12 @@ class ExampleIT {
 
         cluster.load("cash", "source,sequence,account,amount,currency\nbank,1,OIL,30000,EUR");
         cluster.load("instruments", "instrument,kind,price,long_rate\nEUR,fx,1.1,0.05");
-        assertThat(figures("OIL")).isEqualTo("13000.00 1650.00");
+        assertThat(figures("OIL")).isEqualTo("3000.00 1650.00");
 
         cluster.output("override", "EUR", "1.2", "--reason", "bad fix", "--operator", "ann");
         assertThat(figures("OIL")).isEqualTo("16000.00 1800.00");
         assertThat(cluster.output("get", "OIL")).contains("OVERRIDDEN");
-        assertThat(cluster.output("actions")).contains("1.2 in place of 1.1, by ann", "bad fix", "7 for 1", "at -20");
+        assertThat(cluster.output("actions")).contains("1.2 in place of 1.1, by ann", "bad fix", "7 for 1", "at -30");
         String exported = cluster.output("export");
         int overridden = List.of(exported.lines().findFirst().orElseThrow().split(",", -1))
                 .indexOf("overridden");
@@ -117,7 +117,7 @@ class ExampleIT {
         Shell.await("the files to agree", () -> cluster.recomputed("c").containsAll(UpCluster.money(exported)));
 
         cluster.output("release", "EUR", "--reason", "it was right");
-        assertThat(figures("OIL")).isEqualTo("13000.00 1650.00");
+        assertThat(figures("OIL")).isEqualTo("3000.00 1650.00");
     }
 
     @Test

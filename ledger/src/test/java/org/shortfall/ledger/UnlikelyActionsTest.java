@@ -54,7 +54,8 @@ class UnlikelyActionsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"F, 0, REFUSED", "F, -1, REFUSED", "F, 4900, SAVED", "X, 0, REFUSED", "X, 250, REFUSED", "X, 62, SAVED"})
+    @CsvSource({"F, 0, REFUSED", "F, -1, REFUSED", "F, 4900, SAVED", "X, 0, REFUSED", "X, 250, REFUSED", "X, 62, SAVED"
+    })
     void aSettlementIsJudgedAsAMarkWouldBe(String instrument, String price, Outcome outcome) {
         assertThat(desk.send(new Expiry(instrument, price(price)))).isEqualTo(outcome);
     }

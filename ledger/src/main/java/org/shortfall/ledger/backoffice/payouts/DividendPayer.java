@@ -151,10 +151,16 @@ public final class DividendPayer {
         boolean mayBeDaily = amount <= state.adjustments.markInForce(id) / DAILY_DIVIDENDS_IN_PRICE;
         long withinNs = mayBeDaily ? Dividends.SHORTEST_DAY_NS - 1 : TWINS_APART_NS;
         return dividends.netNear(id, dividend.exTimeNs(), withinNs).entrySet().stream()
-                .filter(net -> net.getValue() > 0 && Math.abs(net.getValue() - amount) <= Math.min(amount / 10, Math.max(amount / 100, HALF_A_CENT)))
+                .filter(net -> net.getValue() > 0
+                        && Math.abs(net.getValue() - amount)
+                                <= Math.min(amount / 10, Math.max(amount / 100, HALF_A_CENT)))
                 .findFirst()
-                .map(net -> "%s already pays %s at %s, which looks like the same dividend. If it pays both, take that one back and send their sum"
-                        .formatted(dividend.instrument(), Decimals.format(net.getValue()), Times.toInstant(net.getKey())))
+                .map(net ->
+                        "%s already pays %s at %s, which looks like the same dividend. If it pays both, take that one back and send their sum"
+                                .formatted(
+                                        dividend.instrument(),
+                                        Decimals.format(net.getValue()),
+                                        Times.toInstant(net.getKey())))
                 .orElse(null);
     }
 

@@ -1,6 +1,5 @@
 package org.shortfall.ledger.backoffice.payouts;
 
-import org.shortfall.model.RuleChange;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.marks.Plausibility;
 import org.shortfall.ledger.state.Sections;
@@ -8,6 +7,7 @@ import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Kind;
+import org.shortfall.model.RuleChange;
 
 /**
  * Objects to a settlement price or a dividend that looks like a misprint. It would turn into cash, where no later tick
@@ -21,9 +21,8 @@ record PayoutCheck(Sections state) {
     String ofSettlement(int id, long price) {
         Terms terms = state.instruments.get(id).terms();
         long mark = state.adjustments.markInForce(id);
-        boolean isMisprint = terms.kind().isOption()
-                ? isTooMuchForOption(terms, mark, price)
-                : isFarFromMark(terms, mark, price);
+        boolean isMisprint =
+                terms.kind().isOption() ? isTooMuchForOption(terms, mark, price) : isFarFromMark(terms, mark, price);
         return !isMisprint
                 ? null
                 : "%s can't be settled at %s, as its mark is %s%s"
