@@ -96,17 +96,18 @@ class ExampleIT {
                 "source,sequence,instrument,new_shares,old_shares,effective\nold,2,PENNY,1,5,2021-01-04T14:30:00Z\nold,1,PENNY,1,2,2020-01-06T14:30:00Z");
         assertThat(figures("PENNY")).isEqualTo("100000.00 25000.00");
 
-        cluster.load("expiries", "instrument,price\nCL,-30");
-        assertThat(figures("OIL")).isEqualTo("-30000.00 0.00");
+        cluster.load("prices", "instrument,price\nCL,-22");
+        cluster.load("expiries", "instrument,price\nCL,-20");
+        assertThat(figures("OIL")).isEqualTo("-20000.00 0.00");
 
         cluster.load("cash", "source,sequence,account,amount,currency\nbank,1,OIL,30000,EUR");
         cluster.load("instruments", "instrument,kind,price,long_rate\nEUR,fx,1.1,0.05");
-        assertThat(figures("OIL")).isEqualTo("3000.00 1650.00");
+        assertThat(figures("OIL")).isEqualTo("13000.00 1650.00");
 
         cluster.output("override", "EUR", "1.2", "--reason", "bad fix", "--operator", "ann");
         assertThat(figures("OIL")).isEqualTo("16000.00 1800.00");
         assertThat(cluster.output("get", "OIL")).contains("OVERRIDDEN");
-        assertThat(cluster.output("actions")).contains("1.2 in place of 1.1, by ann", "bad fix", "7 for 1", "at -30");
+        assertThat(cluster.output("actions")).contains("1.2 in place of 1.1, by ann", "bad fix", "7 for 1", "at -20");
         String exported = cluster.output("export");
         int overridden = List.of(exported.lines().findFirst().orElseThrow().split(",", -1))
                 .indexOf("overridden");
@@ -117,7 +118,7 @@ class ExampleIT {
         Shell.await("the files to agree", () -> cluster.recomputed("c").containsAll(UpCluster.money(exported)));
 
         cluster.output("release", "EUR", "--reason", "it was right");
-        assertThat(figures("OIL")).isEqualTo("3000.00 1650.00");
+        assertThat(figures("OIL")).isEqualTo("13000.00 1650.00");
     }
 
     @Test
