@@ -1,22 +1,65 @@
 package org.shortfall.fix;
 
+import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.model.SessionBookmark;
+import org.shortfall.model.SessionCopy;
 
 /**
  * How far a session has read the counterparty's numbering. One that lags only causes repeats.
  *
  * @param firstMissing every message before it has arrived
  * @param next one past the highest number seen
- * @param loggedOut whether the counterparty left by a Logout with nothing missing, or has never come
+ * @param loggedOut whether nothing that the counterparty sent is unaccounted for, as after a Logout, or it has never come
+ * @param dropped see {@link SessionBookmark}, as for the rest
  */
-record Bookmark(int firstMissing, int next, Landmark landmark, boolean loggedOut) {
+record Bookmark(
+        int firstMissing,
+        int next,
+        Landmark landmark,
+        boolean loggedOut,
+        List<Integer> dropped,
+        boolean answersProbes,
+        boolean resendsReports) {
     static final Bookmark NEW = new Bookmark(1, 1, Landmark.NONE, true);
     static final Bookmark UNKNOWN = new Bookmark(1, 1, Landmark.NONE, false);
 
+    /** All that the node's own file keeps. */
+    Bookmark(int firstMissing, int next, Landmark landmark, boolean loggedOut) {
+        this(firstMissing, next, landmark, loggedOut, List.of(), false, false);
+    }
+
+    /** What is missing from a copy that is closed is asked for once more, but has been dealt with. */
+    static Bookmark of(SessionCopy copy) {
+        SessionBookmark saved = copy.latest().bookmark();
+        return new Bookmark(
+                saved.firstMissing(),
+                saved.next(),
+                new Landmark(saved.landmark(), saved.fingerprint()),
+                !copy.isOpen(),
+                copy.isOpen() ? saved.dropped() : List.of(),
+                saved.answersProbes(),
+                saved.resendsReports());
+    }
+
+    SessionBookmark toJournaled() {
+        return new SessionBookmark(
+                firstMissing, next, landmark.number(), landmark.fingerprint(), dropped, answersProbes, resendsReports);
+    }
+
     /** The same, but not past this message. */
     Bookmark before(int number) {
-        return new Bookmark(Math.min(firstMissing, number), next, landmark, loggedOut);
+        return new Bookmark(
+                Math.min(firstMissing, number), next, landmark, loggedOut, dropped, answersProbes, resendsReports);
+    }
+
+    Bookmark resendingReports(boolean resends) {
+        return new Bookmark(firstMissing, next, landmark, loggedOut, dropped, answersProbes, resends);
+    }
+
+    Bookmark answeringProbes(boolean answers) {
+        return new Bookmark(firstMissing, next, landmark, loggedOut, dropped, answers, resendsReports);
     }
 
     /**

@@ -1,16 +1,16 @@
 package org.shortfall.fix;
 
+import java.util.HashMap;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.fix.reports.Booker;
-import org.shortfall.model.SessionReport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quickfix.Application;
 import quickfix.ConfigError;
 import quickfix.DefaultMessageFactory;
 import quickfix.DefaultSessionFactory;
@@ -23,8 +23,8 @@ final class DropCopy implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DropCopy.class);
 
     private final FixSession config;
-    private final String node;
     private final Booker booker;
+    private final Reporter reporter;
     private final FixMetrics counts;
     private final SequenceStore store;
     private final EngineSession engine;
@@ -35,28 +35,26 @@ final class DropCopy implements AutoCloseable {
             FixSession config,
             String node,
             SessionSettings settings,
-            Application application,
+            Map<Integer, String> fields,
             Path folder,
             Booker booker,
+            Reporter reporter,
             FixMetrics counts)
             throws ConfigError {
         this.config = config;
-        this.node = node;
         this.booker = booker;
+        this.reporter = reporter;
         this.counts = counts;
         SessionID id = EngineSettings.idOf(config);
         SequenceStore numbers =
                 new SequenceStore(new NumbersFile(folder, id), () -> counts.add(config, Incident.FILE_FAULT));
         store = numbers;
+        Greeter application = new Greeter(fields, () -> receiver().onLoggedOn());
         engine = new EngineSession(
                 new DefaultSessionFactory(application, _ -> numbers, SessionLog::new, new DefaultMessageFactory())
                         .create(id, settings));
         pipeline = new Pipeline("fix-" + config.senderCompId(), this::save);
-        GapWatch gaps = new GapWatch(config.senderCompId(), node, pipeline);
-        Presence presence = new Presence(pipeline, next -> {
-            var _ = booker.tell(node, SessionReport.State.CAUGHT_UP, next);
-        });
-        receiver = new FixReceiver(config, engine, store, pipeline, counts, gaps, presence);
+        receiver = new FixReceiver(new Link.Parts(config, engine, store, pipeline, reporter, counts, new HashMap<>()), node);
     }
 
     Session session() {
@@ -79,8 +77,6 @@ final class DropCopy implements AutoCloseable {
             switch (step) {
                 case Pipeline.Book book -> messages.add(book.message());
                 case Pipeline.OpenGap open -> notes.add(booker.openGap(open.gap(), open.cause()));
-                case Pipeline.CloseGap close -> notes.add(booker.closeGap(close.gap()));
-                case Pipeline.Tell tell -> notes.add(booker.tell(node, tell.state(), tell.number()));
                 case Pipeline.Then _ -> {}
             }
         }
@@ -130,9 +126,15 @@ final class DropCopy implements AutoCloseable {
         }
     }
 
+    /** Takes no more messages. It completes once the cluster knows how far the session has come. */
+    CompletableFuture<?> stop() {
+        return receiver.stop();
+    }
+
     @Override
     public void close() {
         pipeline.close();
+        reporter.close();
         store.flush();
     }
 }

@@ -1,5 +1,7 @@
 package org.shortfall.fix;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import org.shortfall.fix.Numbering.Request;
@@ -18,6 +20,7 @@ import quickfix.field.RefSeqNum;
 import quickfix.field.SenderCompID;
 import quickfix.field.SendingTime;
 import quickfix.field.TargetCompID;
+import quickfix.field.TestReqID;
 import quickfix.field.Text;
 
 /** QuickFIX/J's part of a session: it logs on and out, keeps up the heartbeats, and numbers what is sent. */
@@ -34,8 +37,19 @@ record EngineSession(Session session) {
         return session.isLoggedOn();
     }
 
-    void probe() {
-        session.generateTestRequest("alive");
+    void probe(String testReqId) {
+        Message message = ofType(MsgType.TEST_REQUEST);
+        message.setString(TestReqID.FIELD, testReqId);
+        session.send(message);
+    }
+
+    /** For a connection that closed just as the engine was given it, and that the engine would keep until it timed out. */
+    void disconnect() {
+        try {
+            session.disconnect("the connection has closed", false);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     void askFor(Request request) {

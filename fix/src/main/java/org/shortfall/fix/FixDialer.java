@@ -6,12 +6,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
 import org.apache.mina.core.filterchain.IoFilterAdapter;
 import org.apache.mina.core.filterchain.IoFilterChain;
 import org.apache.mina.core.session.IoSession;
+import org.apache.mina.core.write.WriteRequest;
 import org.apache.mina.filter.ssl.SslFilter;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.ClusterFolder;
@@ -73,19 +75,7 @@ final class FixDialer {
                 connection.closeNow();
             }
         }));
-        chain.addLast("receiver", new IoFilterAdapter() {
-            @Override
-            public void messageReceived(NextFilter next, IoSession connection, Object message)
-                    throws InterruptedException {
-                receiver.onMessage(new FixConnection(connection, next), (String) message);
-            }
-
-            @Override
-            public void sessionClosed(NextFilter next, IoSession connection) {
-                receiver.onDialledClosed(connection);
-                next.sessionClosed(connection);
-            }
-        });
+        chain.addLast("receiver", new Call(receiver));
         if (tls != null) {
             chain.addFirst("tls", new CheckingHost(tls, dial));
         }
@@ -100,6 +90,32 @@ final class FixDialer {
             return password;
         } catch (IOException e) {
             throw new InvalidInputException("can't read the password in " + file);
+        }
+    }
+
+    /** One connection. What the engine writes waits until the receiver lets its Logon go. */
+    private static final class Call extends IoFilterAdapter {
+        private final FixReceiver receiver;
+        private final CompletableFuture<Boolean> allowed = new CompletableFuture<>();
+
+        Call(FixReceiver receiver) {
+            this.receiver = receiver;
+        }
+
+        @Override
+        public void sessionOpened(NextFilter next, IoSession connection) {
+            next.sessionOpened(connection);
+            receiver.onDialled(new FixConnection(connection, next), () -> allowed.complete(true));
+        }
+
+        @Override
+        public void filterWrite(NextFilter next, IoSession connection, WriteRequest request) {
+            var _ = allowed.thenRun(() -> next.filterWrite(connection, request));
+        }
+
+        @Override
+        public void messageReceived(NextFilter next, IoSession connection, Object message) throws InterruptedException {
+            receiver.onMessage(new FixConnection(connection, next), (String) message);
         }
     }
 

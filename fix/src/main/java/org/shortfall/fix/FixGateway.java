@@ -1,5 +1,6 @@
 package org.shortfall.fix;
 
+import java.util.concurrent.CompletableFuture;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -13,7 +14,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.client.ClientOptions;
-import org.shortfall.client.ShortfallClient;
+import org.shortfall.client.ShardSender;
 import org.shortfall.cluster.Access;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.FixDial;
@@ -40,6 +41,9 @@ public final class FixGateway implements AutoCloseable {
     private static final int MOST_UNHANDLED_MESSAGES = 4096;
     private static final long TICK_MS = 50;
 
+    /** A stop waits this long to tell the cluster how far its sessions came, which spares their next node a resend. */
+    private static final long LAST_WORD_MS = 300;
+
     private final ClusterFolder folder;
     private final NodeConfig node;
     private final ClusterDirectory.OwnReplica replica;
@@ -50,7 +54,7 @@ public final class FixGateway implements AutoCloseable {
     private final List<Connector> connectors = new ArrayList<>();
     private final ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("fix-tick").daemon().factory());
-    private @Nullable ShortfallClient client;
+    private @Nullable ShardSender sender;
     private @Nullable ClusterDirectory directory;
 
     private FixGateway(ClusterFolder folder, NodeConfig node, ClusterDirectory.OwnReplica replica) {
@@ -124,17 +128,18 @@ public final class FixGateway implements AutoCloseable {
 
     private DropCopy open(FixSession session, SessionSettings settings, Map<Integer, String> fields)
             throws ConfigError {
-        if (client == null || directory == null) {
-            client = ShortfallClient.open(ClientOptions.ofNode(folder, node));
-            directory = new ClusterDirectory(client, node.shard(), replica);
+        if (sender == null || directory == null) {
+            sender = new ShardSender(ClientOptions.ofNode(folder, node));
+            directory = new ClusterDirectory(sender.client(), node.shard(), replica);
         }
         DropCopy dropCopy = new DropCopy(
                 session,
                 node.name(),
                 settings,
-                new Greeter(fields),
+                fields,
                 folder.dataFolder(node).resolve("fix"),
-                new Booker(session, client, directory),
+                new Booker(session, sender.client(), directory),
+                new Reporter(session, node.name(), sender),
                 counts);
         dropCopies.add(dropCopy);
         repeat(dropCopy::tick);
@@ -178,9 +183,13 @@ public final class FixGateway implements AutoCloseable {
     @Override
     public void close() {
         ticker.close();
+        CompletableFuture.allOf(dropCopies.stream().map(DropCopy::stop).toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> true)
+                .completeOnTimeout(false, LAST_WORD_MS, MILLISECONDS)
+                .join();
         dropCopies.forEach(DropCopy::close);
-        if (client != null) {
-            client.close();
+        if (sender != null) {
+            sender.close();
         }
         connectors.forEach(connector -> connector.stop(true));
     }

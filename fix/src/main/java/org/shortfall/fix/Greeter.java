@@ -18,9 +18,11 @@ final class Greeter extends ApplicationAdapter {
     private static final Set<Integer> HEADER_TAGS = Set.of(50, 57, 115, 116, 128, 129, 142, 143, 144, 145);
 
     private final Map<Integer, String> fields;
+    private final Runnable onLoggedOn;
 
     /** A header's field goes in every message, and any other in the Logon. */
-    Greeter(Map<Integer, String> fields) {
+    Greeter(Map<Integer, String> fields, Runnable onLoggedOn) {
+        this.onLoggedOn = onLoggedOn;
         this.fields = fields;
     }
 
@@ -54,6 +56,7 @@ final class Greeter extends ApplicationAdapter {
     @Override
     public void onLogon(SessionID session) {
         LOG.info("{} has logged on", session.getTargetCompID());
+        onLoggedOn.run();
     }
 
     @Override

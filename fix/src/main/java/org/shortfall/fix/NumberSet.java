@@ -1,5 +1,7 @@
 package org.shortfall.fix;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -59,6 +61,16 @@ final class NumberSet {
 
     int endOfFirstRun() {
         return runs.firstEntry().getValue();
+    }
+
+    /** The start and the end of each run. The last takes in all that would be too many, and what lies between them. */
+    List<Integer> bounds(int mostRuns) {
+        List<Integer> bounds = new ArrayList<>();
+        runs.entrySet().stream().limit(mostRuns).forEach(run -> bounds.addAll(List.of(run.getKey(), run.getValue())));
+        if (!bounds.isEmpty()) {
+            bounds.set(bounds.size() - 1, runs.lastEntry().getValue());
+        }
+        return bounds;
     }
 
     void clear() {

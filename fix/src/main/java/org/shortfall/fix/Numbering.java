@@ -3,7 +3,9 @@ package org.shortfall.fix;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import org.shortfall.fix.Bookmark.Landmark;
+import org.shortfall.model.SessionBookmark;
 
 /**
  * Which of the counterparty's messages have arrived, and which to ask for. It has no threads or clock.
@@ -18,7 +20,13 @@ final class Numbering {
     private static final int MOST_GARBLED_COPIES = 3;
 
     interface Listener {
+        /** The Logon went on with the numbering of the bookmark, as far as can be told. */
+        void onSameNumbering();
+
         void onNewNumbering();
+
+        /** As {@link #onLoss}, but only if an earlier connection did not log out and no other copy went on past it. */
+        void onEarlierLoss(int number, String cause);
 
         /** The counterparty won't resend this many messages that never arrived. Mostly they were heartbeats. */
         void onSkipped(int count);
@@ -39,9 +47,14 @@ final class Numbering {
     /** Numbers that did arrive, but perhaps in a numbering that has been replaced since. */
     private final NumberSet unconfirmed = new NumberSet();
 
-    private final Map<Integer, Integer> garbledCopies = new HashMap<>();
+    private final Map<Integer, Integer> garbledCopies;
     private int next;
     private boolean loggedOut;
+    private boolean resendsReports;
+    private Request asked = new Request(0, 0);
+
+    /** Whether it has yet to be said if the Logon went on with the bookmark's numbering. */
+    private boolean isUndecided;
 
     /** It moves up to {@link #latest} only while nothing is unconfirmed, so that a check that is cut short is made again. */
     private Landmark landmark;
@@ -58,39 +71,70 @@ final class Numbering {
         int firstSkipped;
     }
 
-    Numbering(Bookmark start, Listener listener) {
+    /** @param garbledCopies by number. A message that is too long ends its connection, so the counts outlast this object */
+    Numbering(Bookmark start, Map<Integer, Integer> garbledCopies, Listener listener) {
+        this.garbledCopies = garbledCopies;
         this.listener = listener;
         next = start.next();
         loggedOut = start.loggedOut();
         landmark = start.landmark();
         latest = landmark;
+        resendsReports = start.resendsReports();
         missing.add(start.firstMissing(), next);
+        for (int i = 0; i + 1 < start.dropped().size(); i += 2) {
+            dropped.add(start.dropped().get(i), start.dropped().get(i + 1));
+        }
     }
 
     Bookmark bookmark() {
-        return new Bookmark(Math.min(next, missing.first()), next, landmark, loggedOut);
+        // A bookmark with no landmark says that none of the messages that it has was a report.
+        boolean isFirstReportNew = !landmark.isKnown() && latest.isKnown();
+        return new Bookmark(
+                isFirstReportNew && isUndecided ? landmark.number() : Math.min(next, missing.first()),
+                next,
+                isFirstReportNew && !isUndecided ? latest : landmark,
+                loggedOut,
+                dropped.bounds(SessionBookmark.MOST_DROPPED_RUNS),
+                false,
+                resendsReports);
     }
 
     /** @param connected whether it came on a connection that was logged on already, which loses nothing */
     void onLogon(int number, boolean reset, boolean connected) {
-        if (beginsAnew(number, reset)) {
-            restart(1, loggedOut || connected);
+        if (reset || number == 1 || number < next) {
+            restart(1, loggedOut || connected, connected ? listener::onLoss : listener::onEarlierLoss);
         } else {
             recovery.afterDrop |= !loggedOut;
             unconfirmed.add(landmark.number(), next);
+            isUndecided |= !connected;
         }
         missing.add(next, number);
         next = number + 1;
         loggedOut = false;
+        conclude();
     }
 
-    /** Whether this Logon, on a new connection, will be reported as a loss. */
-    boolean wouldLoseMessages(int number, boolean reset) {
-        return beginsAnew(number, reset) && (hasGap() || !loggedOut);
+    /** The counterparty ignores the check of its numbering, or has passed it. */
+    void assumeUnchanged() {
+        if (isUndecided) {
+            isUndecided = false;
+            listener.onSameNumbering();
+        }
     }
 
-    private boolean beginsAnew(int number, boolean reset) {
-        return reset || number == 1 || number < next;
+    void onAsked(Request request) {
+        asked = request;
+    }
+
+    /** An operator has dealt with whatever is missing before this number. It is still booked if it comes. */
+    void writeOff(int before) {
+        missing.remove(1, before);
+        dropped.remove(1, before);
+        unconfirmed.remove(1, before);
+        if (!hasGap()) {
+            recovery = new Recovery();
+        }
+        conclude();
     }
 
     /** One past the highest number seen. */
@@ -117,6 +161,13 @@ final class Numbering {
         int number = message.number();
         boolean known = isChecking(number) && message.equals(landmark) && !missing.contains(number);
         recovery.reportResent |= message.isKnown() && number < next && !has(number);
+        resendsReports |= recovery.reportResent;
+        // No report had come in the old numbering, so one under a number that it had used is of another.
+        recovery.landmarkGone |= message.isKnown()
+                && !landmark.isKnown()
+                && isUndecided
+                && unconfirmed.contains(number)
+                && !missing.contains(number);
         arrive(message);
         boolean latestIsVoid = !latest.isKnown() || (recovery.landmarkGone && latest.equals(landmark));
         if (message.isKnown() && (number >= latest.number() || latestIsVoid)) {
@@ -138,39 +189,54 @@ final class Numbering {
         }
     }
 
-    /** A GapFill, which stands for the messages from its own number to just before {@code to}. */
+    /**
+     * A GapFill, which stands for the messages from its own number to just before {@code to}. Some counterparties end an
+     * answer with one up to their next number, so it is believed only for what was asked.
+     */
     void onGapFill(int number, int to) {
         advanceTo(number);
         if (number == next && to <= number + 1) {
             onAdmin(number);
+        } else if (number == next) {
+            skip(number, to, false);
         } else {
-            skip(number, Math.max(to, number + 1), false);
+            int end = asked.first <= number && number <= asked.last ? asked.last + 1 : number + 1;
+            advanceTo(to);
+            skip(number, Math.clamp(to, number + 1, end), false);
         }
     }
 
     /** A SequenceReset that is not a GapFill. It vouches for nothing that it passes over. */
     void onReset(int number, int to) {
-        if (to >= next || firstOwed() < to) {
+        if (number > next && to <= number) {
+            advanceTo(number);
+            restart(to, true, listener::onLoss);
+        } else if (to >= next || firstOwed() < to) {
             if (number == next && to > next) {
                 next++;
             }
             skip(1, to, true);
         } else {
-            restart(to, true);
+            restart(to, true, listener::onLoss);
         }
     }
 
     /** The counterparty's Logout is about to be confirmed. */
     void onLogout() {
-        loggedOut = missing.isEmpty();
+        loggedOut = !hasGap();
     }
 
+    /** Once the last report has failed to come again, the numbers that had arrived are missing too. */
     boolean hasGap() {
-        return !missing.isEmpty();
+        return !missing.isEmpty() || (recovery.landmarkGone && !unconfirmed.isEmpty());
+    }
+
+    boolean hasDropped() {
+        return !dropped.isEmpty();
     }
 
     int missingCount() {
-        return missing.size();
+        return missing.size() + (recovery.landmarkGone ? unconfirmed.size() : 0);
     }
 
     /** What to ask for next. */
@@ -186,7 +252,7 @@ final class Numbering {
 
     /** A short gap comes before the check of the numbering. A long one would have to wait in memory for its result. */
     private Optional<NumberSet> owed() {
-        boolean gapFirst = unconfirmed.isEmpty() || (hasGap() && missing.size() <= MOST_IN_REQUEST);
+        boolean gapFirst = unconfirmed.isEmpty() || (!missing.isEmpty() && missing.size() <= MOST_IN_REQUEST);
         return Optional.of(gapFirst ? missing : unconfirmed).filter(set -> !set.isEmpty());
     }
 
@@ -194,20 +260,22 @@ final class Numbering {
         return count == 1 ? "1 message" : count + " messages";
     }
 
-    private void restart(int first, boolean tailSeen) {
-        if (!missing.isEmpty()) {
-            listener.onLoss(
-                    missing.first(),
-                    "it began a new numbering with %s missing, from %d"
-                            .formatted(messages(missing.size()), missing.first()));
+    private void restart(int first, boolean tailSeen, BiConsumer<Integer, String> onLoss) {
+        if (hasGap()) {
+            int from = recovery.landmarkGone ? firstOwed() : missing.first();
+            onLoss.accept(
+                    from,
+                    "it began a new numbering with %s missing, from %d".formatted(messages(missingCount()), from));
         } else if (!tailSeen) {
-            listener.onLoss(
+            onLoss.accept(
                     next,
                     "it began a new numbering with no Logout seen, so any messages from %d on are gone"
                             .formatted(next));
         }
+        recovery = new Recovery();
         missing.clear();
         unconfirmed.clear();
+        isUndecided = false;
         latest = new Landmark(first, 0);
         conclude();
         next = first;
@@ -269,26 +337,34 @@ final class Numbering {
         conclude();
     }
 
-    /** A GapFill over an absence is believed, unless the counterparty has shown that it skips reports too. */
+    /**
+     * A GapFill over an absence is believed unless the counterparty has shown that it skips reports too. If the absence
+     * began with no Logout, the counterparty must have shown that it resends them.
+     */
     private void conclude() {
         if (!unconfirmed.isEmpty()) {
             return;
+        }
+        if (!recovery.landmarkGone || (missing.isEmpty() && !recovery.reportResent)) {
+            assumeUnchanged();
         }
         landmark = latest;
         if (!missing.isEmpty()) {
             return;
         }
-        if (recovery.landmarkGone && !recovery.reportResent && recovery.skipped > 0) {
+        boolean mayKeepNoReports =
+                recovery.landmarkGone ? !recovery.reportResent : recovery.afterDrop && !resendsReports;
+        if (mayKeepNoReports && recovery.skipped > 0) {
+            resendsReports = false;
             listener.onLoss(
                     recovery.firstSkipped,
                     "it resends no reports, and skipped %s, from %d"
                             .formatted(messages(recovery.skipped), recovery.firstSkipped));
         } else if (recovery.landmarkGone && recovery.reportResent) {
+            isUndecided = false;
             listener.onNewNumbering();
-            if (recovery.afterDrop) {
-                listener.onLoss(
-                        next, "it began a new numbering with no Logout seen, so the end of the old one may be gone");
-            }
+            listener.onEarlierLoss(
+                    next, "it began a new numbering with no Logout seen, so the end of the old one may be gone");
         }
         recovery = new Recovery();
         dropped.clear();

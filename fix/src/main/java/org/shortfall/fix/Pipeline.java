@@ -5,15 +5,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import org.shortfall.model.SessionReport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +29,12 @@ final class Pipeline implements AutoCloseable {
     /** One for each millisecond of a slow round trip from the far site, so that small batches don't wait for a place. */
     private static final int MOST_BATCHES_IN_FLIGHT = 128;
 
+    /** A batch that takes longer gives up its room, so that a shard that is down holds up no other's fills. */
+    private static final Duration OVERDUE_AFTER = Duration.ofSeconds(2);
+
+    /** The most that waits for such a shard. It is some 200,000 reports. */
+    private static final long MOST_UNSETTLED_CHARACTERS = 48 << 20;
+
     private static final int MOST_GATHERED = 8 * MOST_IN_BATCH;
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
 
@@ -40,11 +45,6 @@ final class Pipeline implements AutoCloseable {
 
     /** A doubt to raise about reports that are missing. */
     record OpenGap(String gap, String cause) implements Step {}
-
-    record CloseGap(String gap) implements Step {}
-
-    /** The session has logged on or out. */
-    record Tell(SessionReport.State state, int number) implements Step {}
 
     /** Runs once all before it is saved. */
     record Then(Runnable action) implements Step {}
@@ -60,7 +60,9 @@ final class Pipeline implements AutoCloseable {
 
     private final Saver saver;
     private final BlockingQueue<Step> gathered = new LinkedBlockingQueue<>();
-    private final BlockingQueue<Batch> inFlight = new ArrayBlockingQueue<>(MOST_BATCHES_IN_FLIGHT);
+    private final BlockingQueue<Batch> inFlight = new LinkedBlockingQueue<>();
+    private final Semaphore roomForBatches = new Semaphore(MOST_BATCHES_IN_FLIGHT);
+    private final AtomicLong unsettledCharacters = new AtomicLong();
     private final Semaphore roomInFlight = new Semaphore(MOST_IN_FLIGHT);
     private final AtomicInteger unsettled = new AtomicInteger();
     private final List<Thread> threads;
@@ -78,12 +80,18 @@ final class Pipeline implements AutoCloseable {
             progressNs = System.nanoTime();
         }
         unsettled.incrementAndGet();
+        unsettledCharacters.addAndGet(charactersOf(step));
         gathered.add(step);
+    }
+
+    private static int charactersOf(Step step) {
+        return step instanceof Book book ? book.message.text().length() : 0;
     }
 
     /** While the session waits here, so does its socket. Returns false if nothing more will be saved. */
     boolean awaitRoom() throws InterruptedException {
-        while (!stopped && gathered.size() >= MOST_GATHERED) {
+        while (!stopped
+                && (gathered.size() >= MOST_GATHERED || unsettledCharacters.get() > MOST_UNSETTLED_CHARACTERS)) {
             MILLISECONDS.sleep(1);
         }
         return !stopped;
@@ -100,10 +108,18 @@ final class Pipeline implements AutoCloseable {
 
     private void sendNext() throws InterruptedException {
         List<Step> steps = new ArrayList<>(List.of(gathered.take()));
+        roomForBatches.acquire();
         roomInFlight.acquire(MOST_IN_BATCH);
         gathered.drainTo(steps, MOST_IN_BATCH - 1);
         roomInFlight.release(MOST_IN_BATCH - steps.size());
-        inFlight.put(new Batch(steps, send(steps)));
+        CompletableFuture<Runnable> outcome = send(steps);
+        var _ = outcome.handle((_, _) -> true)
+                .completeOnTimeout(false, OVERDUE_AFTER.toMillis(), MILLISECONDS)
+                .thenRun(() -> {
+                    roomInFlight.release(steps.size());
+                    roomForBatches.release();
+                });
+        inFlight.put(new Batch(steps, outcome));
     }
 
     private CompletableFuture<Runnable> send(List<Step> steps) {
@@ -111,25 +127,34 @@ final class Pipeline implements AutoCloseable {
     }
 
     private void settleNext() throws InterruptedException {
-        Batch batch = inFlight.take();
-        run(outcomeOf(batch));
-        for (Step step : batch.steps) {
+        Batch first = inFlight.take();
+        List<Step> steps = new ArrayList<>(first.steps);
+        run(outcomeOf(first.outcome, steps));
+        for (Step step : steps) {
             if (step instanceof Then then) {
                 run(then.action);
             }
         }
         progressNs = System.nanoTime();
-        unsettled.addAndGet(-batch.steps.size());
-        roomInFlight.release(batch.steps.size());
+        unsettled.addAndGet(-steps.size());
+        unsettledCharacters.addAndGet(
+                -steps.stream().mapToLong(Pipeline::charactersOf).sum());
     }
 
-    private Runnable outcomeOf(Batch batch) throws InterruptedException {
-        for (CompletableFuture<Runnable> outcome = batch.outcome; ; outcome = send(batch.steps)) {
+    /** After an outage many small batches have failed, so those that follow are added to the steps that go again. */
+    private Runnable outcomeOf(CompletableFuture<Runnable> first, List<Step> steps) throws InterruptedException {
+        for (CompletableFuture<Runnable> outcome = first; ; outcome = send(List.copyOf(steps))) {
             try {
                 return outcome.get();
             } catch (ExecutionException e) {
-                Thread.sleep(RETRY_PAUSE);
+                Thread.sleep(outcome.equals(first) ? Duration.ZERO : RETRY_PAUSE);
                 LOG.warn("Sending FIX messages to the cluster again: {}", e.getMessage());
+                for (Batch next;
+                        (next = inFlight.peek()) != null
+                                && next.outcome.isCompletedExceptionally()
+                                && steps.size() + next.steps.size() <= MOST_IN_BATCH; ) {
+                    steps.addAll(inFlight.remove().steps);
+                }
             }
         }
     }

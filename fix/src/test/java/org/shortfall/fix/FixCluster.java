@@ -25,12 +25,13 @@ import org.shortfall.node.Node;
 import org.shortfall.provision.Provisioner;
 import org.shortfall.provision.Topologies;
 
-/** Real nodes in this process, where ACME is at 50. The engine allows a process one of each session, so a1 has them. */
+/** Real nodes in this process, where ACME is at 50. The engine allows a process one of each session, so one node has them. */
 final class FixCluster implements AutoCloseable {
     final ClusterFolder folder;
     final ShortfallClient client;
     final Map<String, Node> nodes = new HashMap<>();
     FixGateway gateway;
+    String gatewayNode = "a1";
 
     FixCluster(Path path, boolean tls, List<FixSession> sessions) {
         ClusterConfig config = Topologies.local(1, Topologies.freeBasePort(), tls);
@@ -50,8 +51,15 @@ final class FixCluster implements AutoCloseable {
     }
 
     void startGateway() {
-        gateway = FixGateway.start(
-                folder, folder.config().node("a1"), nodes.get("a1").access(), nodes.get("a1")::vouchesForTerms);
+        Node node = nodes.get(gatewayNode);
+        gateway = FixGateway.start(folder, folder.config().node(gatewayNode), node.access(), node::vouchesForTerms);
+    }
+
+    /** The gateway stops with no Logout, and another node's starts. */
+    void moveGateway(String node) {
+        gateway.close();
+        gatewayNode = node;
+        startGateway();
     }
 
     /** Opens an account with no cash. */

@@ -12,8 +12,8 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.shortfall.cluster.FixHealth;
@@ -27,10 +27,10 @@ import org.shortfall.model.Instrument;
 class GapTest {
     private static final Duration A_WHILE = Duration.ofMillis(300);
 
-    private static FixCluster cluster;
+    private FixCluster cluster;
 
-    @BeforeAll
-    static void start(@TempDir Path folder) {
+    @BeforeEach
+    void start(@TempDir Path folder) {
         var sessions = Stream.of("LOGOUT", "SKIP", "RESET", "BROKEN", "MUTE", "AGAIN", "HUGE", "ORDER", "WRONG", "LEG")
                 .map(GapTest::session)
                 .toList();
@@ -38,8 +38,8 @@ class GapTest {
         sessions.forEach(session -> cluster.buyer(session, session.source()));
     }
 
-    @AfterAll
-    static void stop() {
+    @AfterEach
+    void stop() {
         cluster.close();
     }
 
@@ -47,11 +47,11 @@ class GapTest {
         return FixSession.of(name, "4.4", name);
     }
 
-    private static RawVenue logOn(String name) throws Exception {
+    private RawVenue logOn(String name) throws Exception {
         return new RawVenue(cluster, session(name), 1, "");
     }
 
-    private static void assertBooked(String name, int fills, int losses) {
+    private void assertBooked(String name, int fills, int losses) {
         assertThat(cluster.margin(name).equity().intValueExact()).isEqualTo(fills);
         assertThat(cluster.gateway.count(name, Incident.LOSS)).isEqualTo(losses);
     }

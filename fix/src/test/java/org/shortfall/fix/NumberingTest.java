@@ -1,5 +1,6 @@
 package org.shortfall.fix;
 
+import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -24,9 +25,17 @@ class NumberingTest {
     private Numbering numbering = startAt(Bookmark.NEW);
 
     private Numbering startAt(Bookmark bookmark) {
-        return new Numbering(bookmark, new Numbering.Listener() {
+        return new Numbering(bookmark, new HashMap<>(), new Numbering.Listener() {
+            @Override
+            public void onSameNumbering() {}
+
             @Override
             public void onNewNumbering() {}
+
+            @Override
+            public void onEarlierLoss(int number, String cause) {
+                losses.add(cause);
+            }
 
             @Override
             public void onSkipped(int count) {}
@@ -62,6 +71,7 @@ class NumberingTest {
     private void resend(int most, boolean keepsReports) {
         for (int left = most; left > 0 && numbering.wanted().isPresent(); ) {
             Request request = numbering.wanted().orElseThrow();
+            numbering.onAsked(request);
             for (int number = request.first(); number <= request.last() && left-- > 0; number++) {
                 if (keepsReports && day.get(number - 1) != ADMIN) {
                     deliver(number);
@@ -130,6 +140,7 @@ class NumberingTest {
         make(false);
         logOn();
         assertThat(numbering.wanted()).contains(new Request(4, 4));
+        numbering.onAsked(new Request(4, 4));
         numbering.onGapFill(4, 5);
         assertThat(numbering.wanted()).contains(new Request(3, 3));
         assertThat(numbering.onApplication(new Bookmark.Landmark(3, 2))).isFalse();
@@ -145,6 +156,42 @@ class NumberingTest {
         logOn();
         resend(100, false);
         assertThat(losses).containsExactly("it resends no reports, and skipped 1 message, from 3");
+    }
+
+    @Test
+    void aGapFillIsBelievedOnlyForWhatWasAsked() {
+        numbering.onLogon(3000, false, false);
+        numbering.onAsked(numbering.wanted().orElseThrow());
+        numbering.onGapFill(1, 3001);
+        assertThat(numbering.wanted()).contains(new Request(2501, 2999));
+    }
+
+    @Test
+    void onceTheLastReportDiffersTheNumbersThatHadArrivedAreAGap() {
+        logOn();
+        deliver(make(true));
+        numbering.onLogout();
+        numbering.onLogon(3, false, false);
+        numbering.onApplication(new Bookmark.Landmark(2, 77));
+        assertThat(numbering.hasGap()).isTrue();
+        numbering.onLogon(1, true, false);
+        assertThat(losses).containsExactly("it began a new numbering with 1 message missing, from 1");
+    }
+
+    @Test
+    void aResetBackPastALostMessageIsALoss() {
+        logOn();
+        numbering.onReset(3, 1);
+        assertThat(losses).containsExactly("it began a new numbering with 1 message missing, from 2");
+    }
+
+    @Test
+    void aSessionThatHadNoReportYetIsNotBelievedEither() {
+        logOn();
+        make(true);
+        logOn();
+        resend(100, false);
+        assertThat(losses).containsExactly("it resends no reports, and skipped 1 message, from 2");
     }
 
     @Test

@@ -62,7 +62,10 @@ class OutageTest {
         }
     }
 
-    /** After a reset the counterparty can't be asked again, so the gateway has the only copy of what is unsaved. */
+    /**
+     * After a reset the counterparty can't be asked again, so the gateway has the only copy of what is unsaved. The Logon
+     * that resets is answered only once the cluster is back.
+     */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void fillsThatAreUnsavedAtAResetAreBookedOrElseTheirLossIsTold(boolean gatewayStops, @TempDir Path folder)
@@ -77,31 +80,22 @@ class OutageTest {
                 venue.send(5, "5", "");
                 assertThat(venue.read("5", Duration.ofMillis(300))).isEmpty();
             }
+            assertThatThrownBy(() -> new RawVenue(cluster, SESSION, 1, "141=Y|"))
+                    .hasMessageContaining("type A");
+            if (gatewayStops) {
+                cluster.gateway.close();
+            }
+            cluster.nodes.replaceAll((name, _) -> Node.start(cluster.folder, name));
+            cluster.margin("A");
+            if (gatewayStops) {
+                cluster.startGateway();
+            }
             try (RawVenue venue = new RawVenue(cluster, SESSION, 1, "141=Y|")) {
                 venue.send(2, "8", RawVenue.fill("A", "AFTER"));
-                venue.send(3, "1", "112=sync|");
-                assertThat(venue.read("0", Duration.ofMillis(300))).isEmpty();
-                if (gatewayStops) {
-                    cluster.gateway.close();
-                }
-                cluster.nodes.replaceAll((name, _) -> Node.start(cluster.folder, name));
-                if (!gatewayStops) {
-                    venue.await("0");
-                    assertThat(cluster.margin("A").equity()).isEqualByComparingTo("3");
-                    assertThat(cluster.gateway.count("SECURE", Incident.LOSS)).isZero();
-                    return;
-                }
+                venue.awaitSaved(3);
             }
-            cluster.startGateway();
-            try (RawVenue venue = new RawVenue(cluster, SESSION, 4, "")) {
-                assertThat(venue.await("2")).contains("|7=2|");
-                venue.send(2, "8", "43=Y|" + RawVenue.fill("A", "AFTER"));
-                venue.send(3, "4", "43=Y|123=Y|36=4|");
-                venue.send(1, "4", "43=Y|123=Y|36=2|");
-                venue.awaitSaved(5);
-            }
-            assertThat(cluster.margin("A").equity()).isEqualByComparingTo("2");
-            assertThat(cluster.gateway.count("SECURE", Incident.LOSS)).isOne();
+            assertThat(cluster.margin("A").equity()).isEqualByComparingTo(gatewayStops ? "2" : "3");
+            assertThat(cluster.gateway.count("SECURE", Incident.LOSS)).isEqualTo(gatewayStops ? 1 : 0);
         }
     }
 }

@@ -47,6 +47,17 @@ class PipelineTest {
     }
 
     @Test
+    void batchesThatAShardLeavesUnansweredHoldUpNoLaterOnes() throws Exception {
+        try (Pipeline pipeline = new Pipeline("test", this::call)) {
+            for (int number = 1; number < 300; number++) {
+                Pipeline.Step message = new Pipeline.Book(new FixEnvelope("", "8", number));
+                pipeline.add(message);
+                assertThat(calls.take().steps).containsExactly(message);
+            }
+        }
+    }
+
+    @Test
     void anExceptionStopsNoThread() throws Exception {
         AtomicBoolean thrown = new AtomicBoolean();
         Pipeline.Saver saver = _ -> {

@@ -25,7 +25,7 @@ final class RawVenue implements AutoCloseable {
     /** Returns once logged on. {@code more} is added to the Logon. */
     RawVenue(FixCluster cluster, FixSession session, int number, String more) throws Exception {
         this.session = session;
-        NodeConfig node = cluster.folder.config().node("a1");
+        NodeConfig node = cluster.folder.config().node(cluster.gatewayNode);
         socket = new Socket(node.host(), node.fixPort());
         in = new BufferedInputStream(socket.getInputStream());
         send(number, "A", more + "98=0|108=30|554=" + cluster.folder.adminToken() + "|");
@@ -62,6 +62,15 @@ final class RawVenue implements AutoCloseable {
     void awaitSaved(int number) throws IOException {
         send(number, "1", "112=sync|");
         await("0");
+    }
+
+    /** Answers the latest TestRequest that has come, or else the next. */
+    void answerProbe(int number) throws IOException {
+        String probe = await("1");
+        for (String later; in.available() > 0 && !(later = read("1", Duration.ofMillis(50))).isEmpty(); ) {
+            probe = later;
+        }
+        send(number, "0", probe.replaceAll(".*\\|(112=[^|]*\\|).*", "$1"));
     }
 
     /** The next message of this type. */

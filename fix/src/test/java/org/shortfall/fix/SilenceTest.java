@@ -9,24 +9,25 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.shortfall.cluster.FixHealth.State;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.model.GapDismissal;
-import org.shortfall.model.SessionReport;
+import org.shortfall.model.SessionBookmark;
+import org.shortfall.model.SessionProgress;
 
 /** Connections that end or go dead, on a shard with no feed. Each session's source is also its account. */
 class SilenceTest {
     private static final Duration PROMISED = Duration.ofSeconds(5);
 
-    private static FixCluster cluster;
+    private FixCluster cluster;
 
-    @BeforeAll
-    static void start(@TempDir Path folder) {
+    @BeforeEach
+    void start(@TempDir Path folder) {
         var sessions = Stream.of("CLOSED", "DEAD", "LEFT", "IDLE", "DEAF", "MOVED")
                 .map(SilenceTest::session)
                 .toList();
@@ -34,8 +35,8 @@ class SilenceTest {
         sessions.forEach(session -> cluster.buyer(session, session.source()));
     }
 
-    @AfterAll
-    static void stop() {
+    @AfterEach
+    void stop() {
         cluster.close();
     }
 
@@ -44,20 +45,19 @@ class SilenceTest {
     }
 
     /** It has answered a TestRequest, and used the numbers up to 4. */
-    private static RawVenue trading(String name) throws Exception {
+    private RawVenue trading(String name) throws Exception {
         RawVenue venue = new RawVenue(cluster, session(name), 1, "");
-        venue.await("1");
-        venue.send(2, "0", "112=alive|");
+        venue.answerProbe(2);
         venue.send(3, "8", fill(name, "1"));
         venue.awaitSaved(4);
         return venue;
     }
 
-    private static boolean isFlagged(String name) {
+    private boolean isFlagged(String name) {
         return cluster.margin(name).incomplete();
     }
 
-    private static void assertFlaggedInTime(String name) throws InterruptedException {
+    private void assertFlaggedInTime(String name) throws InterruptedException {
         long startNs = System.nanoTime();
         FixCluster.await(() -> isFlagged(name));
         assertThat(Duration.ofNanos(System.nanoTime() - startNs)).isLessThan(PROMISED);
@@ -74,6 +74,7 @@ class SilenceTest {
             venue.send(5, "8", "43=Y|" + fill("CLOSED", "2"));
             venue.await("2");
             venue.send(3, "8", "43=Y|" + fill("CLOSED", "1"));
+            venue.answerProbe(7);
             FixCluster.await(() -> !isFlagged("CLOSED"));
             assertThat(cluster.margin("CLOSED").equity()).isEqualByComparingTo("2");
         }
@@ -81,8 +82,10 @@ class SilenceTest {
 
     @Test
     void aResetHereAfterTheSessionWasLostAtAnotherNodeFlagsUntilItIsDismissed() throws Exception {
+        SessionBookmark reached = new SessionBookmark(90, 90, 80, 1, List.of(), true, true);
         cluster.client
-                .submit(new SessionReport("MOVED", "MOVED", "b1", SessionReport.State.CAUGHT_UP, 90, List.of()))
+                .submit(new SessionProgress(
+                        "MOVED", "MOVED", "b1", 1, 1, SessionProgress.State.LOGGED_ON, reached, List.of(), null))
                 .join();
         try (Counterparty venue = cluster.logOn(session("MOVED"))) {
             venue.send(Messages.buying("4.4", "MOVED", "ACME").fill("1", 1, "49"));
@@ -107,6 +110,9 @@ class SilenceTest {
             try (RawVenue venue = new RawVenue(cluster, session("DEAD"), 5, "")) {
                 venue.await("2");
                 venue.send(3, "8", "43=Y|" + fill("DEAD", "1"));
+                Thread.sleep(3000);
+                assertThat(isFlagged("DEAD")).as("before any probe is answered").isTrue();
+                venue.answerProbe(6);
                 FixCluster.await(() -> !isFlagged("DEAD"));
                 cluster.awaitState("DEAD", State.BOOKING);
             }
@@ -129,7 +135,7 @@ class SilenceTest {
                     .write(RawVenue.frame(session("IDLE"), 1, "A", logon).getBytes(ISO_8859_1));
             for (int poll = 0; poll < 60; poll++) {
                 Thread.sleep(100);
-                assertThat(Stream.of("IDLE", "DEAF", "LEFT")).noneMatch(SilenceTest::isFlagged);
+                assertThat(Stream.of("IDLE", "DEAF", "LEFT")).noneMatch(this::isFlagged);
             }
             second.setSoTimeout((int) PROMISED.toMillis());
             assertThat(second.getInputStream().read()).isEqualTo(-1);

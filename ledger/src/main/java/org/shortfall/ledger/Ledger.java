@@ -35,6 +35,7 @@ import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Role;
+import org.shortfall.model.SessionCopy;
 import org.shortfall.model.Sighting;
 import org.shortfall.model.Tag;
 import org.shortfall.model.Version;
@@ -475,6 +476,10 @@ public final class Ledger {
     public void sightings(
             String source, @Nullable LocalDate date, List<String> execIds, Consumer<List<Sighting>> done) {
         applyThread.execute(() -> done.accept(state.sections.reports.sightings(source, date, execIds)));
+    }
+
+    public void sessionCopies(String session, Consumer<List<SessionCopy>> done) {
+        applyThread.execute(() -> done.accept(state.sections.sessions.copiesOf(session)));
     }
 
     public void market(Consumer<FrozenMarket> done) {

@@ -52,6 +52,8 @@ import org.shortfall.model.RatesChange;
 import org.shortfall.model.RevokeToken;
 import org.shortfall.model.Role;
 import org.shortfall.model.Scenarios;
+import org.shortfall.model.SessionBookmark;
+import org.shortfall.model.SessionProgress;
 import org.shortfall.model.SessionReport;
 import org.shortfall.model.SettledRange;
 import org.shortfall.model.Side;
@@ -256,6 +258,17 @@ final class EveryKindJournal {
                         option(),
                         random.longs(Scenarios.POINTS, -ONE, ONE).boxed().toList(),
                         random.nextBoolean() ? null : 100 * ONE);
+            case SESSION_PROGRESS ->
+                new SessionProgress(
+                        "drop",
+                        session(),
+                        pick(List.of("a1", "b1")),
+                        random.nextInt(3),
+                        position,
+                        pick(List.of(SessionProgress.State.values())),
+                        SessionBookmark.START,
+                        List.of(3L - random.nextInt(4)),
+                        null);
             case SESSION_REPORT ->
                 new SessionReport(
                         "drop",

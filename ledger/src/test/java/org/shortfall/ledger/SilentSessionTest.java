@@ -34,9 +34,9 @@ import org.shortfall.model.Version;
 import org.shortfall.protocol.service.DoubtList;
 import org.shortfall.protocol.service.Query;
 
-/** A trades on the source of session V, and B on another. V is caught up at a1 at second 100. */
+/** The rules of version 4. A trades on the source of session V, and B on another. V is caught up at a1 at second 100. */
 class SilentSessionTest {
-    private final Desk desk = new Desk(Instrument.stock("ACME", 10 * ONE), account("A"), account("B"));
+    private final Desk desk = new Desk(Version.V4, Instrument.stock("ACME", 10 * ONE), account("A"), account("B"));
 
     @BeforeEach
     void logOn() {

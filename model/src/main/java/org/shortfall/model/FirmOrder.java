@@ -15,7 +15,9 @@ public final class FirmOrder {
      */
     public static boolean isCarried(Input input) {
         return input instanceof Input.ForEveryShard
-                && !(input instanceof SettledRange || input instanceof SessionReport);
+                && !(input instanceof SettledRange
+                        || input instanceof SessionReport
+                        || input instanceof SessionProgress);
     }
 
     /** The instrument whose holders' answers a firm-wide input may change. */

@@ -41,6 +41,7 @@ public sealed interface Input {
                     PriceRelease,
                     RevokeToken,
                     Scenarios,
+                    SessionProgress,
                     SessionReport,
                     SettledRange,
                     Split,

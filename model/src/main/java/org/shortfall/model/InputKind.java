@@ -4,6 +4,7 @@ import static org.shortfall.model.Version.V1;
 import static org.shortfall.model.Version.V2;
 import static org.shortfall.model.Version.V3;
 import static org.shortfall.model.Version.V4;
+import static org.shortfall.model.Version.V5;
 
 import java.util.Arrays;
 import java.util.Map;
@@ -44,6 +45,7 @@ public enum InputKind {
     PRICE_RELEASE("PriceRelease", PriceRelease.class, V1, Role.ADMIN),
     REVOKE_TOKEN("RevokeToken", RevokeToken.class, V1, Role.ADMIN),
     SCENARIOS("Scenarios", Scenarios.class, V1, Role.ADMIN),
+    SESSION_PROGRESS("session-progress", SessionProgress.class, V5, Role.ADMIN),
     SESSION_REPORT("session-report", SessionReport.class, V4, Role.ADMIN),
     SETTLED_RANGE("SettledRange", SettledRange.class, V1, Role.FILLS),
     SOURCE_GAP("source-gap", SourceGap.class, V3, Role.FILLS),

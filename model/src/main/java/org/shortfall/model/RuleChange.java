@@ -12,7 +12,8 @@ import static org.shortfall.model.Version.V5;
 public enum RuleChange {
     // Version 5.
     // Drop copies.
-    JOURNALED_FIX_PROGRESS(V5, "The shard keeps how far each drop copy has come, and alone opens and ends its gaps."),
+    GAPS_FLAG_EVERY_ACCOUNT(
+            V5, "A gap in a source's reports flags every account, since any may have made a first trade."),
     FEES_WITH_THEIR_FILL(V5, "A report's fees are booked with its fill, and undone with it."),
 
     // Identity.

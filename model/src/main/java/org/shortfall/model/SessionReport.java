@@ -3,7 +3,8 @@ package org.shortfall.model;
 import java.util.List;
 
 /**
- * A node's word on one of a source's sessions. A session that has logged on must be reported as caught up again and
+ * A node's word on one of a source's sessions, until version 5 brings {@link SessionProgress}.
+ * A session that has logged on must be reported as caught up again and
  * again, until it logs out. If the reports stop, each shard opens a {@linkplain SourceGap gap} of the session's name by
  * itself, since the node that knew may be gone.
  *

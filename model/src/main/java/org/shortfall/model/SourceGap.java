@@ -1,8 +1,8 @@
 package org.shortfall.model;
 
 /**
- * Some of a source's reports have not arrived. They may be for any account that has executions from that source, so
- * each of those is in doubt until a {@link GapDismissal}.
+ * Some of a source's reports have not arrived. They may be for any account, so each is in doubt
+ * until a {@link GapDismissal}.
  *
  * @param gap the name by which it is dismissed
  */

@@ -7,7 +7,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.shortfall.client.Ack;
 import org.shortfall.client.ShortfallClient;
@@ -15,13 +14,10 @@ import org.shortfall.client.ShortfallException;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.fix.Result;
 import org.shortfall.fix.reports.Planner.Plan;
-import org.shortfall.model.GapDismissal;
 import org.shortfall.model.Input;
-import org.shortfall.model.Limits;
 import org.shortfall.model.OrderFill;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Report;
-import org.shortfall.model.SessionReport;
 import org.shortfall.model.SourceGap;
 import org.shortfall.model.UnbookedReport;
 
@@ -38,14 +34,12 @@ public final class Booker {
     private record Judged(Outcome outcome, String reason) {}
 
     private final String source;
-    private final String sessionName;
     private final ShortfallClient client;
     private final Unsaved unsaved = new Unsaved();
     private final Planner planner;
 
     public Booker(FixSession session, ShortfallClient client, ClusterDirectory directory) {
         source = session.source();
-        sessionName = nameOf(session);
         this.client = client;
         planner = new Planner(session, directory, client, unsaved);
     }
@@ -103,25 +97,6 @@ public final class Booker {
                 .thenCompose(judged -> judged.getFirst().outcome == Outcome.REFUSED
                         ? submit(List.of(new UnbookedReport(source, null, gap, "", null, "", cause)))
                         : completedFuture(judged));
-    }
-
-    public CompletableFuture<?> closeGap(String gap) {
-        return submit(List.of(new GapDismissal(gap, source, "no message is missing any longer")));
-    }
-
-    /** Until version 4 takes effect this is refused, and the first renewal after that starts the lease. */
-    public CompletableFuture<?> tell(String node, SessionReport.State state, int number) {
-        List<Long> seen = IntStream.rangeClosed(1, client.cluster().shardCount())
-                .mapToObj(client.token()::position)
-                .toList();
-        return submit(List.of(new SessionReport(source, sessionName, node, state, number, seen)));
-    }
-
-    /** An operator types it to dismiss the session's gap. */
-    private static String nameOf(FixSession session) {
-        String name = session.senderCompId()
-                + (session.targetCompId().equals(FixSession.DEFAULT_TARGET) ? "" : ":" + session.targetCompId());
-        return name.substring(0, Math.min(name.length(), Limits.MAX_NAME_LENGTH));
     }
 
     /** A shard raises the doubt about a conflict itself. A refusal leaves no trace there, so its doubt is sent. */

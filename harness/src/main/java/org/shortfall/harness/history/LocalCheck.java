@@ -13,12 +13,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.harness.bench.BookLoader;
@@ -39,7 +37,6 @@ import org.shortfall.harness.workload.BookShape;
 import org.shortfall.harness.workload.Day;
 import org.shortfall.harness.workload.Schedule;
 import org.shortfall.harness.workload.Workload;
-import org.shortfall.model.GapDismissal;
 
 /**
  * The checker on a cluster of its own, under the benchmark's load and random faults.
@@ -94,7 +91,6 @@ public record LocalCheck(
             try {
                 if (strikeUntilTheEnd(cluster, checker, nemesis, random)) {
                     Results results = background.finish();
-                    dismissGapsLeftBehind(cluster);
                     checkBackground(folder, workload, results, findings);
                     checker.stopTrading();
                     if (strike(Fault.KILL_ALL, cluster, checker, nemesis)) {
@@ -145,19 +141,6 @@ public record LocalCheck(
             cluster.awaitServing();
         }
         return scene.findings().broken().isEmpty();
-    }
-
-    /** A gap at a node that its session then left stays open until an operator ends it. The figures are still compared. */
-    private static void dismissGapsLeftBehind(LocalCluster cluster) {
-        ClusterConfig config = cluster.folder().config();
-        List<GapDismissal> dismissals = config.fixSessions().stream()
-                .flatMap(session -> config.nodes().stream().map(node -> session.senderCompId() + "@" + node.name()))
-                .map(gap -> new GapDismissal(gap, "check", "the session caught up at another node"))
-                .toList();
-        try (ShortfallClient client =
-                cluster.openClient(config.sites().getFirst().name())) {
-            dismissals.stream().map(client::submit).toList().forEach(CompletableFuture::join);
-        }
     }
 
     private static void checkBackground(ClusterFolder folder, Workload workload, Results results, Violations findings) {

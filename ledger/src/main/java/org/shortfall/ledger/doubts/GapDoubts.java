@@ -62,11 +62,11 @@ public final class GapDoubts implements Section {
         onChanged.accept(gap.accounts);
     }
 
-    /** The account has traded on the source. Returns whether that gives it a new reason. */
-    public boolean join(String source, int account) {
+    /** The account may trade on these sources. Returns whether that gives it a new reason. */
+    public boolean join(Predicate<String> sources, int account) {
         boolean isNew = false;
         for (Open gap : open.values()) {
-            if (gap.source.equals(source) && !gap.accounts.get(account) && !gap.dismissed.get(account)) {
+            if (sources.test(gap.source) && !gap.accounts.get(account) && !gap.dismissed.get(account)) {
                 gap.accounts.set(account);
                 isNew = true;
             }

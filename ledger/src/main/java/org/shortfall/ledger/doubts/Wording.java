@@ -21,6 +21,8 @@ public enum Wording {
     BUST("busts %s"),
     GAP("gap %s"),
     SILENT_SESSION("the drop copy of source %s has not logged out, and no node has been up to date with it since %s"),
+    MISSING_MESSAGES("the drop copy of source %s has yet to resend messages, from %s"),
+    FURTHER_GAPS("more gaps have opened than can be listed: the nodes' logs name them"),
     RENUMBERED_SESSION(
             "the drop copy of source %s began a new numbering with no Logout, so its fills from %s on may be lost"),
     STATED_TERMS("unless its definition agrees with the report: %s"),

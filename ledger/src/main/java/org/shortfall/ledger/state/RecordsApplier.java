@@ -63,6 +63,7 @@ import org.shortfall.model.Report;
 import org.shortfall.model.RevokeToken;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Scenarios;
+import org.shortfall.model.SessionProgress;
 import org.shortfall.model.SessionReport;
 import org.shortfall.model.SettledRange;
 import org.shortfall.model.SourceGap;
@@ -197,6 +198,8 @@ public final class RecordsApplier {
         }
         if (input instanceof Execution execution && verdict.outcome() == Outcome.SAVED) {
             gaps.afterSaved(execution.id().source(), accountOf(execution));
+        } else if ((input instanceof Account || input instanceof AccountChange) && verdict.outcome() == Outcome.SAVED) {
+            gaps.afterDefined(accountOf(input));
         }
         retryReleased();
     }
@@ -280,6 +283,7 @@ public final class RecordsApplier {
                 case UnknownTime time -> state.undated.take(time);
                 case SourceGap gap -> gaps.open(gap);
                 case SessionReport report -> state.leases.take(report);
+                case SessionProgress report -> state.sessions.take(report);
                 case GapDismissal dismissal -> gaps.dismiss(dismissal);
                 case UnbookedReport report -> unbooked.report(report);
                 case TermsDismissal dismissal -> unbooked.dismiss(dismissal);

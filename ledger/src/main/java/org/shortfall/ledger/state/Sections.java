@@ -16,6 +16,7 @@ import org.shortfall.ledger.backoffice.firm.Propagation;
 import org.shortfall.ledger.backoffice.firm.Stamps;
 import org.shortfall.ledger.backoffice.flags.Doubts;
 import org.shortfall.ledger.backoffice.flags.SessionLeases;
+import org.shortfall.ledger.backoffice.flags.Sessions;
 import org.shortfall.ledger.backoffice.openings.Loads;
 import org.shortfall.ledger.backoffice.openings.NewAccounts;
 import org.shortfall.ledger.backoffice.openings.OpeningCash;
@@ -94,6 +95,7 @@ public final class Sections {
     public final ExpiredInstruments expired;
     public final SplitAgreement splitAgreement;
     public final SessionLeases leases = new SessionLeases(this);
+    public final Sessions sessions = new Sessions(this);
     public final RenamedQuotes renamedQuotes = new RenamedQuotes(this);
     final Stamps stamps = new Stamps(names);
     public final Propagation propagation = new Propagation();
@@ -169,6 +171,7 @@ public final class Sections {
         sections.put(Part.ACCOUNT_DOUBTS, doubts.onAccounts);
         sections.put(Part.INSTRUMENT_DOUBTS, doubts.onInstruments);
         sections.put(Part.SESSION_LEASES, leases);
+        sections.put(Part.SESSIONS, sessions);
         sections.put(Part.GAP_DOUBTS, doubts.ofGaps);
         sections.put(Part.RENAMED_QUOTES, renamedQuotes);
         sections.put(Part.TRUSTED_MARKS, prices.suspectMarks.table);

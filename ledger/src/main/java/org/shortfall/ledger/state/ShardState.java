@@ -237,7 +237,7 @@ public final class ShardState {
             case Epoch epoch -> {
                 sections.progress.nextEpoch();
                 ticks.apply(epoch);
-                sections.leases.afterEpoch(epoch.timeNs());
+                sections.sessions.afterEpoch(epoch.timeNs());
                 effects.epoch(tag(), epoch);
                 verdicts.set(0, Verdict.SAVED, Names.UNKNOWN);
             }

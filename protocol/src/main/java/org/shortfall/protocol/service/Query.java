@@ -141,6 +141,9 @@ public sealed interface Query<R> {
         }
     }
 
+    /** How far a drop copy has come. */
+    record SessionCopies(String session) implements Command<SessionCopyList> {}
+
     /** Which of these reports the shard has saved. */
     record Reported(List<ExecutionId> ids) implements Query<SightingList> {}
 

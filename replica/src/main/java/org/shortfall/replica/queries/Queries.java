@@ -40,6 +40,7 @@ import org.shortfall.protocol.service.NameSearch;
 import org.shortfall.protocol.service.Objections;
 import org.shortfall.protocol.service.Query;
 import org.shortfall.protocol.service.Reply;
+import org.shortfall.protocol.service.SessionCopyList;
 import org.shortfall.protocol.service.SightingList;
 import org.shortfall.protocol.service.Stress;
 import org.shortfall.protocol.service.SuspenseList;
@@ -147,6 +148,7 @@ public final class Queries {
                     ledger.copyHolders(instrument, call.then(copies -> holders(holders, instrument, copies, call)));
                 });
             case Query.Actions _ -> ledger.actions(call.then(list -> list));
+            case Query.SessionCopies(String session) -> ledger.sessionCopies(session, call.then(SessionCopyList::new));
             case Query.Reported reported -> ledger.sightings(reported.ids(), call.then(SightingList::new));
             case Query.ReportedForAnyone any ->
                 ledger.sightings(any.source(), any.tradeDate(), any.execIds(), call.then(SightingList::new));

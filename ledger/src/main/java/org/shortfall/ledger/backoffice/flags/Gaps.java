@@ -1,7 +1,10 @@
 package org.shortfall.ledger.backoffice.flags;
 
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.doubts.AccountDoubts;
 import org.shortfall.ledger.doubts.Awaited;
@@ -10,23 +13,30 @@ import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.GapDismissal;
+import org.shortfall.model.Limits;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.SourceGap;
 
-/** Doubts the accounts that trade on a source while some of its reports are missing. */
+/** Doubts the accounts that may trade on a source while some of its reports are missing. */
 public record Gaps(Sections state) {
     private static final Reason.Cause CAUSE = Reason.Cause.REJECTED_REPORT;
 
-    /** Every execution is compared with each of these. Further gaps are doubts on accounts, which have a limit. */
+    /** Every execution is compared with each of these. Further gaps share one doubt; before version 5, one for each account. */
     private static final int MOST_SHARED = 64;
+
+    private static final String FURTHER = "further-gaps";
 
     public Verdict open(SourceGap gap) {
         StoredReason reason = reason(gap.gap(), Phrase.value(gap.cause()));
         if (state.doubts.ofGaps.isOpen(reason)) {
             return Verdict.DUPLICATE;
-        } else if (!state.versions.has(RuleChange.ONE_DOUBT_FOR_A_GAP)
-                || state.doubts.ofGaps.all().size() >= MOST_SHARED) {
+        }
+        boolean isFull = state.doubts.ofGaps.all().size() >= MOST_SHARED;
+        if (isFull && flagsEveryAccount()) {
+            open(gap.source(), FURTHER, Phrase.of(Wording.FURTHER_GAPS));
+            return Verdict.SAVED;
+        } else if (isFull || !state.versions.has(RuleChange.ONE_DOUBT_FOR_A_GAP)) {
             return openOnEachAccount(gap.source(), reason);
         }
         open(gap.source(), gap.gap(), reason.detail());
@@ -37,6 +47,18 @@ public record Gaps(Sections state) {
         state.doubts.ofGaps.raise(source, reason(gap, cause), state.progress.position(), accountsOf(source));
     }
 
+    void openForNewNumbering(String source, String session, long sinceNs) {
+        String gap = "reset-" + session;
+        open(
+                source,
+                gap.substring(0, Math.min(gap.length(), Limits.MAX_NAME_LENGTH)),
+                Phrase.of(Wording.RENUMBERED_SESSION, source, secondOf(sinceNs)));
+    }
+
+    static Instant secondOf(long timeNs) {
+        return Instant.EPOCH.plusNanos(timeNs).truncatedTo(ChronoUnit.SECONDS);
+    }
+
     private static StoredReason reason(String gap, Phrase cause) {
         return StoredReason.of(CAUSE).withInput(Phrase.of(Wording.GAP, gap)).withDetail(cause);
     }
@@ -44,7 +66,23 @@ public record Gaps(Sections state) {
     private BitSet accountsOf(String source) {
         BitSet owned = new BitSet();
         state.reports.accountsOf(source).stream().filter(state.ownership::owns).forEach(owned::set);
+        if (flagsEveryAccount()) {
+            IntStream.range(0, state.names.accounts().size())
+                    .filter(state.accounts::isDefined)
+                    .forEach(owned::set);
+        }
         return owned;
+    }
+
+    private boolean flagsEveryAccount() {
+        return state.versions.has(RuleChange.GAPS_FLAG_EVERY_ACCOUNT);
+    }
+
+    /** Follows each definition of an account that is saved. */
+    public void afterDefined(int account) {
+        if (flagsEveryAccount() && state.doubts.ofGaps.join(_ -> true, account)) {
+            state.doubts.ownDoubtsChanged(account);
+        }
     }
 
     /** There is also a doubt under the empty name, from which an account that first trades later takes its own. */
@@ -58,7 +96,7 @@ public record Gaps(Sections state) {
 
     /** Follows each execution that is saved. */
     public void afterSaved(String source, int account) {
-        if (!state.doubts.ofGaps.isEmpty() && state.doubts.ofGaps.join(source, account)) {
+        if (!state.doubts.ofGaps.isEmpty() && state.doubts.ofGaps.join(source::equals, account)) {
             state.doubts.ownDoubtsChanged(account);
         }
         if (state.doubts.onAccounts.awaitedExecIds().isEmpty()) {
@@ -70,7 +108,7 @@ public record Gaps(Sections state) {
     }
 
     public Verdict dismiss(GapDismissal dismissal) {
-        state.leases.dismissed(dismissal.gap());
+        state.sessions.dismissed(dismissal.gap());
         return close(dismissal.gap());
     }
 

@@ -1,8 +1,6 @@
 package org.shortfall.ledger.backoffice.flags;
 
 import java.time.Duration;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -17,13 +15,15 @@ import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.ledger.state.Sections;
-import org.shortfall.model.Limits;
+import org.shortfall.model.SessionProgress;
 import org.shortfall.model.SessionReport;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
 
 /**
- * Opens a gap for a session that has neither logged out nor been vouched for lately. Each node that has the session
+ * The rules before version 5, after which {@link Sessions} takes each session over.
+ *
+ * <p>Opens a gap for a session that has neither logged out nor been vouched for lately. Each node that has the session
  * holds a lease on it, which its reports renew. The journal alone ends a lease, so no node has to notice another's death.
  *
  * <p>A Logon with a lower number than the session had reached has begun a new numbering, in which nothing that was missed
@@ -74,7 +74,7 @@ public final class SessionLeases implements Section {
         Session session = sessions.computeIfAbsent(report.session(), _ -> new Session());
         session.source = report.source();
         switch (report.state()) {
-            case LOGGED_ON -> logOn(session, report);
+            case LOGGED_ON -> logOn(session, report.session(), report.node(), report.number());
             case CAUGHT_UP -> {
                 // A report that waited out a partition says nothing about the fills that were made meanwhile.
                 if (!session.renewedNs.containsKey(report.node())
@@ -99,7 +99,7 @@ public final class SessionLeases implements Section {
             }
         }
         forgetEndedCopies(session);
-        askForEpoch();
+        state.sessions.askForEpoch();
         return Verdict.SAVED;
     }
 
@@ -107,15 +107,14 @@ public final class SessionLeases implements Section {
      * The session may have moved, so the node takes over the others' leases. A node that has a second copy gets its own
      * back with its next report. No lease is lengthened, or Logons that never catch up could put off the gap for ever.
      */
-    private void logOn(Session session, SessionReport report) {
-        String node = report.node();
+    private void logOn(Session session, String name, String node, int number) {
         long reached = session.nextNumbers.values().stream()
                 .filter(next -> next > 0)
                 .min(Long::compare)
                 .orElse(0L);
-        boolean goesOn = report.number() >= reached;
-        if (!goesOn && report.number() > 0) {
-            beginAnew(session, report);
+        boolean goesOn = number >= reached;
+        if (!goesOn && number > 0) {
+            beginAnew(session, name, node);
         }
         session.nextNumbers.clear();
         session.nextNumbers.put(node, goesOn ? reached : 0);
@@ -127,27 +126,43 @@ public final class SessionLeases implements Section {
     }
 
     /** While a node's own lease lasts, it knows best how its last connection ended. */
-    private void beginAnew(Session session, SessionReport report) {
+    private void beginAnew(Session session, String name, String node) {
         if (session.isGapOpen) {
-            lose(report.session(), session, session.silentSinceNs);
+            lose(name, session, session.silentSinceNs);
         } else if (session.overtakenNs.isEmpty()) {
             session.overtakenNs.putAll(session.renewedNs);
-            session.overtakenNs.remove(report.node());
+            session.overtakenNs.remove(node);
             session.overtakenAt = state.progress.position();
         }
     }
 
     /** The gap has a name of its own, so that catching up does not end it. */
     private void lose(String name, Session session, long sinceNs) {
-        String gap = "reset-" + name;
-        gaps.open(
-                session.source,
-                gap.substring(0, Math.min(gap.length(), Limits.MAX_NAME_LENGTH)),
-                Phrase.of(Wording.RENUMBERED_SESSION, session.source, secondOf(sinceNs)));
+        gaps.openForNewNumbering(session.source, name, sinceNs);
     }
 
-    private static Instant secondOf(long timeNs) {
-        return Instant.EPOCH.plusNanos(timeNs).truncatedTo(ChronoUnit.SECONDS);
+    /**
+     * Follows each report under version 5. A session's record here lasts until that connection has caught up, and has
+     * been compared with what the session had reached before.
+     */
+    void handOver(SessionProgress report) {
+        SessionProgress.Timing timing = report.timing();
+        boolean isCaughtUp = report.state() == SessionProgress.State.LOGGED_OUT
+                || (report.state() == SessionProgress.State.LOGGED_ON && timing != null && timing.provedNs() != null);
+        Session session = sessions.get(report.session());
+        if (session == null || !isCaughtUp) {
+            return;
+        }
+        if (session.overtakenNs.isEmpty()) {
+            logOn(session, report.session(), report.node(), report.bookmark().next());
+        }
+        session.renewedNs.clear();
+        closeGap(report.session(), session);
+        // Each node kept a gap of its own.
+        gaps.close(report.session() + "@" + report.node());
+        if (session.overtakenNs.isEmpty() || session.overtakenNs.containsKey(report.node())) {
+            sessions.remove(report.session());
+        }
     }
 
     private static void forgetEndedCopies(Session session) {
@@ -172,10 +187,10 @@ public final class SessionLeases implements Section {
         }
     }
 
-    public void afterEpoch(long nowNs) {
+    void afterEpoch(long nowNs) {
         if (!sessions.isEmpty()) {
             sessions.forEach((name, session) -> expire(name, session, nowNs));
-            askForEpoch();
+            state.sessions.askForEpoch();
         }
     }
 
@@ -185,7 +200,7 @@ public final class SessionLeases implements Section {
             session.isGapOpen = true;
             session.endedAt = state.progress.position();
             session.silentSinceNs = sinceNs;
-            gaps.open(session.source, name, Phrase.of(Wording.SILENT_SESSION, session.source, secondOf(sinceNs)));
+            gaps.open(session.source, name, Phrase.of(Wording.SILENT_SESSION, session.source, Gaps.secondOf(sinceNs)));
         });
         forgetEndedCopies(session);
     }
@@ -202,14 +217,13 @@ public final class SessionLeases implements Section {
         return leases.isEmpty() ? OptionalLong.of(latestNs) : OptionalLong.empty();
     }
 
-    /** A quiet shard has no epochs unless it asks. */
-    private void askForEpoch() {
-        state.calendar.needEpochForLeasesAt(sessions.values().stream()
+    long dueNs() {
+        return sessions.values().stream()
                 .flatMap(session ->
                         Stream.concat(session.renewedNs.values().stream(), session.overtakenNs.values().stream()))
                 .mapToLong(timeNs -> timeNs == UNDATED ? 0 : timeNs + LEASE_NS)
                 .min()
-                .orElse(Long.MAX_VALUE));
+                .orElse(Long.MAX_VALUE);
     }
 
     @Override
@@ -251,6 +265,6 @@ public final class SessionLeases implements Section {
                 values.put(item.string(), item.i64());
             }
         }
-        askForEpoch();
+        state.sessions.askForEpoch();
     }
 }

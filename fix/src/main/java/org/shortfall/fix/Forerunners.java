@@ -1,0 +1,105 @@
+package org.shortfall.fix;
+
+import static java.util.Comparator.comparingInt;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.fix.Bookmark.Landmark;
+import org.shortfall.model.SessionProgress;
+
+/**
+ * The session's earlier connections, at any node, and which of them a new one accounts for. Two copies of a session have
+ * separate numberings, so a Logon's number only suggests where to go on from. A report that comes again is the proof.
+ */
+final class Forerunners {
+    /** One earlier connection. It is open unless its bookmark says that it logged out. */
+    record Earlier(long connection, boolean wasHere, Bookmark bookmark, List<Long> continues) {
+        boolean isOpen() {
+            return !bookmark.loggedOut();
+        }
+    }
+
+    private final List<Earlier> earlier;
+    private final int logonNumber;
+
+    /** The one whose numbers had come nearest to the Logon's. Null if the Logon begins a new numbering. */
+    private final @Nullable Earlier basis;
+
+    private final SequencedSet<Long> continued = new LinkedHashSet<>();
+
+    /** {@code earlier} is oldest first. */
+    Forerunners(List<Earlier> earlier, int logonNumber, boolean reset) {
+        this.earlier = earlier;
+        this.logonNumber = reset ? 1 : logonNumber;
+        basis = earlier.reversed().stream()
+                .filter(each -> this.logonNumber > 1 && each.bookmark.next() <= logonNumber)
+                .max(comparingInt((Earlier each) -> each.bookmark.next()).thenComparing(Earlier::wasHere))
+                .orElse(null);
+    }
+
+    /** Where the numbering goes on from. One that the Logon ends is given too, so that its loss can be described. */
+    Bookmark start() {
+        Bookmark start = Optional.ofNullable(basis)
+                .or(() -> openHere().stream().reduce((_, later) -> later))
+                .map(Earlier::bookmark)
+                .orElse(Bookmark.NEW);
+        return start.resendingReports(earlier.stream().anyMatch(each -> each.bookmark.resendsReports()));
+    }
+
+    /** Nothing shows that the numbering is another than the one it goes on from. */
+    void onSameNumbering() {
+        if (basis != null) {
+            Landmark proved = basis.bookmark.landmark();
+            takeUp(each -> each.bookmark.next() <= logonNumber
+                    && (!each.bookmark.landmark().isKnown()
+                            || each.bookmark.landmark().equals(proved)));
+        }
+    }
+
+    /** A report has been resent. It may show that the numbering is that of another connection than was thought. */
+    void onResent(Landmark report) {
+        takeUp(each -> each.bookmark.landmark().equals(report));
+    }
+
+    /**
+     * The numbering is a new one. Returns whether it is for this node to tell of a loss. A connection at another node may
+     * be a second copy, which only the shards can see go on, so then they judge.
+     */
+    boolean takeLoss() {
+        if (basis != null && basis.isOpen() && continued.contains(basis.connection)) {
+            return true;
+        }
+        List<Earlier> lost = openHere();
+        takeUp(lost::contains);
+        return !lost.isEmpty();
+    }
+
+    /** Those that are open and not accounted for, if all of them were at this node. */
+    private List<Earlier> openHere() {
+        List<Earlier> open = earlier.stream()
+                .filter(each -> each.isOpen() && !continued.contains(each.connection))
+                .toList();
+        return open.stream().allMatch(Earlier::wasHere) ? open : List.of();
+    }
+
+    /** A shard that was down may know only a connection that they took up in their turn. */
+    private void takeUp(Predicate<Earlier> test) {
+        for (Earlier each : earlier) {
+            if (test.test(each) && !continued.contains(each.connection)) {
+                each.continues.forEach(continued::addLast);
+                continued.addLast(each.connection);
+            }
+        }
+        while (continued.size() > SessionProgress.MOST_CONTINUED) {
+            continued.removeFirst();
+        }
+    }
+
+    List<Long> continued() {
+        return List.copyOf(continued);
+    }
+}

@@ -1,0 +1,111 @@
+package org.shortfall.fix;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.model.SessionBookmark;
+import org.shortfall.model.SessionCopy;
+import org.shortfall.model.SessionProgress.State;
+
+/**
+ * A connection until its Logons are exchanged. The node's own Logon waits until the shards know of the connection, or a
+ * site that goes dark just then would take reports that no other site knows to be missing. Its owner's lock guards it.
+ */
+final class Handshake {
+    /** Longer than an election, and shorter than an engine waits for a Logon. */
+    static final Duration PATIENCE = Duration.ofSeconds(5);
+
+    private static final long REPEAT_AFTER_NS = Duration.ofMillis(500).toNanos();
+    private static final int MOST_HELD_CHARACTERS = 8 << 20;
+
+    final FixConnection from;
+    final long connection = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+    final long cameNs = System.nanoTime();
+
+    /** Lets the Logon through. */
+    final Runnable proceed;
+
+    /** What has come, from the counterparty's Logon on. Nothing acts on it until the engine has accepted that. */
+    final List<FixEnvelope> held = new ArrayList<>();
+
+    private final Reporter reporter;
+    private final CompletableFuture<Boolean> known = new CompletableFuture<>();
+    private @Nullable CompletableFuture<Optional<List<SessionCopy>>> copies;
+    private long serial;
+    private long firstToldNs;
+    private long toldNs;
+    private long heldCharacters;
+
+    Handshake(FixConnection from, Runnable proceed, Reporter reporter) {
+        this.from = from;
+        this.proceed = proceed;
+        this.reporter = reporter;
+    }
+
+    /** Returns false if there is no room. */
+    boolean hold(FixEnvelope message) {
+        held.add(message);
+        heldCharacters += message.text().length();
+        return heldCharacters <= MOST_HELD_CHARACTERS;
+    }
+
+    /** Called many times a second. {@code onNews} hears when it is worth calling at once. */
+    void advance(Runnable onNews) {
+        if (copies == null) {
+            copies = reporter.copies(PATIENCE);
+            var _ = copies.thenRunAsync(onNews, Thread::startVirtualThread);
+            var _ = known.completeOnTimeout(false, PATIENCE.toNanos(), NANOSECONDS)
+                    .thenRunAsync(onNews, Thread::startVirtualThread);
+        }
+        long nowNs = System.nanoTime();
+        if (copies.getNow(Optional.empty()).isPresent() && (serial == 0 || nowNs - toldNs > REPEAT_AFTER_NS)) {
+            firstToldNs = serial == 0 ? nowNs : firstToldNs;
+            toldNs = nowNs;
+            Reporter.Told told = tell(State.OPENING);
+            // A shard that still answers this late shows that the trouble is the silent shard's, and not this site's.
+            boolean isLate = nowNs - firstToldNs >= Reporter.SHARD_PATIENCE.toNanos();
+            var _ = (isLate ? told.anywhere() : told.everywhere()).thenRun(() -> known.complete(true));
+        }
+    }
+
+    boolean isKnown() {
+        return known.getNow(false);
+    }
+
+    boolean hasTimedOut() {
+        return !known.getNow(true);
+    }
+
+    List<SessionCopy> copies() {
+        return copies == null ? List.of() : copies.join().orElseThrow();
+    }
+
+    long serial() {
+        return serial;
+    }
+
+    void abandon() {
+        if (serial > 0) {
+            tell(State.ABANDONED);
+        }
+    }
+
+    private Reporter.Told tell(State state) {
+        return reporter.tell(new Status(
+                connection,
+                ++serial,
+                state,
+                SessionBookmark.START,
+                List.of(),
+                System.nanoTime(),
+                OptionalLong.empty(),
+                0));
+    }
+}

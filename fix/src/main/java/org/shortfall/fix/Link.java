@@ -1,0 +1,369 @@
+package org.shortfall.fix;
+
+import java.util.Map;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.shortfall.cluster.FixHealth;
+import org.shortfall.cluster.FixSession;
+import org.shortfall.fix.Bookmark.Landmark;
+import org.shortfall.fix.Forerunners.Earlier;
+import org.shortfall.fix.Numbering.Request;
+import org.shortfall.model.Limits;
+import org.shortfall.model.SessionCopy;
+import org.shortfall.model.SessionProgress.State;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quickfix.field.GapFillFlag;
+import quickfix.field.MsgType;
+import quickfix.field.NewSeqNo;
+import quickfix.field.PossDupFlag;
+import quickfix.field.ResetSeqNumFlag;
+import quickfix.field.TestReqID;
+
+/**
+ * One connection that is logged on. It sends application messages to be booked, passes the engine the administrative
+ * ones, and reports how far it has come once all before that is saved. Its owner's lock guards it.
+ */
+final class Link {
+    private static final Logger LOG = LoggerFactory.getLogger(Link.class);
+
+    /** Far longer than a failover or an honest resend pauses. */
+    static final Duration STUCK_AFTER = Duration.ofSeconds(5);
+
+    /** Well under the shortest heartbeat interval. */
+    private static final long SIGN_OF_LIFE_NS = Duration.ofMillis(200).toNanos();
+
+    /** A little longer than from one probe to the next, since the answer to each is reported anyway. */
+    private static final long REPORT_AFTER_NS = Duration.ofMillis(1100).toNanos();
+
+    private static final int MOST_UNANSWERED = 64;
+
+    /** What all of a session's connections at this node share. */
+    record Parts(
+            FixSession config,
+            EngineSession engine,
+            SequenceStore store,
+            Pipeline pipeline,
+            Reporter reporter,
+            FixMetrics counts,
+            Map<Integer, Integer> garbledCopies) {}
+
+    final FixConnection from;
+    private final long connection;
+    private final Parts parts;
+    private final String sender;
+    private final Forerunners forerunners;
+    private final Numbering numbering;
+    private final EarlyMessages early;
+    private final Pulse pulse;
+    private final int logonNumber;
+
+    /** The latest TestRequests and Logout. A reply tells the counterparty that all before them is saved. */
+    private final List<FixEnvelope> unanswered = new ArrayList<>();
+
+    private Resends resends = new Resends();
+    private long passedNs;
+    private long wholeNs = System.nanoTime();
+    private OptionalLong provedNs = OptionalLong.empty();
+    private boolean hasToldLoss;
+    private int writtenOffBefore;
+
+    /** What the shards have said of dismissals, on another thread. */
+    private final Queue<Integer> writeOffs = new ConcurrentLinkedQueue<>();
+
+    private Status reported;
+    private CompletableFuture<Reporter.Told> told = new CompletableFuture<>();
+
+    Link(Parts parts, Handshake handshake, List<Earlier> earlier) {
+        this.parts = parts;
+        from = handshake.from;
+        connection = handshake.connection;
+        sender = parts.config.senderCompId();
+        FixEnvelope logon = handshake.held.getFirst();
+        boolean reset = logon.flag(ResetSeqNumFlag.FIELD);
+        forerunners = new Forerunners(earlier, logon.number(), reset);
+        early = new EarlyMessages(message -> parts.pipeline.add(new Pipeline.Book(message)));
+        pulse = new Pulse(
+                wholeNs, earlier.stream().anyMatch(each -> each.bookmark().answersProbes()));
+        numbering = new Numbering(forerunners.start(), parts.garbledCopies, new Findings());
+        numbering.onLogon(logon.number(), reset, false);
+        logonNumber = hasToldLoss ? 0 : reset ? 1 : logon.number();
+        reported = status(handshake.serial() + 1, State.LOGGED_ON);
+        send(reported);
+    }
+
+    /** Whether it is a copy of a message that has come before. */
+    boolean isResent(FixEnvelope message) {
+        return message.number() < numbering.next() && message.flag(PossDupFlag.FIELD);
+    }
+
+    void onGarbled(int number) {
+        pulse.onMessage(System.nanoTime());
+        numbering.onGarbled(number);
+    }
+
+    /** Its number is not known, so it is taken for the one that is due. Otherwise each resend would end the same way. */
+    void onTooLong() {
+        numbering.onGarbled(numbering.bookmark().firstMissing());
+    }
+
+    /** The message has been dealt with, and only its number is of interest. */
+    void onAdmin(int number) {
+        numbering.onAdmin(number);
+    }
+
+    /** Returns false if the connection must end. */
+    boolean take(FixEnvelope message) {
+        pulse.onMessage(System.nanoTime());
+        boolean isResent = isResent(message);
+        if (message.type().equals(MsgType.LOGON) && !isResent) {
+            early.releaseAll();
+            resends = new Resends();
+            unanswered.clear();
+            numbering.onLogon(message.number(), message.flag(ResetSeqNumFlag.FIELD), true);
+            from.pass(message.text());
+            return true;
+        }
+        if (message.type().equals(MsgType.SEQUENCE_RESET) && !message.flag(GapFillFlag.FIELD)) {
+            numbering.onReset(message.number(), Math.max(1, message.number(NewSeqNo.FIELD)));
+            return true;
+        }
+        boolean reused = numbering.has(message.number()) && !isResent;
+        takeNumbered(message, isResent);
+        if (reused) {
+            LOG.warn("{} used number {} again, so it must log on again", sender, message.number());
+        }
+        return !reused;
+    }
+
+    private void takeNumbered(FixEnvelope message, boolean isResent) {
+        if (!message.isAdmin()) {
+            Landmark mark = new Landmark(message.number(), message.isReport() ? message::fingerprint : null);
+            if (isResent && mark.isKnown()) {
+                forerunners.onResent(mark);
+            }
+            if (numbering.onApplication(mark)) {
+                early.add(message);
+            }
+        } else if (message.type().equals(MsgType.SEQUENCE_RESET)) {
+            numbering.onGapFill(message.number(), message.number(NewSeqNo.FIELD));
+        } else {
+            numbering.onAdmin(message.number());
+            if (!isResent) {
+                takeAdmin(message);
+            }
+        }
+        if (System.nanoTime() - passedNs > SIGN_OF_LIFE_NS || passedNs == 0) {
+            passedNs = System.nanoTime();
+            from.pass(parts.engine.signOfLife());
+        }
+    }
+
+    private void takeAdmin(FixEnvelope message) {
+        if (message.type().equals(MsgType.LOGOUT) || message.type().equals(MsgType.TEST_REQUEST)) {
+            if (unanswered.size() == MOST_UNANSWERED) {
+                unanswered.removeFirst();
+            }
+            unanswered.add(message);
+            return;
+        }
+        if (message.type().equals(MsgType.HEARTBEAT)) {
+            pulse.onHeartbeat(message.field(TestReqID.FIELD));
+        }
+        from.pass(message.text());
+    }
+
+    /**
+     * Follows each message, and returns what to ask for. A counterparty that ignores the check of its numbering is still
+     * answered. One that leaves a gap is not.
+     */
+    Optional<Request> askOrAnswer() {
+        long nowNs = System.nanoTime();
+        Optional<Request> due = resends.due(numbering.wanted(), nowNs);
+        due.ifPresent(numbering::onAsked);
+        early.releaseBefore(isAwaitingResend(nowNs) ? numbering.firstOwed() : Integer.MAX_VALUE);
+        if (!unanswered.isEmpty() && isCaughtUp(nowNs)) {
+            prove(nowNs);
+            unanswered.forEach(this::answer);
+            unanswered.clear();
+        }
+        return due;
+    }
+
+    /**
+     * A Logout is confirmed once every shard knows of it, so that the node's death just after flags nobody. A TestRequest
+     * is answered once one knows of it, so that no other node asks for what the counterparty knows to be saved.
+     */
+    private void answer(FixEnvelope question) {
+        boolean isLogout = question.type().equals(MsgType.LOGOUT);
+        if (isLogout) {
+            numbering.onLogout();
+        }
+        report(isLogout ? State.LOGGED_OUT : State.LOGGED_ON);
+        CompletableFuture<?> known =
+                isLogout ? told.thenCompose(Reporter.Told::everywhere) : whenTold();
+        parts.pipeline.add(new Pipeline.Then(() -> {
+            var _ = known.thenRun(() -> from.pass(question.text()));
+        }));
+    }
+
+    /** Called many times a second, after {@link #askOrAnswer}. Returns the TestReqID of a probe that is due. */
+    Optional<String> tick() {
+        for (Integer before; (before = writeOffs.poll()) != null; ) {
+            if (before != writtenOffBefore) {
+                writtenOffBefore = before;
+                numbering.writeOff(before);
+            }
+        }
+        long nowNs = System.nanoTime();
+        wholeNs = numbering.hasGap() ? wholeNs : nowNs;
+        if (isCaughtUp(nowNs)) {
+            prove(nowNs);
+        }
+        State state = nowNs - wholeNs > Resends.PATIENCE.toNanos() ? State.MISSING_MESSAGES : State.LOGGED_ON;
+        boolean isDue = state != reported.state()
+                || nowNs - reported.madeNs() > REPORT_AFTER_NS
+                || (!provedNs.equals(reported.provedNs())
+                        && (pulse.answersProbes() || reported.provedNs().isEmpty()))
+                || (numbering.hasDropped() && reported.bookmark().dropped().isEmpty());
+        if (isDue && told.isDone()) {
+            report(state);
+            if (state == State.MISSING_MESSAGES) {
+                askForDismissal();
+            }
+        }
+        return reported.isLast() ? Optional.empty() : pulse.takeProbe(nowNs);
+    }
+
+    private void askForDismissal() {
+        var _ = parts.reporter
+                .copies(Reporter.SHARD_PATIENCE)
+                .thenAccept(copies -> copies.orElse(List.of()).stream()
+                        .filter(copy -> copy.latest().connection() == connection)
+                        .map(SessionCopy::writtenOffBefore)
+                        .forEach(writeOffs::add));
+    }
+
+    private void prove(long nowNs) {
+        numbering.assumeUnchanged();
+        provedNs = pulse.provedNs(nowNs).isPresent() ? pulse.provedNs(nowNs) : provedNs;
+    }
+
+    /** The connection has closed. Returns what the next one needs to know of it. */
+    Earlier end() {
+        early.releaseAll();
+        report(State.DROPPED);
+        return new Earlier(connection, true, bookmark(), forerunners.continued());
+    }
+
+    /** Completes once a shard has the latest report. */
+    CompletableFuture<?> whenTold() {
+        return told.thenCompose(Reporter.Told::anywhere);
+    }
+
+    private void report(State state) {
+        if (!reported.isLast()) {
+            reported = status(reported.serial() + 1, state);
+            send(reported);
+        }
+    }
+
+    private Status status(long serial, State state) {
+        return new Status(
+                connection,
+                serial,
+                state,
+                bookmark().toJournaled(),
+                forerunners.continued(),
+                System.nanoTime(),
+                provedNs,
+                logonNumber);
+    }
+
+    private Bookmark bookmark() {
+        return numbering.bookmark().before(early.first()).answeringProbes(pulse.answersProbes());
+    }
+
+    private void send(Status status) {
+        Bookmark bookmark = bookmark();
+        CompletableFuture<Reporter.Told> sent = new CompletableFuture<>();
+        told = sent;
+        parts.pipeline.add(new Pipeline.Then(() -> {
+            parts.store.setSaved(bookmark);
+            sent.complete(parts.reporter.tell(status));
+        }));
+    }
+
+    private boolean isAwaitingResend(long nowNs) {
+        return numbering.wanted().isPresent() && resends.unansweredFor(nowNs).compareTo(Resends.PATIENCE) <= 0;
+    }
+
+    private boolean isCaughtUp(long nowNs) {
+        return !isAwaitingResend(nowNs) && !numbering.hasGap();
+    }
+
+    Duration silentFor() {
+        return pulse.silentFor(System.nanoTime());
+    }
+
+    FixHealth health() {
+        long nowNs = System.nanoTime();
+        String source = parts.config.source();
+        String gap = numbering.hasGap() ? "there is a gap of " + Numbering.messages(numbering.missingCount()) : "";
+        if (numbering.hasGap() && resends.unansweredFor(nowNs).compareTo(STUCK_AFTER) > 0) {
+            return new FixHealth(source, FixHealth.State.STUCK, gap + ", and the counterparty does not resend it");
+        }
+        return !numbering.hasGap() && pulse.unprovedFor(nowNs).compareTo(STUCK_AFTER) > 0
+                ? new FixHealth(
+                        source, FixHealth.State.STUCK, "the counterparty has stopped answering, or is far behind")
+                : new FixHealth(source, FixHealth.State.BOOKING, gap);
+    }
+
+    private final class Findings implements Numbering.Listener {
+        @Override
+        public void onSameNumbering() {
+            forerunners.onSameNumbering();
+        }
+
+        @Override
+        public void onNewNumbering() {
+            parts.store.forgetSent();
+            parts.counts.add(parts.config, Incident.NEW_NUMBERING);
+            LOG.info("{} has begun a new numbering", sender);
+        }
+
+        @Override
+        public void onSkipped(int count) {
+            parts.counts.add(parts.config, Incident.GAP_FILL);
+            LOG.warn("{} skips {} that never arrived", sender, Numbering.messages(count));
+        }
+
+        @Override
+        public void onEarlierLoss(int number, String cause) {
+            if (forerunners.takeLoss()) {
+                onLoss(number, cause);
+            }
+        }
+
+        @Override
+        public void onLoss(int number, String cause) {
+            String text = "fills from " + sender + " may be lost: " + cause;
+            LOG.error("{}", text);
+            hasToldLoss = true;
+            parts.counts.add(parts.config, Incident.LOSS);
+            // A counterparty that keeps resetting raises one doubt an hour.
+            String suffix = "-" + Instant.now().truncatedTo(ChronoUnit.HOURS) + "-" + number;
+            String name = Reporter.nameOf(parts.config);
+            String prefix = name.substring(0, Math.min(name.length(), Limits.MAX_NAME_LENGTH - suffix.length()));
+            parts.pipeline.add(new Pipeline.OpenGap(prefix + suffix, text));
+        }
+    }
+}

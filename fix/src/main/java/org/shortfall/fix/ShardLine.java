@@ -1,0 +1,157 @@
+package org.shortfall.fix;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import org.shortfall.client.ShardSender;
+import org.shortfall.client.ShortfallException;
+import org.shortfall.model.Input;
+import org.shortfall.model.Outcome;
+import org.shortfall.model.SessionProgress;
+import org.shortfall.model.SessionProgress.State;
+import org.shortfall.model.SessionReport;
+import org.shortfall.protocol.Records;
+import org.shortfall.protocol.service.Receipt;
+
+/**
+ * Carries a session's reports to one shard, one at a time and each until it is saved. Of those that wait, only each
+ * connection's latest is kept, so a shard that is down costs no memory and holds up no other.
+ */
+final class ShardLine implements AutoCloseable {
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
+
+    /** Before version 5 a renewal has no time, so one that is older than this is not sent. */
+    private static final long MOST_BEHIND_NS = Duration.ofMillis(2500).toNanos();
+
+    private record Waiting(Status status, CompletableFuture<Boolean> saved) {}
+
+    private record Acknowledged(Status status, long atNs) {}
+
+    private final String source;
+    private final String session;
+    private final String node;
+    private final int shard;
+    private final ShardSender sender;
+    private final SequencedMap<Long, Waiting> waiting = new LinkedHashMap<>();
+    private final Thread thread;
+
+    // These are the thread's own.
+    private final Map<Long, Acknowledged> acknowledged = new HashMap<>();
+    private long seenPosition;
+
+    ShardLine(String source, String session, String node, int shard, ShardSender sender) {
+        this.source = source;
+        this.session = session;
+        this.node = node;
+        this.shard = shard;
+        this.sender = sender;
+        thread = Thread.ofVirtual().name("fix-" + session + "-shard-" + shard).start(this::run);
+    }
+
+    synchronized CompletableFuture<?> add(Status status) {
+        Waiting replaced = waiting.get(status.connection());
+        Waiting latest = new Waiting(status, replaced == null ? new CompletableFuture<>() : replaced.saved);
+        waiting.put(status.connection(), latest);
+        notifyAll();
+        return latest.saved;
+    }
+
+    private synchronized Waiting take() throws InterruptedException {
+        while (waiting.isEmpty()) {
+            wait();
+        }
+        return waiting.pollFirstEntry().getValue();
+    }
+
+    private void run() {
+        try {
+            while (true) {
+                Waiting next = take();
+                carry(next.status);
+                next.saved.complete(true);
+            }
+        } catch (InterruptedException closed) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void carry(Status status) throws InterruptedException {
+        Acknowledged before = acknowledged.remove(status.connection());
+        if (before == null && status.state() == State.ABANDONED) {
+            return;
+        }
+        SessionProgress.Timing timing = before == null
+                ? null
+                : new SessionProgress.Timing(
+                        before.status.serial(),
+                        status.madeNs() - before.atNs,
+                        status.provedNs().isPresent() ? status.provedNs().getAsLong() - before.atNs : null);
+        boolean isTaken = save(new SessionProgress(
+                source,
+                session,
+                node,
+                status.connection(),
+                status.serial(),
+                status.state(),
+                status.bookmark(),
+                status.continues(),
+                timing));
+        if (!status.isLast()) {
+            acknowledged.put(status.connection(), new Acknowledged(status, System.nanoTime()));
+        }
+        if (!isTaken && status.state() != State.OPENING && status.state() != State.ABANDONED) {
+            carryBeforeVersion5(status, before == null || before.status.state() == State.OPENING);
+        }
+    }
+
+    /** For a cluster in the middle of an upgrade. */
+    private void carryBeforeVersion5(Status status, boolean isFirst) throws InterruptedException {
+        if (isFirst) {
+            save(SessionReport.State.LOGGED_ON, status.logonNumber());
+        }
+        if (status.state() == State.LOGGED_OUT) {
+            save(SessionReport.State.LOGGED_OUT, 0);
+        } else if (status.state() == State.LOGGED_ON
+                && status.provedNs().stream().anyMatch(provedNs -> System.nanoTime() - provedNs < MOST_BEHIND_NS)) {
+            save(SessionReport.State.CAUGHT_UP, status.bookmark().next());
+        }
+    }
+
+    private void save(SessionReport.State state, int number) throws InterruptedException {
+        save(new SessionReport(source, session, node, state, number, Collections.nCopies(shard, seenPosition)));
+    }
+
+    /** Returns false if the shard's version has no such input. */
+    private boolean save(Input report) throws InterruptedException {
+        Records body = new Records(ThreadLocalRandom.current().nextLong(), List.of(report));
+        while (true) {
+            try {
+                Receipt receipt = sender.send(shard, body).get();
+                seenPosition = receipt.position();
+                return receipt.outcomes()[0] != Outcome.REFUSED;
+            } catch (ExecutionException e) {
+                if (isInvalid(e)) {
+                    return false;
+                }
+                Thread.sleep(RETRY_PAUSE);
+            }
+        }
+    }
+
+    static boolean isInvalid(Throwable wrapped) {
+        return wrapped.getCause() instanceof ShortfallException refusal
+                && refusal.reason() == ShortfallException.Reason.INVALID;
+    }
+
+    @Override
+    public void close() {
+        thread.interrupt();
+    }
+}

@@ -1,0 +1,26 @@
+package org.shortfall.fix;
+
+import java.util.List;
+import java.util.OptionalLong;
+import org.shortfall.model.SessionBookmark;
+import org.shortfall.model.SessionProgress;
+import org.shortfall.model.SessionProgress.State;
+
+/**
+ * What a {@link SessionProgress} says, with its times still by this process's own clock.
+ *
+ * @param logonNumber that of the connection's Logon, or zero if the node has accounted for all before it
+ */
+record Status(
+        long connection,
+        long serial,
+        State state,
+        SessionBookmark bookmark,
+        List<Long> continues,
+        long madeNs,
+        OptionalLong provedNs,
+        int logonNumber) {
+    boolean isLast() {
+        return state == State.ABANDONED || state == State.DROPPED || state == State.LOGGED_OUT;
+    }
+}

@@ -1,0 +1,219 @@
+package org.shortfall.ledger.backoffice.flags;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.shortfall.ledger.backoffice.flags.Connection.Standing;
+import org.shortfall.ledger.core.Verdict;
+import org.shortfall.ledger.doubts.Phrase;
+import org.shortfall.ledger.doubts.Wording;
+import org.shortfall.model.SessionCopy;
+import org.shortfall.model.SessionProgress;
+import org.shortfall.model.SessionProgress.State;
+import org.shortfall.protocol.ByteReader;
+import org.shortfall.protocol.ByteWriter;
+
+/**
+ * One drop copy's connections, at whichever nodes. A connection that has not logged out may have sent more than is
+ * saved. It stays open until a later one takes up its numbering, or another copy has gone on past its end. The session
+ * has a gap while some connection is open and none vouches. If instead a new numbering catches up, the reports are lost.
+ */
+final class Session {
+    private static final int MOST_UNPROVEN = 16;
+
+    private final String name;
+    private String source;
+    private final Gaps gaps;
+
+    /** Oldest first. */
+    private final List<Connection> connections = new ArrayList<>();
+
+    private boolean isGapOpen;
+
+    Session(String name, String source, Gaps gaps) {
+        this.name = name;
+        this.source = source;
+        this.gaps = gaps;
+    }
+
+    Verdict take(SessionProgress report, long epochNs) {
+        Connection own =
+                first(each -> each.latest.connection() == report.connection()).orElse(null);
+        if (own != null && report.serial() <= own.latest.serial()) {
+            return Verdict.DUPLICATE;
+        }
+        source = report.source();
+        List<Long> continuedBefore = own == null ? List.of() : own.latest.continues();
+        if (own == null) {
+            own = new Connection(report);
+            connections.add(own);
+        } else {
+            own.take(report, epochNs);
+            own.reopenIfAlive();
+        }
+        for (Connection earlier : connections) {
+            long id = earlier.latest.connection();
+            if (report.continues().contains(id) && !continuedBefore.contains(id)) {
+                takeUp(own, earlier);
+            }
+        }
+        if (report.state() == State.ABANDONED) {
+            connections.remove(own);
+        } else if (report.state() == State.LOGGED_OUT && own.standing != Standing.REPLACED) {
+            own.close(Standing.CLOSED);
+        }
+        forgetOld();
+        if (!any(Connection::isOpen)) {
+            closeGap();
+        }
+        return Verdict.SAVED;
+    }
+
+    /** No lease is lengthened, or Logons that never catch up could put off the gap for ever. */
+    private static void takeUp(Connection own, Connection earlier) {
+        if (own.isOpen() && earlier.leavesNothingOut()) {
+            own.standing = Standing.WHOLE;
+            own.provedNs = Math.max(own.provedNs, earlier.provedNs);
+        }
+        earlier.close(Standing.REPLACED);
+    }
+
+    /** A node sends its reports in order, so none can be late for a connection before its last of the same standing. */
+    private void forgetOld() {
+        for (Connection old : List.copyOf(connections)) {
+            long later = connections.subList(connections.indexOf(old) + 1, connections.size()).stream()
+                    .filter(each ->
+                            each.standing == old.standing && each.latest.node().equals(old.latest.node()))
+                    .count();
+            if (!old.isWhole() && later >= (old.isOpen() ? MOST_UNPROVEN : 1)) {
+                connections.remove(old);
+            }
+        }
+    }
+
+    void judge(long nowNs) {
+        connections.forEach(each -> each.date(nowNs));
+        if (!any(Connection::isWhole)) {
+            first(Connection::isOpen).ifPresent(oldest -> {
+                oldest.standing = Standing.WHOLE;
+                oldest.provedNs = Math.max(oldest.provedNs, oldest.openedNs);
+            });
+        }
+        List<Connection> open = all(Connection::isOpen);
+        if (open.size() == 1 && open.getFirst().latest.state() == State.OPENING) {
+            // Nothing is sent before the Logons are exchanged.
+            open.getFirst().provedNs = open.getFirst().heardNs;
+        }
+        if (!any(each -> each.isWhole() && each.isConnectedAt(nowNs))) {
+            first(each -> each.standing == Standing.UNPROVEN && each.hasCaughtUp)
+                    .ifPresent(this::beginAnew);
+        }
+        all(each -> each.hasCaughtUp && each.vouchesAt(nowNs) && each.isConnectedAt(nowNs))
+                .forEach(copy -> coverOthers(copy, nowNs));
+        forgetOld();
+        setGap(nowNs);
+    }
+
+    /** The gap has a name of its own, so that catching up does not end it. */
+    private void beginAnew(Connection renumbered) {
+        gaps.openForNewNumbering(source, name, provedNs());
+        all(Connection::isWhole).forEach(lost -> lost.close(Standing.CLOSED));
+        renumbered.standing = Standing.WHOLE;
+    }
+
+    private void coverOthers(Connection copy, long nowNs) {
+        for (Connection other : all(Connection::isOpen)) {
+            if (!other.isConnectedAt(nowNs)) {
+                other.close(other.isWhole() ? Standing.COVERED : Standing.CLOSED);
+            } else if (copy.provedNs > other.openedNs && other.latest.state() != State.OPENING) {
+                other.standing = Standing.WHOLE;
+            }
+        }
+    }
+
+    private void setGap(long nowNs) {
+        Connection lacking = first(Connection::lacksMessages).orElse(null);
+        if (lacking == null && (!any(Connection::isOpen) || any(each -> each.vouchesAt(nowNs)))) {
+            closeGap();
+        } else if (!isGapOpen) {
+            isGapOpen = true;
+            gaps.open(
+                    source,
+                    name,
+                    lacking == null
+                            ? Phrase.of(Wording.SILENT_SESSION, source, Gaps.secondOf(provedNs()))
+                            : Phrase.of(
+                                    Wording.MISSING_MESSAGES,
+                                    source,
+                                    lacking.latest.bookmark().firstMissing()));
+        }
+    }
+
+    private long provedNs() {
+        return all(Connection::isWhole).stream()
+                .mapToLong(each -> each.provedNs == Connection.NEVER ? each.openedNs : each.provedNs)
+                .max()
+                .orElse(0);
+    }
+
+    private void closeGap() {
+        if (isGapOpen) {
+            isGapOpen = false;
+            gaps.close(name);
+        }
+    }
+
+    /** An operator has dealt with all that is missing by now. Whatever goes wrong from here on is a new gap. */
+    void dismiss(long epochNs) {
+        if (!isGapOpen) {
+            return;
+        }
+        isGapOpen = false;
+        for (Connection each : all(Connection::isOpen)) {
+            each.writtenOffBefore = each.latest.bookmark().next();
+            each.settledNs = Connection.UNDATED;
+            each.standing = each.isConnectedAt(epochNs) ? Standing.WHOLE : Standing.CLOSED;
+            each.provedNs = each.isOpen() ? Connection.UNDATED : each.provedNs;
+        }
+    }
+
+    long dueAfter(long nowNs) {
+        return connections.stream()
+                .mapToLong(each -> each.dueAfter(nowNs))
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    List<SessionCopy> copies() {
+        return all(each -> each.standing != Standing.REPLACED).stream()
+                .map(each -> new SessionCopy(each.latest, each.isOpen(), each.writtenOffBefore))
+                .toList();
+    }
+
+    private List<Connection> all(Predicate<Connection> test) {
+        return connections.stream().filter(test).toList();
+    }
+
+    private Optional<Connection> first(Predicate<Connection> test) {
+        return connections.stream().filter(test).findFirst();
+    }
+
+    private boolean any(Predicate<Connection> test) {
+        return first(test).isPresent();
+    }
+
+    void writeTo(ByteWriter out) {
+        out.string(source).bool(isGapOpen).varint(connections.size());
+        connections.forEach(each -> each.writeTo(out));
+    }
+
+    static Session read(String name, ByteReader in, Gaps gaps) {
+        Session session = new Session(name, in.string(), gaps);
+        session.isGapOpen = in.bool();
+        for (long left = in.varint(); left > 0; left--) {
+            session.connections.add(Connection.read(in));
+        }
+        return session;
+    }
+}

@@ -1,0 +1,178 @@
+package org.shortfall.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.model.Decimals.ONE;
+import static org.shortfall.model.SessionProgress.State.ABANDONED;
+import static org.shortfall.model.SessionProgress.State.DROPPED;
+import static org.shortfall.model.SessionProgress.State.LOGGED_ON;
+import static org.shortfall.model.SessionProgress.State.LOGGED_OUT;
+import static org.shortfall.model.SessionProgress.State.MISSING_MESSAGES;
+import static org.shortfall.model.SessionProgress.State.OPENING;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.shortfall.model.Account;
+import org.shortfall.model.GapDismissal;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.Method;
+import org.shortfall.model.SessionBookmark;
+import org.shortfall.model.SessionProgress;
+import org.shortfall.model.SessionReport;
+import org.shortfall.model.SourceGap;
+
+/** Session V has caught up at a1 at second 100. Account A has never traded. */
+class SessionsTest {
+    private final Desk desk = new Desk(Instrument.stock("ACME", 10 * ONE), account("A"));
+    private long nowS = 100;
+    private long connections;
+    private Link first;
+
+    private static Account account(String name) {
+        return new Account(name, Method.RULES, BigDecimal.TEN);
+    }
+
+    /** One connection's reports, each of which an epoch follows. */
+    private final class Link {
+        final long id = ++connections;
+        final String node;
+        List<Long> continues = List.of();
+        long serial;
+        long acknowledgedS;
+
+        Link(String node) {
+            this.node = node;
+            report(OPENING, null);
+        }
+
+        Link continuing(Link earlier) {
+            continues = List.of(earlier.id);
+            return this;
+        }
+
+        void vouch() {
+            report(LOGGED_ON, nowS);
+        }
+
+        void report(SessionProgress.State state, @Nullable Long provedS) {
+            reportMadeAt(nowS, state, provedS);
+        }
+
+        void reportMadeAt(long madeS, SessionProgress.State state, @Nullable Long provedS) {
+            SessionProgress.Timing timing = serial == 0
+                    ? null
+                    : new SessionProgress.Timing(serial, since(madeS), provedS == null ? null : since(provedS));
+            desk.send(new SessionProgress(
+                    "drop", "V", node, id, ++serial, state, SessionBookmark.START, continues, timing));
+            acknowledgedS = nowS;
+            gapsAt(nowS);
+        }
+
+        private long since(long timeS) {
+            return TimeUnit.SECONDS.toNanos(timeS - acknowledgedS);
+        }
+    }
+
+    @BeforeEach
+    void logOn() {
+        first = new Link("a1");
+        first.vouch();
+    }
+
+    /** Each step also passes through a snapshot. */
+    private List<String> gapsAt(long timeS) {
+        nowS = timeS;
+        desk.restart();
+        desk.clock(timeS);
+        return desk.rig.margin("A").reasons().stream()
+                .map(reason -> reason.toString().replaceAll(".*gap ([\\w@-]+).*", "$1"))
+                .toList();
+    }
+
+    @Test
+    void silenceFlagsEveryAccountUntilTheSessionHasCaughtUpAnywhere() {
+        assertThat(gapsAt(104)).isEmpty();
+        assertThat(gapsAt(105)).containsExactly("V");
+        desk.send(account("NEW"));
+        assertThat(desk.rig.margin("NEW").incomplete()).isTrue();
+        Link moved = new Link("b1").continuing(first);
+        moved.report(LOGGED_ON, null);
+        assertThat(gapsAt(106)).containsExactly("V");
+        moved.vouch();
+        assertThat(gapsAt(110)).isEmpty();
+        assertThat(gapsAt(111)).containsExactly("V");
+    }
+
+    @Test
+    void aRenewalThatWasHeldUpCountsFromItsProof() {
+        gapsAt(104);
+        first.reportMadeAt(101, LOGGED_ON, 101L);
+        assertThat(gapsAt(105)).isEmpty();
+        assertThat(gapsAt(106)).containsExactly("V");
+    }
+
+    @Test
+    void anOldConnectionsReportsNeitherEndAGapNorOpenOne() {
+        Link moved = new Link("b1").continuing(first);
+        moved.vouch();
+        assertThat(gapsAt(105)).containsExactly("V");
+        first.report(LOGGED_OUT, null);
+        assertThat(gapsAt(106)).containsExactly("V");
+        Link again = new Link("c1").continuing(moved);
+        again.report(LOGGED_OUT, nowS);
+        moved.reportMadeAt(101, LOGGED_ON, 101L);
+        assertThat(gapsAt(1000)).isEmpty();
+    }
+
+    @Test
+    void aLogonStartsALeaseUnlessItIsAbandoned() {
+        first.report(LOGGED_OUT, nowS);
+        new Link("a1").report(ABANDONED, null);
+        assertThat(gapsAt(200)).isEmpty();
+        var _ = new Link("a1");
+        assertThat(gapsAt(205)).containsExactly("V");
+    }
+
+    @Test
+    void aNewNumberingIsALossUnlessTheFirstCopyGoesOn() {
+        Link second = new Link("b1");
+        second.vouch();
+        gapsAt(101);
+        first.vouch();
+        first.report(DROPPED, null);
+        for (long timeS = 103; timeS < 112; timeS += 2) {
+            assertThat(gapsAt(timeS)).isEmpty();
+            second.vouch();
+        }
+        Link renumbered = new Link("c1");
+        for (long timeS = 112; timeS < 120; timeS += 2) {
+            gapsAt(timeS);
+            renumbered.vouch();
+        }
+        assertThat(gapsAt(120)).containsExactly("reset-V");
+    }
+
+    @Test
+    void missingMessagesFlagAtOnceAndADismissalLeavesTheLeaseRunning() {
+        first.report(MISSING_MESSAGES, null);
+        assertThat(gapsAt(101)).containsExactly("V");
+        desk.send(new GapDismissal("V", "ann", "loaded"));
+        first.report(MISSING_MESSAGES, null);
+        assertThat(gapsAt(102)).isEmpty();
+        assertThat(gapsAt(106)).containsExactly("V");
+    }
+
+    @Test
+    void whatWasOpenBeforeTheUpgradeEndsWhenTheSessionHasCaughtUp() {
+        first.report(LOGGED_OUT, nowS);
+        desk.send(new SessionReport("drop", "V", "a1", SessionReport.State.CAUGHT_UP, 1, List.of(Long.MAX_VALUE)));
+        desk.send(new SourceGap("drop", "V@a1", "messages are missing"));
+        gapsAt(101);
+        assertThat(gapsAt(110)).containsExactlyInAnyOrder("V", "V@a1");
+        new Link("a1").vouch();
+        assertThat(gapsAt(111)).isEmpty();
+    }
+}

@@ -1,0 +1,31 @@
+package org.shortfall.model;
+
+import java.util.List;
+
+/**
+ * How far one numbering of a drop copy is saved, so that any node can go on from there.
+ *
+ * @param firstMissing every message before it is saved
+ * @param next one past the highest number seen
+ * @param landmark the number of the last report
+ * @param fingerprint of that report, or zero if there has been none
+ * @param dropped the missing numbers that a live connection lost, as the start and the exclusive end of each run
+ * @param answersProbes the counterparty has been seen to answer a TestRequest
+ * @param resendsReports it has been seen to resend a report
+ */
+public record SessionBookmark(
+        int firstMissing,
+        int next,
+        int landmark,
+        long fingerprint,
+        List<Integer> dropped,
+        boolean answersProbes,
+        boolean resendsReports) {
+    public static final int MOST_DROPPED_RUNS = 32;
+    public static final SessionBookmark START = new SessionBookmark(1, 1, 1, 0, List.of(), false, false);
+
+    public SessionBookmark {
+        Limits.whole("the number of dropped runs", dropped.size() / 2, 0, MOST_DROPPED_RUNS);
+        dropped = List.copyOf(dropped);
+    }
+}

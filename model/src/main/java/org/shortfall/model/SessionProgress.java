@@ -1,0 +1,61 @@
+package org.shortfall.model;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's word to one shard on one connection of a drop copy. Each replaces the connection's last. The shard opens and
+ * ends the session's {@linkplain SourceGap gap} by these, since the node that knew may be gone.
+ *
+ * @param connection a random number that names it
+ * @param serial rises with each report on the connection
+ * @param continues the earlier connections that leave no doubt: this one goes on with their numbering, or has told of
+ *     their loss
+ * @param timing null until the shard has acknowledged a report on the connection
+ */
+public record SessionProgress(
+        String source,
+        String session,
+        String node,
+        long connection,
+        long serial,
+        State state,
+        SessionBookmark bookmark,
+        List<Long> continues,
+        @Nullable Timing timing)
+        implements Input.ForEveryShard {
+    public static final int MOST_CONTINUED = 32;
+
+    /** Journals hold these names. */
+    public enum State {
+        /** The node is about to send its Logon, or awaits the counterparty's. */
+        OPENING,
+        /** The exchange of Logons failed, so there never was a session. */
+        ABANDONED,
+        LOGGED_ON,
+        /** Messages have been missing for longer than a resend takes. */
+        MISSING_MESSAGES,
+        /** The connection has ended with no Logout. */
+        DROPPED,
+        /** It has left by a Logout, and all that it had sent is saved. */
+        LOGGED_OUT
+    }
+
+    /**
+     * Times that count from the acknowledgement of an earlier report. The shard knows when it took that one, so neither a
+     * report that was held up nor a wrong clock at the node can pass for news.
+     *
+     * @param madeNs when this report was made
+     * @param provedNs all that the counterparty had sent by then is saved; null if that can't be said of any time yet
+     */
+    public record Timing(
+            long sinceSerial, long madeNs, @Nullable Long provedNs) {}
+
+    public SessionProgress {
+        Limits.name("source", source);
+        Limits.name("session", session);
+        Limits.name("node", node);
+        Limits.whole("the number of continued connections", continues.size(), 0, MOST_CONTINUED);
+        continues = List.copyOf(continues);
+    }
+}
