@@ -1,8 +1,8 @@
 package org.shortfall.fix;
 
-import java.util.HashMap;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -54,7 +54,8 @@ final class DropCopy implements AutoCloseable {
                 new DefaultSessionFactory(application, _ -> numbers, SessionLog::new, new DefaultMessageFactory())
                         .create(id, settings));
         pipeline = new Pipeline("fix-" + config.senderCompId(), this::save);
-        receiver = new FixReceiver(new Link.Parts(config, engine, store, pipeline, reporter, counts, new HashMap<>()), node);
+        receiver = new FixReceiver(
+                new Link.Parts(config, engine, store, pipeline, reporter, counts, new HashMap<>()), node);
     }
 
     Session session() {

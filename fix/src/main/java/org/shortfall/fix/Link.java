@@ -1,11 +1,11 @@
 package org.shortfall.fix;
 
-import java.util.Map;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
@@ -208,8 +208,7 @@ final class Link {
             numbering.onLogout();
         }
         report(isLogout ? State.LOGGED_OUT : State.LOGGED_ON);
-        CompletableFuture<?> known =
-                isLogout ? told.thenCompose(Reporter.Told::everywhere) : whenTold();
+        CompletableFuture<?> known = isLogout ? told.thenCompose(Reporter.Told::everywhere) : whenTold();
         parts.pipeline.add(new Pipeline.Then(() -> {
             var _ = known.thenRun(() -> from.pass(question.text()));
         }));

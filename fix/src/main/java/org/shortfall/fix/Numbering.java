@@ -1,6 +1,5 @@
 package org.shortfall.fix;
 
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;

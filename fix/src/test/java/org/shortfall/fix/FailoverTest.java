@@ -1,11 +1,11 @@
 package org.shortfall.fix;
 
-import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.fix.RawVenue.fill;
 
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -121,7 +121,8 @@ class FailoverTest {
     void aResetIsALossAlsoAtANodeThatHasLostItsFile() throws Exception {
         trading(SESSION).close();
         cluster.gateway.close();
-        Files.delete(cluster.folder.dataFolder(cluster.folder.config().node("a1")).resolve("fix/V@SHORTFALL.numbers"));
+        Files.delete(
+                cluster.folder.dataFolder(cluster.folder.config().node("a1")).resolve("fix/V@SHORTFALL.numbers"));
         cluster.startGateway();
         try (RawVenue venue = new RawVenue(cluster, SESSION, 1, "141=Y|")) {
             venue.awaitSaved(2);

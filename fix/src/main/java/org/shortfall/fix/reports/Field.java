@@ -28,31 +28,32 @@ final class Field {
     static final Field ALLOC_ACCOUNT = new Field("AllocAccount", 79);
     static final Field SECURITY_DESC = new Field("SecurityDesc", 107);
     static final Field ORIG_SENDING_TIME = new Field("OrigSendingTime", 122);
+    static final Field SETTL_CURRENCY = new Field("SettlCurrency", 120);
     static final Field EXEC_TYPE = new Field("ExecType", 150);
     static final Field LEAVES_QTY = new Field("LeavesQty", 151);
     static final Field SECURITY_TYPE = new Field("SecurityType", 167);
     static final Field MATURITY_MONTH_YEAR = new Field("MaturityMonthYear", 200);
-    static final Field PUT_OR_CALL = new Field("PutOrCall", 201);
+    static final Field PUT_OR_CALL = ofInt("PutOrCall", 201);
     static final Field STRIKE_PRICE = new Field("StrikePrice", 202);
-    static final Field MATURITY_DAY = new Field("MaturityDay", 205);
+    static final Field MATURITY_DAY = ofInt("MaturityDay", 205);
     static final Field XML_DATA = new Field("XmlData", 213);
     static final Field FACTOR = new Field("Factor", 228);
     static final Field CONTRACT_MULTIPLIER = new Field("ContractMultiplier", 231);
     static final Field LEG_FACTOR = new Field("LegFactor", 253);
-    static final Field PRICE_TYPE = new Field("PriceType", 423);
-    static final Field MULTI_LEG_REPORTING_TYPE = new Field("MultiLegReportingType", 442);
+    static final Field PRICE_TYPE = ofInt("PriceType", 423);
+    static final Field MULTI_LEG_REPORTING_TYPE = ofInt("MultiLegReportingType", 442);
     static final Field PARTY_ID_SOURCE = new Field("PartyIDSource", 447);
     static final Field PARTY_ID = new Field("PartyID", 448);
-    static final Field PARTY_ROLE = new Field("PartyRole", 452);
-    static final Field NO_PARTY_IDS = new Field("NoPartyIDs", 453);
-    static final Field PRODUCT = new Field("Product", 460);
+    static final Field PARTY_ROLE = ofInt("PartyRole", 452);
+    static final Field NO_PARTY_IDS = ofInt("NoPartyIDs", 453);
+    static final Field PRODUCT = ofInt("Product", 460);
     static final Field CFI_CODE = new Field("CFICode", 461);
-    static final Field TRADE_REPORT_TRANS_TYPE = new Field("TradeReportTransType", 487);
+    static final Field TRADE_REPORT_TRANS_TYPE = ofInt("TradeReportTransType", 487);
     static final Field NESTED_PARTY_ID = new Field("NestedPartyID", 524);
-    static final Field NESTED_PARTY_ROLE = new Field("NestedPartyRole", 538);
+    static final Field NESTED_PARTY_ROLE = ofInt("NestedPartyRole", 538);
     static final Field MATURITY_DATE = new Field("MaturityDate", 541);
-    static final Field NO_SIDES = new Field("NoSides", 552);
-    static final Field NO_LEGS = new Field("NoLegs", 555);
+    static final Field NO_SIDES = ofInt("NoSides", 552);
+    static final Field NO_LEGS = ofInt("NoLegs", 555);
     static final Field LEG_CURRENCY = new Field("LegCurrency", 556);
     static final Field PREVIOUSLY_REPORTED = new Field("PreviouslyReported", 570);
     static final Field TRADE_REPORT_ID = new Field("TradeReportID", 571);
@@ -62,7 +63,7 @@ final class Field {
     static final Field LEG_SYMBOL = new Field("LegSymbol", 600);
     static final Field LEG_SYMBOL_SFX = new Field("LegSymbolSfx", 601);
     static final Field LEG_SECURITY_ID = new Field("LegSecurityID", 602);
-    static final Field LEG_PRODUCT = new Field("LegProduct", 607);
+    static final Field LEG_PRODUCT = ofInt("LegProduct", 607);
     static final Field LEG_CFI_CODE = new Field("LegCFICode", 608);
     static final Field LEG_SECURITY_TYPE = new Field("LegSecurityType", 609);
     static final Field LEG_MATURITY_MONTH_YEAR = new Field("LegMaturityMonthYear", 610);
@@ -76,17 +77,18 @@ final class Field {
     static final Field CONFIRM_ID = new Field("ConfirmID", 664);
     static final Field LAST_PAR_PX = new Field("LastParPx", 669);
     static final Field LEG_ALLOC_ACCOUNT = new Field("LegAllocAccount", 671);
-    static final Field LEG_PRICE_TYPE = new Field("LegPriceType", 686);
+    static final Field LEG_SETTL_CURRENCY = new Field("LegSettlCurrency", 675);
+    static final Field LEG_PRICE_TYPE = ofInt("LegPriceType", 686);
     static final Field LEG_QTY = new Field("LegQty", 687);
     static final Field ALLOC_REPORT_ID = new Field("AllocReportID", 755);
     static final Field SECURITY_SUB_TYPE = new Field("SecuritySubType", 762);
     static final Field LEG_SECURITY_SUB_TYPE = new Field("LegSecuritySubType", 764);
     static final Field TRADE_LINK_ID = new Field("TradeLinkID", 820);
-    static final Field QTY_TYPE = new Field("QtyType", 854);
-    static final Field TRADE_REPORT_TYPE = new Field("TradeReportType", 856);
-    static final Field TRD_RPT_STATUS = new Field("TrdRptStatus", 939);
+    static final Field QTY_TYPE = ofInt("QtyType", 854);
+    static final Field TRADE_REPORT_TYPE = ofInt("TradeReportType", 856);
+    static final Field TRD_RPT_STATUS = ofInt("TrdRptStatus", 939);
     static final Field TRADE_ID = new Field("TradeID", 1003);
-    static final Field LEG_PUT_OR_CALL = new Field("LegPutOrCall", 1358);
+    static final Field LEG_PUT_OR_CALL = ofInt("LegPutOrCall", 1358);
     static final Field LEG_LAST_QTY = new Field("LegLastQty", 1418);
     static final Field LEG_ACCOUNT = new Field("LegAccount", 2680);
     static final Field ICE_LOTS = new Field("NumOfLots", 9018);
@@ -96,13 +98,29 @@ final class Field {
 
     private final String name;
     private final int tag;
+    private final boolean isInt;
 
     /** Each number that is read passes this to its check, so it is put together only once. */
     private @Nullable String mention;
 
     Field(String name, int tag) {
+        this(name, tag, false);
+    }
+
+    private Field(String name, int tag, boolean isInt) {
         this.name = name;
         this.tag = tag;
+        this.isInt = isInt;
+    }
+
+    private static Field ofInt(String name, int tag) {
+        return new Field(name, tag, true);
+    }
+
+    /** A whole number may have zeros before it, or be padded, and is given in its shortest spelling. */
+    String read(String value) {
+        int number = isInt && value.length() > 1 ? FieldTable.count(value.strip()) : -1;
+        return number < 0 ? value : Integer.toString(number);
     }
 
     int tag() {

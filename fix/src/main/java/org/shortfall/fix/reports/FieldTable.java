@@ -1,6 +1,7 @@
 package org.shortfall.fix.reports;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FieldTable {
     private static final char SOH = '\001';
+    private static final char NOT_UTF_8 = '\uFFFD';
     private static final int LONGEST_TAG = 9;
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long EACH_BYTE = 0x0101010101010101L;
@@ -29,6 +31,9 @@ final class FieldTable {
         Set.of(89, 91, 96, 213, 349, 351, 353, 355, 357, 359, 361, 363, 365, 446, 619, 622, 1185)
                 .forEach(DATA::set);
     }
+
+    private static final int SIGNATURE = 89;
+    private static final int SIGNATURE_LENGTH = 93;
 
     /** Sides, types and flags are single characters, and need no copy. */
     private static final String[] CHARACTERS =
@@ -72,7 +77,7 @@ final class FieldTable {
         if (tag <= 0 || equals - start > LONGEST_TAG || equals == end || bytes[equals] != '=') {
             flaw = "what follows tag " + (count == 0 ? 0 : tag(count - 1)) + " is not a field";
         } else {
-            end = count > 0 && DATA.get(tag) ? endOfData(tag, equals + 1, end) : end;
+            end = DATA.get(tag) ? endOfData(tag, equals + 1, end) : end;
             add(tag, equals + 1, end);
         }
         return end;
@@ -95,7 +100,8 @@ final class FieldTable {
     }
 
     private int endOfData(int tag, int start, int firstSeparator) {
-        int length = count(value(count - 1));
+        int lengthTag = tag == SIGNATURE ? SIGNATURE_LENGTH : tag - 1;
+        int length = count > 0 && tag(count - 1) == lengthTag ? count(value(count - 1)) : -1;
         if (length > 0 && start + length < bytes.length && bytes[start + length] == SOH) {
             return start + length;
         }
@@ -113,10 +119,19 @@ final class FieldTable {
         fields[INTS * count + 1] = start;
         fields[INTS * count + 2] = end;
         count++;
-        if (start < end) {
+        if (hasValue(count - 1)) {
             int slot = tag & (SLOTS - 1);
             slots[slot] = slots[slot] == 0 && count <= Byte.MAX_VALUE ? (byte) count : SEVERAL;
         }
+    }
+
+    /** A sender with fields of fixed width fills an absent one with spaces. */
+    private boolean hasValue(int place) {
+        int at = fields[INTS * place + 1];
+        while (at < fields[INTS * place + 2] && bytes[at] == ' ') {
+            at++;
+        }
+        return at < fields[INTS * place + 2];
     }
 
     int count() {
@@ -133,12 +148,15 @@ final class FieldTable {
         return fields[INTS * place];
     }
 
+    /** FIX names no encoding. Latin-1 text is hardly ever valid UTF-8, so whatever is valid is taken for that. */
     String value(int place) {
         int start = fields[INTS * place + 1];
-        int end = fields[INTS * place + 2];
-        return end == start + 1 && bytes[start] >= 0
-                ? CHARACTERS[bytes[start]]
-                : new String(bytes, start, end - start, ISO_8859_1);
+        int length = fields[INTS * place + 2] - start;
+        if (length == 1 && bytes[start] >= 0) {
+            return CHARACTERS[bytes[start]];
+        }
+        String text = new String(bytes, start, length, DATA.get(tag(place)) ? ISO_8859_1 : UTF_8);
+        return text.indexOf(NOT_UTF_8) < 0 ? text : new String(bytes, start, length, ISO_8859_1);
     }
 
     /** The first place in the range at which this tag has a value, or -1. */
@@ -156,7 +174,7 @@ final class FieldTable {
 
     private int search(int tag, int from, int to) {
         for (int place = from; place < to; place++) {
-            if (tag(place) == tag && fields[INTS * place + 1] < fields[INTS * place + 2]) {
+            if (tag(place) == tag && hasValue(place)) {
                 return place;
             }
         }

@@ -309,7 +309,7 @@ final class Heading {
         }
         return own.find(field)
                 .or(() -> report.before(Field.NO_SIDES).find(field))
-                .or(() -> report.group(Field.NO_SIDES).reversed().stream()
+                .or(() -> report.group(Field.NO_SIDES, Field.SIDE).reversed().stream()
                         .limit(1)
                         .flatMap(last -> last.find(field).stream())
                         .findAny());

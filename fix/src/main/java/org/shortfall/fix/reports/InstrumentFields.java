@@ -35,7 +35,8 @@ record InstrumentFields(
         Field subtype,
         Field product,
         Field settlType,
-        Field settlDate) {
+        Field settlDate,
+        Field settlCurrency) {
     static final InstrumentFields REPORT = new InstrumentFields(
             Field.SYMBOL,
             Field.SYMBOL_SFX,
@@ -56,7 +57,8 @@ record InstrumentFields(
             Field.SECURITY_SUB_TYPE,
             Field.PRODUCT,
             Field.SETTL_TYPE,
-            Field.SETTL_DATE);
+            Field.SETTL_DATE,
+            Field.SETTL_CURRENCY);
     static final InstrumentFields LEG = new InstrumentFields(
             Field.LEG_SYMBOL,
             Field.LEG_SYMBOL_SFX,
@@ -77,7 +79,8 @@ record InstrumentFields(
             Field.LEG_SECURITY_SUB_TYPE,
             Field.LEG_PRODUCT,
             Field.LEG_SETTL_TYPE,
-            Field.LEG_SETTL_DATE);
+            Field.LEG_SETTL_DATE,
+            Field.LEG_SETTL_CURRENCY);
 
     private static final Pattern MONTH_YEAR =
             Pattern.compile("(?<year>[0-9]{4})(?<month>[0-9]{2})(?:(?<day>[0-9]{2})|[wW](?<week>[1-5]))?");
@@ -99,7 +102,8 @@ record InstrumentFields(
                 subtype,
                 product,
                 settlType,
-                settlDate);
+                settlDate,
+                settlCurrency);
     }
 
     Description describe(Tags tags, String name, String root) {

@@ -24,7 +24,7 @@ record Legs(Heading heading, Securities securities) {
         if (!report.has(Field.LEG_LAST_PX)) {
             return List.of();
         }
-        List<Tags> legs = report.group(Field.NO_LEGS);
+        List<Tags> legs = report.group(Field.NO_LEGS, Field.LEG_SYMBOL);
         if (legs.isEmpty() || legs.size() > MOST) {
             throw report.invalid(Field.NO_LEGS, "from 1 to " + MOST);
         }
@@ -49,6 +49,12 @@ record Legs(Heading heading, Securities securities) {
                             name,
                             leg.find(Field.LEG_CURRENCY).orElseGet(heading::currency)),
                     heading.tradeTimeNs()));
+        }
+        long places = fills.stream().map(Execution::instrument).distinct().count();
+        if (places == 1
+                && fills.stream().map(fill -> fill.id().side()).distinct().count() > 1) {
+            throw new InvalidInputException("the legs buy and sell "
+                    + fills.getFirst().instrument() + ", which may be only their product's code");
         }
         return fills;
     }

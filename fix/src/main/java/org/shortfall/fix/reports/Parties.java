@@ -35,16 +35,23 @@ final class Parties {
                 Stream.of(Field.LEG_ALLOC_ACCOUNT, Field.LEG_ACCOUNT).flatMap(report::every));
     }
 
-    /** Each party's name is followed by its role. */
+    /** Each party's name is followed by its role. One that can't be read may be an account's. */
     private static Stream<String> inAccountRoles(Tags tags, Field name, Field role) {
         return tags.from(name).stream()
-                .filter(party -> ACCOUNT_ROLES.contains(party.first(role)))
+                .filter(party -> ACCOUNT_ROLES.contains(party.first(role))
+                        || (party.has(role) && FieldTable.count(party.first(role)) < 0))
                 .filter(party -> !party.first(Field.PARTY_ID_SOURCE).equals(SHORT_CODE))
                 .map(party -> party.first(name));
     }
 
     private static Optional<String> byRole(Tags tags) {
-        List<Tags> parties = tags.has(Field.NO_PARTY_IDS) ? tags.group(Field.NO_PARTY_IDS) : List.of(tags);
+        List<Tags> parties =
+                tags.has(Field.NO_PARTY_IDS) ? tags.group(Field.NO_PARTY_IDS, Field.PARTY_ID) : List.of(tags);
+        for (Tags party : parties) {
+            if (party.has(Field.PARTY_ROLE) && FieldTable.count(party.text(Field.PARTY_ROLE)) < 0) {
+                throw party.invalid(Field.PARTY_ROLE, "a whole number");
+            }
+        }
         for (String role : ACCOUNT_ROLES) {
             List<String> names = parties.stream()
                     .filter(party -> party.text(Field.PARTY_ROLE).equals(role))

@@ -119,7 +119,7 @@ final class ReportReader {
 
     /** Of two sides, one that names no account is the other firm's. */
     private List<Heading> ownSides(Tags report) {
-        List<Tags> sides = report.has(Field.NO_SIDES) ? report.group(Field.NO_SIDES) : List.of(report);
+        List<Tags> sides = report.has(Field.NO_SIDES) ? report.group(Field.NO_SIDES, Field.SIDE) : List.of(report);
         List<Tags> own = sides.size() == 1
                 ? sides
                 : sides.stream()

@@ -102,10 +102,13 @@ final class Securities {
         String own = tags.text(block.description());
         if (bySymbol && Symbols.isExchangeName(own) && !Symbols.isExchangeName(name)) {
             boolean isContract = Description.CONTRACTS.containsAll(described.kinds());
-            if (isContract || (described.kinds().equals(Description.ANY) && directory.find(own) != null)) {
+            boolean isOfSymbol =
+                    directory.find(own) != null || Symbols.rootOf(own).equals(name);
+            if (isContract || (described.kinds().equals(Description.ANY) && isOfSymbol)) {
                 described = block.describe(tags, own, own);
             }
         }
+        described = block.equals(InstrumentFields.LEG) ? inKindOfSummary(described, tags.message()) : described;
         // An OSI symbol names one contract, where the Symbol may be the underlying of several roots.
         List<String> symbols = Stream.of(block.id(), block.description(), block.symbol())
                 .map(tags::first)
@@ -122,7 +125,7 @@ final class Securities {
                 throw new InvalidInputException("the report names both " + names.getFirst() + " and " + other);
             }
         }
-        String chosen = names.getFirst();
+        String chosen = Limits.name("instrument", names.getFirst());
         requireSameById(tags.first(block.id()), chosen);
         Kind kind = described.kinds().iterator().next();
         Instrument defined = directory.find(chosen);
@@ -136,6 +139,19 @@ final class Securities {
             SecurityKinds.requirePlain(tags.message(), InstrumentFields.REPORT, chosen, kinds, tradeDate);
         }
         return new Contracts.Found(chosen, defined);
+    }
+
+    /** A leg that states no kind, and names no contract, is of its summary's kind. Its name may be only the product's code. */
+    private Description inKindOfSummary(Description leg, Tags summary) {
+        Instrument named = directory.find(leg.name());
+        boolean namesAContract = named == null
+                ? Symbols.isExchangeName(leg.name()) || Symbols.isOsi(leg.name())
+                : Description.CONTRACTS.contains(named.kind());
+        if (!leg.kinds().equals(Description.ANY) || leg.maturity() != null || leg.strike() != 0 || namesAContract) {
+            return leg;
+        }
+        Set<Kind> kinds = SecurityKinds.ofContracts(summary);
+        return new Description(leg.name(), leg.root(), kinds, null, 0);
     }
 
     /** A number is the venue's own code, whatever else has that name. An option's report may give its underlying's. */

@@ -1,9 +1,11 @@
 package org.shortfall.fix.reports;
 
 import java.time.LocalDate;
+import java.util.Locale;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
 import org.shortfall.model.naming.Description;
 
@@ -56,6 +58,9 @@ final class SecurityKinds {
         if (kinds.stream().noneMatch(ofProduct::contains)) {
             throw report.invalid(block.product(), "that of an outright trade in " + name);
         }
+        if (kinds.equals(Set.of(Kind.FX))) {
+            requireAgainstDollars(report, block.settlCurrency(), name);
+        }
         if (isContract || NAME_WHEN_ISSUED.test(name)) {
             return;
         }
@@ -70,6 +75,14 @@ final class SecurityKinds {
         }
         if (isDated && report.date(block.settlDate()).orElseThrow().isAfter(tradeDate.plusDays(MOST_DAYS_TO_SETTLE))) {
             throw report.invalid(block.settlDate(), "within " + MOST_DAYS_TO_SETTLE + " days of the trade");
+        }
+    }
+
+    /** A currency is marked in dollars, so a rate against another is not its price. Some senders repeat the one that is traded. */
+    private static void requireAgainstDollars(Tags report, Field field, String name) {
+        String paid = report.text(field).toUpperCase(Locale.ROOT);
+        if (!paid.isEmpty() && !paid.equals(Instrument.BASE_CURRENCY) && !name.startsWith(paid)) {
+            throw report.invalid(field, Instrument.BASE_CURRENCY + ", in which " + name + " is priced");
         }
     }
 
@@ -111,6 +124,16 @@ final class SecurityKinds {
             case 'X', 'R', 'I', 'M', 'T' -> Description.ANY;
             default -> throw tags.invalid(field, OUTRIGHT);
         };
+    }
+
+    /** The kinds of contract that a summary says that it is in. Any kind if it says nothing of the sort. */
+    static Set<Kind> ofContracts(Tags summary) {
+        String type = summary.first(Field.SECURITY_TYPE);
+        String code = summary.first(Field.CFI_CODE);
+        if (type.equals("FUT") || code.startsWith("F")) {
+            return FUTURE;
+        }
+        return type.equals("OPT") || type.equals("OOF") || code.startsWith("O") ? Description.OPTIONS : Description.ANY;
     }
 
     static Set<Kind> ofPutOrCall(Tags tags, Field field) {

@@ -65,7 +65,7 @@ final class Tags {
     Stream<String> every(Field field) {
         return IntStream.iterate(
                         fields.next(field.tag(), from, to), at -> at >= 0, at -> fields.next(field.tag(), at + 1, to))
-                .mapToObj(fields::value);
+                .mapToObj(at -> field.read(fields.value(at)));
     }
 
     boolean has(Field field) {
@@ -75,7 +75,7 @@ final class Tags {
     /** The field's first value, or nothing. It never refuses. */
     String first(Field field) {
         int at = fields.next(field.tag(), from, to);
-        return at < 0 ? "" : fields.value(at);
+        return at < 0 ? "" : field.read(fields.value(at));
     }
 
     /** Empty if the field is absent. */
@@ -84,7 +84,7 @@ final class Tags {
         if (at < 0) {
             return "";
         }
-        String value = fields.value(at);
+        String value = field.read(fields.value(at));
         if (fields.mayRepeat(field.tag())) {
             requireOnly(field, value, at);
         }
@@ -93,7 +93,7 @@ final class Tags {
 
     private void requireOnly(Field field, String value, int first) {
         for (int at = first; at >= 0; at = fields.next(field.tag(), at + 1, to)) {
-            if (at != first && !fields.value(at).equals(value)) {
+            if (at != first && !field.read(fields.value(at)).equals(value)) {
                 throw new InvalidInputException("%s is both '%s' and '%s'".formatted(field, value, fields.value(at)));
             }
         }
@@ -138,8 +138,11 @@ final class Tags {
         }
     }
 
-    /** A repeating group's entries. Each begins with the same tag, and the last runs to the end of these fields. */
-    List<Tags> group(Field count) {
+    /**
+     * A repeating group's entries. Each begins with the same tag, and the last runs to the end of these fields. FIX has that
+     * be {@code leader}. Where it is another, an entry with no leader may have left its own in the entry before.
+     */
+    List<Tags> group(Field count, Field leader) {
         int first = indexOf(count) + 1;
         if (first > to || text(count).equals("0")) {
             return List.of();
@@ -147,6 +150,10 @@ final class Tags {
         List<Tags> entries = entriesFrom(first);
         if (entries.size() != FieldTable.count(text(count))) {
             throw invalid(count, "the number of its entries, " + entries.size());
+        }
+        long led = entries.stream().filter(entry -> entry.has(leader)).count();
+        if (led > 0 && led < entries.size() && fields.tag(first) != leader.tag()) {
+            throw new InvalidInputException("an entry of " + count + " does not begin with " + leader);
         }
         return entries;
     }

@@ -107,6 +107,50 @@ class ReportReaderTest {
     }
 
     @ParameterizedTest
+    @CsvSource({
+        "1=|453=01|448=P|452=024, P",
+        "1=    |453=1|448=P|452=24 |58=x, P",
+        "1=Caf\u00c3\u00a9, Caf\u00e9",
+        "1=Caf\u00e9, Caf\u00e9",
+        "14=10|355=filled|1=P|151=0, P",
+        "354=10|355=filled|1=Q|1=P, P"
+    })
+    void theAccountIsFoundHoweverItsFieldsAreSpelt(String fields, String account) {
+        assertThat(booked(fields).account()).isEqualTo(account);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {
+                "460=013; Product (460)",
+                "1=|453=1|448=A|452=2x; PartyRole (452)",
+                "55=EUR|15=EUR|120=GBP; SettlCurrency (120)",
+                "35=AE|571=R|552=2|37=O|1=A|54=2|37=THEIRS; does not begin with Side (54)"
+            })
+    void whatCouldBeMisreadIsRejectedAndFlagsItsAccount(String fields, String cause) {
+        Meaning meaning = translate(fields);
+        assertThat(meaning.refusal()).contains(cause);
+        assertThat(meaning.doubts()).extracting(UnbookedReport::account).containsExactly("A");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "FUT, 620=CLZ9, 620=CLM0, CLZ9",
+        "MLEG, 620=CLZ9, 620=CLM0, CLZ9",
+        "FUT, 602=1, 602=2, ''",
+        "MLEG, 602=1, 602=2, ''"
+    })
+    void aLegIsNeverBookedAsItsProductsCode(String type, String near, String far, String first) {
+        String legs = "555=2|600=CL|%s|623=1|624=1|637=70|600=CL|%s|623=1|624=2|637=71".formatted(near, far);
+        Notice.Spread spread = (Notice.Spread)
+                translate("55=CL|167=" + type + "|442=3|" + legs).notices().getFirst();
+        assertThat(spread.legs().stream().map(Execution::instrument).findFirst().orElse(""))
+                .isEqualTo(first);
+        assertThat(spread.flaw().isEmpty()).isEqualTo(!first.isEmpty());
+    }
+
+    @ParameterizedTest
     @CsvSource({"0, ACME-C100", "1, ACME-C50"})
     void anOptionIsFoundByTheTermsThatItHadAtTheTradesTime(long splitAfterNs, String name) {
         Directory split = Directory.of(
