@@ -57,6 +57,7 @@ class UpgradeIT {
             assertThat(folder.jvmOptions(folder.config().node("a1"))).content().contains("share this host");
             try (DaySite opened = new DaySite(folder, "b")) {
                 site = opened;
+                aDropCopyThatHadNotLoggedOutIsMissed(version);
                 recordedCallsHaveTheSameReplies();
                 tokensAndCursorsHold();
                 repeatsChangeNothing(version);
@@ -68,6 +69,22 @@ class UpgradeIT {
             cluster.down();
             filesRecomputeToOldAndNewFigures(exported);
         }
+    }
+
+    /** From 0.4.0 the journal knows that the drop copy had not logged out when the nodes were killed. */
+    private void aDropCopyThatHadNotLoggedOutIsMissed(String version) throws Exception {
+        if (version.compareTo("0.4.0") < 0) {
+            return;
+        }
+        // These accounts are in different shards.
+        for (String account : List.of("DESK", "FUND")) {
+            Shell.await(
+                    account + "'s flag",
+                    () -> DayFigures.doubts(answer(account)),
+                    it -> it.contains("rejected_report"));
+        }
+        String gap = folder.config().fixSessions().getFirst().senderCompId();
+        cluster.output("dismiss", "--gap", gap, "--reason", "it has sent nothing since");
     }
 
     private void recordedCallsHaveTheSameReplies() throws Exception {
@@ -138,11 +155,8 @@ class UpgradeIT {
         cluster.load("busts", """
                 source,sequence,fill_source,fill_sequence,account,instrument,quantity,price,fill_time
                 desk,4,oms,6,DESK,PLAIN,100,9,%s""".formatted(MONDAY));
-        // From 0.4.0 the journal knows that the drop copy had not logged out when the nodes were killed.
-        String doubts = version.compareTo("0.4.0") >= 0 ? undated + " rejected_report" : undated;
-        awaitDoubts("DESK", doubts);
         // 10,000 - 10 x 8 - 20 x 7 - 0.5 x 8 + 30.5 x 10.
-        assertFigures("DESK", "10081.00", "76.25", doubts);
+        assertFigures("DESK", "10081.00", "76.25", undated);
 
         cluster.load("instruments", "instrument,kind,price\nNEW,stock,21");
         assertFigures("WAITING", "1010.00", "52.50", ("suspense " + undated).strip());

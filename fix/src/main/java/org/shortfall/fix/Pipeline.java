@@ -143,11 +143,13 @@ final class Pipeline implements AutoCloseable {
 
     /** After an outage many small batches have failed, so those that follow are added to the steps that go again. */
     private Runnable outcomeOf(CompletableFuture<Runnable> first, List<Step> steps) throws InterruptedException {
+        Duration pause = Duration.ZERO;
         for (CompletableFuture<Runnable> outcome = first; ; outcome = send(List.copyOf(steps))) {
             try {
                 return outcome.get();
             } catch (ExecutionException e) {
-                Thread.sleep(outcome.equals(first) ? Duration.ZERO : RETRY_PAUSE);
+                Thread.sleep(pause);
+                pause = RETRY_PAUSE;
                 LOG.warn("Sending FIX messages to the cluster again: {}", e.getMessage());
                 for (Batch next;
                         (next = inFlight.peek()) != null

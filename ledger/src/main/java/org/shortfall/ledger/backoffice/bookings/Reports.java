@@ -6,6 +6,7 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.backoffice.flags.Gaps;
 import org.shortfall.ledger.core.TagCounter;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.core.Versions;
@@ -57,6 +58,7 @@ public final class Reports {
         this.bookings = bookings;
         versions = state.versions;
         versions.onActivation(RuleChange.CAPTURES_BY_EXEC_ID, () -> kept.markUpgrade(state.postings.presentNs()));
+        versions.onActivation(RuleChange.GAPS_FLAG_EVERY_ACCOUNT, new Gaps(state)::flagEveryAccount);
         repeats = new Repeats(state);
         amendments = new Amendments(state, bookings, repeats);
     }

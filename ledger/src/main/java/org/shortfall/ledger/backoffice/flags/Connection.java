@@ -20,7 +20,7 @@ final class Connection {
     /** The time that a node has to learn of a dismissal. */
     private static final long DISMISSAL_NS = Duration.ofMillis(2500).toNanos();
 
-    /** Snapshots hold the ordinals. */
+    /** Snapshots hold these names. */
     enum Standing {
         /** Reports from before its Logon may be missing. */
         UNPROVEN,
@@ -128,13 +128,16 @@ final class Connection {
     }
 
     void writeTo(ByteWriter out) {
-        out.bytes(Smile.encode(latest)).u8(standing.ordinal()).bool(hasCaughtUp).signed(writtenOffBefore);
+        out.bytes(Smile.encode(latest))
+                .string(standing.name())
+                .bool(hasCaughtUp)
+                .signed(writtenOffBefore);
         out.i64(openedNs).i64(takenNs).i64(heardNs).i64(provedNs).i64(settledNs);
     }
 
     static Connection read(ByteReader in) {
         Connection connection = new Connection(Smile.decode(in.bytes(), SessionProgress.class));
-        connection.standing = Standing.values()[in.u8()];
+        connection.standing = Standing.valueOf(in.string());
         connection.hasCaughtUp = in.bool();
         connection.writtenOffBefore = (int) in.signed();
         connection.openedNs = in.i64();

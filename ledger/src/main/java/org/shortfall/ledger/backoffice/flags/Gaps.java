@@ -67,11 +67,18 @@ public record Gaps(Sections state) {
         BitSet owned = new BitSet();
         state.reports.accountsOf(source).stream().filter(state.ownership::owns).forEach(owned::set);
         if (flagsEveryAccount()) {
-            IntStream.range(0, state.names.accounts().size())
-                    .filter(state.accounts::isDefined)
-                    .forEach(owned::set);
+            definedAccounts().forEach(owned::set);
         }
         return owned;
+    }
+
+    private IntStream definedAccounts() {
+        return IntStream.range(0, state.names.accounts().size()).filter(state.accounts::isDefined);
+    }
+
+    /** For the gaps that are open when version 5 takes effect. */
+    public void flagEveryAccount() {
+        definedAccounts().forEach(this::afterDefined);
     }
 
     private boolean flagsEveryAccount() {
