@@ -26,6 +26,8 @@ The shard has one rule for each outcome (`Session`): a gap while some connection
 - That a connection's state could all be thrown away with it. A message that is too long ends its connection, so the count of its copies must outlast that.
 - That a TestRequest needs a new report only if a fill came before it. The next node then asked for the TestRequest's own number, which a venue that keeps
   no messages would have gap-filled, for a false loss.
+- That the resent last report settles all the numbers after it. `UpgradeIT`'s venue has reports where the recorded one had heartbeats, as a second copy may, and its
+  TestRequest was answered before they came. The rest of that answer is now awaited too.
 
 ## Cost
 

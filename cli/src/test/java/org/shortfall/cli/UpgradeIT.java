@@ -61,7 +61,7 @@ class UpgradeIT {
                 recordedCallsHaveTheSameReplies();
                 tokensAndCursorsHold();
                 repeatsChangeNothing(version);
-                oldTradesCanBeAmendedUnderNewRules(version);
+                oldTradesCanBeAmendedUnderNewRules();
                 theDropCopyGoesOnFromItsNumbers(version);
                 oldTagsHaveTheirOldFigures();
             }
@@ -142,7 +142,7 @@ class UpgradeIT {
                 .contains("1 conflict");
     }
 
-    private void oldTradesCanBeAmendedUnderNewRules(String version) throws Exception {
+    private void oldTradesCanBeAmendedUnderNewRules() throws Exception {
         // Only version 2 takes fractions. These accounts are in different shards.
         cluster.load("fills", FILLS + "new,1,DESK,PLAIN,0.5,8,\nnew,2,FUND,ACME,100.5,147," + MONDAY);
         // 100.5 shares from before the 7 for 1 split cost 14,773.50, and are 703.5 at 21.50 beside the 9,100.

@@ -64,6 +64,7 @@ final class Numbering {
     /** What has been learnt since nothing was last owed. */
     private static final class Recovery {
         boolean afterDrop;
+        boolean landmarkFound;
         boolean landmarkGone;
         boolean reportResent;
         int skipped;
@@ -105,6 +106,7 @@ final class Numbering {
         } else {
             recovery.afterDrop |= !loggedOut;
             unconfirmed.add(landmark.number(), next);
+            recovery.landmarkFound = false;
             isUndecided |= !connected;
         }
         missing.add(next, number);
@@ -113,8 +115,16 @@ final class Numbering {
         conclude();
     }
 
-    /** The counterparty ignores the check of its numbering, or has passed it. */
+    /** The counterparty has passed the check of its numbering, or leaves it unanswered. */
     void assumeUnchanged() {
+        if (recovery.landmarkFound && !unconfirmed.isEmpty()) {
+            unconfirmed.clear();
+            conclude();
+        }
+        decideOnSame();
+    }
+
+    private void decideOnSame() {
         if (isUndecided) {
             isUndecided = false;
             listener.onSameNumbering();
@@ -308,7 +318,10 @@ final class Numbering {
 
     private void check(long fingerprint) {
         if (fingerprint == landmark.fingerprint()) {
-            unconfirmed.clear();
+            // The rest of the answer is still awaited: a second copy may have had reports where the first had
+            // heartbeats.
+            unconfirmed.remove(Math.max(asked.last, landmark.number()) + 1, Integer.MAX_VALUE);
+            recovery.landmarkFound = true;
         } else {
             recovery.landmarkGone = true;
             unconfirmed.add(1, landmark.number());
@@ -345,7 +358,7 @@ final class Numbering {
             return;
         }
         if (!recovery.landmarkGone || (missing.isEmpty() && !recovery.reportResent)) {
-            assumeUnchanged();
+            decideOnSame();
         }
         landmark = latest;
         if (!missing.isEmpty()) {

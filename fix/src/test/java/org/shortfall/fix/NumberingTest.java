@@ -179,6 +179,16 @@ class NumberingTest {
     }
 
     @Test
+    void whatWasAskedForWithTheLastReportIsAwaitedToo() {
+        logOn();
+        deliver(make(true));
+        deliver(make(false));
+        logOn();
+        resend(1, true);
+        assertThat(numbering.wanted()).contains(new Request(3, 3));
+    }
+
+    @Test
     void aResetBackPastALostMessageIsALoss() {
         logOn();
         numbering.onReset(3, 1);

@@ -67,8 +67,9 @@ final class RawVenue implements AutoCloseable {
     /** Answers the latest TestRequest that has come, or else the next. */
     void answerProbe(int number) throws IOException {
         String probe = await("1");
-        for (String later; in.available() > 0 && !(later = read("1", Duration.ofMillis(50))).isEmpty(); ) {
-            probe = later;
+        while (in.available() > 0) {
+            String later = read("1", Duration.ofMillis(50));
+            probe = later.isEmpty() ? probe : later;
         }
         send(number, "0", probe.replaceAll(".*\\|(112=[^|]*\\|).*", "$1"));
     }
