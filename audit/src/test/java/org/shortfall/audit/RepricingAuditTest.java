@@ -34,8 +34,8 @@ class RepricingAuditTest {
                             Instrument.option("PUT", Kind.PUT, 4 * ONE, "ACME", 100 * ONE),
                             new Account("A", Method.PORTFOLIO, BigDecimal.ZERO),
                             new OpeningPosition("A", "", "PUT", -1),
-                            new Tick("PUT", 4 * ONE + ONE / 100, 1),
-                            new Scenarios("PUT", Collections.nCopies(Scenarios.POINTS, 20 * ONE)))));
+                            new Tick("PUT", 4 * ONE, 1),
+                            new Scenarios("PUT", Collections.nCopies(Scenarios.POINTS, 20 * ONE), 100 * ONE))));
             files.snapshot();
             files.commit(new Records(
                     2,

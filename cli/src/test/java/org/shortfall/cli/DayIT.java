@@ -44,7 +44,8 @@ class DayIT {
     private static final Duration FRESHNESS = Duration.ofMillis(250);
     private static final FixSession STOCKS = FixSession.of("stocks", "4.4", "STOCKS");
     private static final FixSession FUTURES = FixSession.of("futures", "4.2", "FUTURES");
-    private static final String VECTOR = "instrument,down5,down4,down3,down2,down1,up1,up2,up3,up4,up5\nACME-PUT,";
+    private static final String VECTOR =
+            "instrument,underlying_price,down5,down4,down3,down2,down1,up1,up2,up3,up4,up5\nACME-PUT,";
     private static final List<String> BROKERS_COLUMNS = List.of(
             "--column=account=Acct", "--column=instrument=Symbol", "--column=quantity=Qty", "--column=price=Settle");
     private static final String SELL = "2";
@@ -116,7 +117,7 @@ class DayIT {
         cluster.load(
                 "instruments",
                 Files.readString(FILES.resolve("instruments.csv")).replace("TUESDAY", tuesday.toString()));
-        cluster.load("scenarios", VECTOR + "7.70,5.60,3.50,2.10,0.70,-0.70,-1.40,-2.10,-2.80,-3.15");
+        cluster.load("scenarios", VECTOR + "140,7.70,5.60,3.50,2.10,0.70,-0.70,-1.40,-2.10,-2.80,-3.15");
         cluster.output("load", "accounts", FILES.resolve("accounts.csv"));
         cluster.output(
                 onBrokersFile("load", "positions", FILES.resolve("friday-positions.csv"), "--column=book=Strategy"));
@@ -142,7 +143,7 @@ class DayIT {
         DaySite.tick(sites, "ACME-CALL", "4.20");
         DaySite.tick(sites, "ACME-PUT", "2.10");
         awaitTicks();
-        cluster.load("scenarios", VECTOR + "5.60,3.85,2.45,1.40,0.70,-0.35,-0.70,-1.05,-1.40,-1.75");
+        cluster.load("scenarios", VECTOR + "147,5.60,3.85,2.45,1.40,0.70,-0.35,-0.70,-1.05,-1.40,-1.75");
         expect("ticks");
     }
 
@@ -254,7 +255,7 @@ class DayIT {
 
     private void raiseRates() throws Exception {
         cluster.load("instruments", "instrument,kind,price,long_rate,move_down\nACME,stock,21,0.45,0.25");
-        cluster.load("scenarios", VECTOR + "2.10,1.30,0.70,0.30,0.10,-0.05,-0.10,-0.15,-0.20,-0.25");
+        cluster.load("scenarios", VECTOR + "21,2.10,1.30,0.70,0.30,0.10,-0.05,-0.10,-0.15,-0.20,-0.25");
         expect("rates");
     }
 

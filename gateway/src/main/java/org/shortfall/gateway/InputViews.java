@@ -4,12 +4,11 @@ import java.util.List;
 import org.shortfall.model.Fill;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InstrumentChange;
-import org.shortfall.model.Rates;
+import org.shortfall.model.RatesChange;
 import org.shortfall.model.RiskTerms;
 import org.shortfall.model.Scenarios;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Times;
-import org.shortfall.model.Version;
 import org.shortfall.model.rows.RowKind;
 
 /** Inputs that hold scaled prices or times, with the fields that they are sent with. */
@@ -43,7 +42,8 @@ final class InputViews {
     }
 
     static JsonObject instrument(Instrument terms) {
-        Rates rates = terms.rates().inForce(terms.kind());
+        // A default that was sent back would count as stated, and so lose its floor and its leverage.
+        RatesChange rates = terms.rates().stated();
         RiskTerms risk = terms.risk();
         boolean isThin = terms.liquidQuantity() != Instrument.ALWAYS_LIQUID;
         return Json.object("instrument", terms.instrument())
@@ -62,7 +62,7 @@ final class InputViews {
                 .withDecimal("move_down", rates.moveDown())
                 .withDecimal("move_up", rates.moveUp())
                 .withDecimal("addon_rate", rates.addonRate())
-                .withDecimal("max_move", rates.maxMove(terms.kind(), Version.CURRENT))
+                .withDecimal("max_move", rates.maxMove())
                 .with("currency", terms.currency())
                 .with("feed", terms.feed())
                 .withDecimal("leverage", rates.leverage())

@@ -76,9 +76,10 @@ class FuturesScanTest {
     void aNewContractMarginChangesTheRangeAndTenPointsAreNotUsed() {
         PortfolioDesk market = birch();
         String account = market.open("portfolio", "PUT=-1");
-        market.save(Rows.of(
-                RowKind.SCENARIOS,
-                "instrument=PUT down5=1 down4=1 down3=1 down2=1 down1=1 up1=0 up2=0 up3=0 up4=0 up5=0"));
+        market.save(
+                Rows.of(
+                        RowKind.SCENARIOS,
+                        "instrument=PUT underlying_price=5000 down5=1 down4=1 down3=1 down2=1 down1=1 up1=0 up2=0 up3=0 up4=0 up5=0"));
         assertThat(market.requirement(account)).isEqualTo(13_365.01);
 
         market.define("BIRCH contract_margin=30000");

@@ -80,7 +80,16 @@ class ManualPricesTest {
         assertThat(market.desk.send(undated("FED"))).isEqualTo(Outcome.SAVED);
 
         List<Mentions> named = List.of(new Mentions("main", List.of(1)));
-        market.desk.rig.apply(new Epoch(0, 0, 0, Epoch.KEEP_DATES, Marks.NONE, List.of(), named));
+        market.desk.rig.apply(new Epoch(
+                0,
+                0,
+                0,
+                Epoch.KEEP_DATES,
+                new Marks.Builder(1)
+                        .add(1, Desk.price("100"), ++market.nowS * Desk.SECOND)
+                        .build(),
+                List.of(),
+                named));
         assertThat(market.desk.refusal(undated("FED"))).contains("FED is priced by the feed main", "time");
         market.tick("FED=101");
     }

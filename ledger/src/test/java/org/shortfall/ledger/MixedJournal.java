@@ -220,9 +220,10 @@ public final class MixedJournal {
     }
 
     private Scenarios scenarios() {
-        return new Scenarios(
-                anyOf(changesKinds ? INSTRUMENTS : List.of("CALL", "PUT")),
-                Stream.generate(() -> signed(price())).limit(Scenarios.POINTS).toList());
+        String option = anyOf(changesKinds ? INSTRUMENTS : List.of("CALL", "PUT"));
+        List<Long> gains =
+                Stream.generate(() -> signed(price())).limit(Scenarios.POINTS).toList();
+        return new Scenarios(option, gains, Math.abs(gains.getFirst()));
     }
 
     private Fill fill() {

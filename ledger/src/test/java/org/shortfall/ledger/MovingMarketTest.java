@@ -8,14 +8,11 @@ import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.shortfall.margin.pricing.OptionCurve;
-import org.shortfall.margin.rules.Holdings;
-import org.shortfall.margin.rules.Lot;
 import org.shortfall.margin.rules.MarkedTerms;
 import org.shortfall.margin.rules.Market;
 import org.shortfall.margin.rules.Reference;
@@ -36,7 +33,7 @@ import org.shortfall.protocol.Records;
 
 /**
  * A market that creeps, jumps, changes its volatility, splits and runs for days. After every body the ledger must equal
- * the plain calculation, and be within 5% of the legs' gross charges of a full repricing. A second replica skips
+ * the plain calculation, and a full repricing. A second replica skips
  * valuation and restarts, and must have the same state and answers whenever it is asked.
  */
 class MovingMarketTest {
@@ -64,13 +61,13 @@ class MovingMarketTest {
         random = new Random(seed);
         Rig steady = new Rig(1, seed);
         Rig restless = new Rig(3, seed);
-        int lagging = 0;
+
         for (int step = 0; step < BODIES; step++) {
             Body body = step == 0 ? Epoch.of(nowNs, Marks.NONE) : step == 1 ? book() : next();
             steady.apply(body);
             restless.ledger.apply(Rig.bytes(body));
             for (String account : step == 0 ? List.<String>of() : ACCOUNTS) {
-                lagging += check(steady, account) ? 0 : 1;
+                check(steady, account);
             }
             if (step > 0 && random.nextInt(20) == 0) {
                 restless.ledger.catchingUp(false);
@@ -83,13 +80,9 @@ class MovingMarketTest {
                 restless.ledger.catchingUp(random.nextBoolean());
             }
         }
-        assertThat(lagging)
-                .as("answers from vectors that were kept while the marks moved")
-                .isGreaterThan(BODIES);
     }
 
-    /** Returns whether the answer is exactly that of a full repricing. */
-    private static boolean check(Rig rig, String account) {
+    private static void check(Rig rig, String account) {
         AccountCopy copy = rig.await(done -> rig.ledger.copy(account, done));
         Margin answer = rig.margin(account);
         assertThat(answer)
@@ -117,17 +110,8 @@ class MovingMarketTest {
                         : Market.super.vector(option);
             }
         };
-        double gross = 0;
-        for (Lot lot : copy.holdings().lots()) {
-            gross += requirement(new Holdings(Method.PORTFOLIO, false, Map.of(), List.of(lot)), repriced);
-        }
-        double error = Math.abs(answer.requirement().doubleValue() - requirement(copy.holdings(), repriced));
-        assertThat(error).isLessThanOrEqualTo(0.05 * gross);
-        return error == 0;
-    }
-
-    private static double requirement(Holdings holdings, Market market) {
-        return Reference.value(holdings, market).margin().requirement().doubleValue();
+        assertThat(answer.requirement())
+                .isEqualTo(Reference.value(copy.holdings(), repriced).margin().requirement());
     }
 
     /** Ids follow the order of definition: the underlyings, and then the options, dealt to them in turn. */
@@ -172,7 +156,10 @@ class MovingMarketTest {
             return new Records(random.nextLong(), List.of(Split.now("actions", ++splits, "STOCK", 2, 1, nowNs)));
         } else if (draw >= 6 && draw < 10) {
             List<Long> gains = random.longs(Scenarios.POINTS, -ONE, ONE).boxed().toList();
-            return new Records(random.nextLong(), List.of(new Scenarios("O" + random.nextInt(OPTIONS), gains)));
+            long request = random.nextLong();
+            int option = random.nextInt(OPTIONS);
+            return new Records(
+                    request, List.of(new Scenarios("O" + option, gains, Math.round(prices[option % 3] * ONE))));
         }
         volatility = Math.clamp(volatility * (1 + 0.004 * random.nextGaussian()), 0.2, 0.5);
         Marks.Builder marks = new Marks.Builder(3 + OPTIONS);

@@ -38,6 +38,7 @@ import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Version;
+import org.shortfall.model.naming.OsiSymbol;
 import org.shortfall.protocol.Postings;
 
 /** Options whose new terms are stated. The account A is short ten 120 calls at 15, with the stock at 120. */
@@ -271,6 +272,7 @@ class OptionAdjustmentTest {
         assertThat(terms(desk, OLD)).isEqualTo(OLD + " 120 x100 >150");
         assertThat(doubts(desk, "A")).containsExactly(UNADJUSTED_OPTION);
 
+        desk.clock(OsiSymbol.parse(OLD).expiry().toEpochDay() * 86_400);
         desk.send(new Expiry(OLD, 0));
         assertThat(desk.refusal(adjustment(OLD, NEW, "80", "150", 0, 20))).contains("settled");
     }

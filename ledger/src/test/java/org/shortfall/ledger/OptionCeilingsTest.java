@@ -63,7 +63,7 @@ class OptionCeilingsTest {
     void aMisprintIsSeenHoweverTheOptionIsPricedAndEndsWhenItReturns(String pricing) {
         switch (pricing) {
             case "volatility" -> market.define("OPT volatility=0.3");
-            case "vector" -> market.save(new Scenarios("OPT", Collections.nCopies(10, price("1"))));
+            case "vector" -> market.save(new Scenarios("OPT", Collections.nCopies(10, price("1")), price("100")));
             default -> {}
         }
         String holder = market.open("portfolio", "X=100 OPT=1");
@@ -121,6 +121,7 @@ class OptionCeilingsTest {
     void aConfirmationOfAZeroQuoteIsRefusedWithTheWaysToEndItsDoubt() {
         String seller = market.open("portfolio", "OPT=-1");
         quote("0.5");
+        market.waitHours(1);
         quote("0");
         assertThat(market.desk.refusal(confirmation())).contains("override it, or give the option a volatility");
         assertThat(causes(seller)).containsExactly(NO_MODEL_PRICE);

@@ -75,7 +75,7 @@ class OptionJumpsTest {
         if (pricing.equals("volatility")) {
             market.define("OPT volatility=0.3");
         } else {
-            market.save(new Scenarios("OPT", Collections.nCopies(10, price("1"))));
+            market.save(new Scenarios("OPT", Collections.nCopies(10, price("1")), price("500")));
         }
         play("OPT=50; 70; OPT=70");
         assertThat(causes(holder)).isEmpty();

@@ -31,6 +31,8 @@ import org.shortfall.model.Fill;
 import org.shortfall.model.FillBust;
 import org.shortfall.model.FillCorrection;
 import org.shortfall.model.Input;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.Kind;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.PriceOverride;
@@ -185,7 +187,8 @@ class OptionSymbolsTest {
 
     @Test
     void aSymbolThatAnotherInstrumentKeepsFlagsTheOption() {
-        desk.send(stock(C75, 1));
+        desk.send(stock("Y", 75));
+        desk.send(Instrument.option(C75, Kind.CALL, Desk.price("1"), "Y", Desk.price("75")));
 
         desk.send(split(1, 2, 1, 10, 10));
 

@@ -20,18 +20,10 @@ final class PlainQuotes {
     private final Map<Integer, Long> lastStock = new HashMap<>();
     private final Map<Integer, Long> jumpedTo = new HashMap<>();
 
-    void openingPriceChanged(int option) {
-        if (!jumpedTo.containsKey(option)) {
-            first.remove(option);
-        }
-    }
-
-    /** Returns what the mark must go on satisfying, or else the option is priced again. */
-    LongPredicate judge(int option, Anchor at, long ceiling) {
+    /** Returns what the mark must go on satisfying, or else the option is looked at again. */
+    LongPredicate judge(int option, Anchor at, long ceiling, boolean isStockSuspect) {
         Quote now = new Quote(at.mark(), at.underlyingMark());
-        if (now.stock == 0) {
-            first.remove(option);
-            jumpedTo.remove(option);
+        if (now.stock == 0 || (isStockSuspect && !first.containsKey(option))) {
             return _ -> true;
         } else if (!first.containsKey(option) && now.mark > ceiling) {
             return mark -> mark == now.mark;
@@ -45,8 +37,12 @@ final class PlainQuotes {
         boolean fellUnderIntrinsic = now.mark + allowance < Math.min(latest.get(option).mark, intrinsic);
         if (fellUnderIntrinsic
                 || !isExplained(reference, at, now.mark)
+                || !isOfItsSize(reference, at, now.mark)
                 || isFallToZero(latest.get(option), at, now.mark)) {
             jumpedTo.merge(option, now.mark, (old, mark) -> Math.abs(mark - old) > allowance ? mark : old);
+            return mark -> mark == now.mark;
+        }
+        if (isStockSuspect) {
             return mark -> mark == now.mark;
         }
         jumpedTo.remove(option);
@@ -55,7 +51,9 @@ final class PlainQuotes {
             latest.put(option, move > allowance / 10 ? now : new Quote(now.mark, lastStock.get(option)));
         }
         lastStock.put(option, now.stock);
-        return mark -> Math.abs(mark - now.mark) <= allowance / 10 && isExplained(reference, at, mark);
+        return mark -> Math.abs(mark - now.mark) <= allowance / 10
+                && isExplained(reference, at, mark)
+                && isOfItsSize(reference, at, mark);
     }
 
     boolean admitsFill(int option, Anchor at, long price) {
@@ -79,6 +77,17 @@ final class PlainQuotes {
         long intrinsic = sign * (at.underlyingMark() - at.option().strike());
         return price + share(5, from, at) >= Math.min(from.mark, withStock)
                 && price - share(5, from, at) <= Math.max(Math.max(from.mark, withStock), intrinsic);
+    }
+
+    private static boolean isOfItsSize(Quote from, Anchor at, long price) {
+        int sign = at.option().kind() == Kind.CALL ? 1 : -1;
+        long withStock = from.mark + sign * (at.underlyingMark() - from.stock);
+        long least = Math.min(from.mark, withStock);
+        long most = Math.max(
+                Math.max(from.mark, withStock),
+                sign * (at.underlyingMark() - at.option().strike()));
+        return (price >= least / 8 || least - price <= share(1, from, at))
+                && (price <= 8 * most || price - most <= Math.max(ONE / 10, share(5, from, at) / 10));
     }
 
     private static boolean isFallToZero(Quote from, Anchor at, long price) {

@@ -74,6 +74,8 @@ public final class PlainShard {
     private final List<Input> waiting = new ArrayList<>();
 
     private final PlainVectors vectors = new PlainVectors();
+    private final Map<String, Long> openedNs = new HashMap<>();
+    private long nowNs;
 
     private final Market market = new Market() {
         @Override
@@ -83,16 +85,18 @@ public final class PlainShard {
 
         @Override
         public RiskVector vector(int id) {
-            return vectors.of(id);
+            return vectors.of(this, id);
         }
 
         @Override
         public List<Reason> doubts(int id) {
             Long tooHigh = vectors.aboveCeiling.get(id);
             String why = tooHigh == null ? vectors.quotes.jumpOf(id) : PlainSuspicions.aboveCeiling(tooHigh);
-            return why == null
+            List<Reason> suspect = why == null
                     ? suspicions.ofInstrument(INSTRUMENTS.get(id))
                     : List.of(new Reason(Reason.Cause.SUSPECT_MARK, INSTRUMENTS.get(id), "", "", why));
+            return Stream.concat(suspect.stream(), vectors.unquoted.reasons(id, INSTRUMENTS.get(id)))
+                    .toList();
         }
     };
 
@@ -112,7 +116,10 @@ public final class PlainShard {
                 }
                 outcomes.put(marginsAt.size(), outcome);
                 while (waiting.removeIf(this::place)) {}
-                vectors.endInput(market);
+                if (input instanceof Tick tick && outcomes.get(marginsAt.size()) == SAVED) {
+                    vectors.lookAgain(INSTRUMENTS.indexOf(tick.instrument()));
+                }
+                vectors.endInput(market, this::pricedNs);
                 marginsAt.add(margins());
             }
         }
@@ -128,9 +135,17 @@ public final class PlainShard {
                         epoch.marks().timeNs(row)));
             }
         }
-        vectors.endInput(market);
+        nowNs = epoch.timeNs();
+        openedNs.replaceAll((_, timeNs) -> timeNs == 0 ? nowNs : timeNs);
+        vectors.unquoted.quotedAgain(this::pricedNs).forEach(vectors::lookAgain);
+        vectors.endInput(market, this::pricedNs);
         epochPositions.add(marginsAt.size());
         marginsAt.add(margins());
+    }
+
+    private long pricedNs(int id) {
+        Tick tick = ticks.get(INSTRUMENTS.get(id));
+        return tick == null ? openedNs.get(INSTRUMENTS.get(id)) : tick.timeNs();
     }
 
     private Outcome apply(Input input, boolean repeatedRequest) {
@@ -273,7 +288,11 @@ public final class PlainShard {
             return DUPLICATE;
         }
         Instrument terms = instruments.get(tick.instrument());
+        List<Reason> doubts = suspicions.ofInstrument(tick.instrument());
         suspicions.moved(terms, old == null ? terms.price() : old.price(), tick.price());
+        if (!doubts.equals(suspicions.ofInstrument(tick.instrument()))) {
+            vectors.lookAgain(INSTRUMENTS.indexOf(tick.instrument()));
+        }
         ticks.put(tick.instrument(), tick);
         return SAVED;
     }
@@ -292,16 +311,19 @@ public final class PlainShard {
             }
             case Instrument i
             when isCurrency(i.currency()) && (i.underlying() == null || admits(i.underlying(), 0)) -> {
-                if (!i.equals(instruments.put(i.instrument(), i))) {
-                    if (!ticks.containsKey(i.instrument())) {
-                        vectors.quotes.openingPriceChanged(INSTRUMENTS.indexOf(i.instrument()));
+                Instrument old = instruments.put(i.instrument(), i);
+                if (old == null || old.price() != i.price()) {
+                    openedNs.put(i.instrument(), nowNs);
+                }
+                if (!i.equals(old)) {
+                    if (old != null && !ticks.containsKey(i.instrument())) {
+                        suspicions.opened(i, old.price());
                     }
                     vectors.defined(INSTRUMENTS.indexOf(i.instrument()));
                 }
             }
             case Scenarios s
-            when instruments.containsKey(s.instrument()) ->
-                vectors.supply(market, INSTRUMENTS.indexOf(s.instrument()), s);
+            when instruments.containsKey(s.instrument()) -> vectors.supply(INSTRUMENTS.indexOf(s.instrument()), s);
             case Fill f
             when accounts.containsKey(f.account()) && admits(f.instrument(), f.price()) -> {
                 int id = INSTRUMENTS.indexOf(f.instrument());

@@ -36,6 +36,13 @@ final class PlainSuspicions {
         }
     }
 
+    /** An opening price of zero only says that none was known. */
+    void opened(Instrument terms, long before) {
+        if (before != 0 || references.containsKey(terms.instrument())) {
+            moved(terms, before, terms.price());
+        }
+    }
+
     static long ceiling(Kind kind, long strike, long underlyingMark) {
         return kind == Kind.PUT ? strike : underlyingMark == 0 ? Long.MAX_VALUE : underlyingMark;
     }

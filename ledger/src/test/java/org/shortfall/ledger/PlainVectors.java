@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongPredicate;
 import org.shortfall.margin.rules.Anchor;
 import org.shortfall.margin.rules.Market;
@@ -16,19 +17,27 @@ import org.shortfall.model.Scenarios;
 final class PlainVectors {
     private final Set<Integer> defined = new HashSet<>();
     private final Map<Integer, RiskVector.Supplied> supplied = new HashMap<>();
-    private final Map<Integer, RiskVector> vectors = new HashMap<>();
+
     private final Set<Integer> changed = new HashSet<>();
 
-    /** What each instrument's mark must go on satisfying, or else what depends on it is priced again. */
+    /** What each instrument's mark must go on satisfying, or else what depends on it is looked at again. */
     private final Map<Integer, List<LongPredicate>> conditions = new HashMap<>();
 
-    /** The marks at which options were priced above the most that they could pay. */
+    /** The marks at which options were found above the most that they could pay. */
     final Map<Integer, Long> aboveCeiling = new HashMap<>();
 
     final PlainQuotes quotes = new PlainQuotes();
 
-    RiskVector of(int option) {
-        return vectors.get(option);
+    final PlainUnquoted unquoted = new PlainUnquoted();
+
+    RiskVector of(Market market, int option) {
+        Anchor at = Anchor.of(market, option);
+        RiskVector.Supplied given = supplied.get(option);
+        return given != null && given.standsAt(at.underlyingMark()) ? given : new RiskVector.Modelled(at);
+    }
+
+    void lookAgain(int id) {
+        changed.add(id);
     }
 
     void defined(int id) {
@@ -36,19 +45,16 @@ final class PlainVectors {
         changed.add(id);
     }
 
-    void supply(Market market, int option, Scenarios given) {
-        long price =
-                given.underlyingPrice() == null ? Anchor.of(market, option).underlyingMark() : given.underlyingPrice();
+    void supply(int option, Scenarios given) {
+        long price = given.underlyingPrice();
         RiskVector.Supplied old = supplied.get(option);
-        if (old == null
-                || !old.gains().equals(given.gains())
-                || (given.underlyingPrice() != null && price != old.underlyingMark())) {
+        if (old == null || !old.gains().equals(given.gains()) || price != old.underlyingMark()) {
             supplied.put(option, new RiskVector.Supplied(given.gains(), price));
             changed.add(option);
         }
     }
 
-    void endInput(Market market) {
+    void endInput(Market market, IntToLongFunction pricedNs) {
         conditions.forEach((id, all) -> {
             if (!all.stream()
                     .allMatch(condition -> condition.test(market.listing(id).mark()))) {
@@ -63,22 +69,26 @@ final class PlainVectors {
         changed.forEach(conditions::remove);
         options.forEach(conditions::remove);
         changed.clear();
-        options.forEach(option -> price(Anchor.of(market, option), option));
+        options.forEach(option -> look(market, option, pricedNs));
     }
 
-    private void price(Anchor at, int option) {
+    private void look(Market market, int option, IntToLongFunction pricedNs) {
+        Anchor at = Anchor.of(market, option);
         int underlying = at.option().underlying();
+        boolean isStockSuspect = !market.doubts(underlying).isEmpty();
         RiskVector.Supplied given = supplied.get(option);
         boolean stands = given != null && given.standsAt(at.underlyingMark());
-        vectors.put(option, stands ? given : new RiskVector.Modelled(at));
+        unquoted.look(
+                option, at, pricedNs.applyAsLong(option), pricedNs.applyAsLong(underlying), stands, isStockSuspect);
         require(underlying, mark -> given == null || given.standsAt(mark) == stands);
         long ceiling = PlainSuspicions.ceiling(at.option().kind(), at.option().strike(), at.underlyingMark());
         aboveCeiling.compute(option, (_, _) -> at.mark() > ceiling ? at.mark() : null);
         require(option, mark -> (mark > ceiling) == (at.mark() > ceiling));
-        require(option, quotes.judge(option, at, ceiling));
+        require(option, quotes.judge(option, at, ceiling, isStockSuspect));
         if (!stands) {
-            require(underlying, mark -> Math.abs(mark - at.underlyingMark()) <= at.underlyingBand());
-            require(option, mark -> Math.abs(mark - at.mark()) <= at.markBand());
+            require(
+                    underlying,
+                    mark -> Math.abs(mark - at.underlyingMark()) <= Math.max(at.underlyingBand(), at.bounce()));
         }
     }
 

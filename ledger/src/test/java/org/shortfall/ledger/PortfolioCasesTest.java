@@ -82,7 +82,7 @@ class PortfolioCasesTest {
         market.save(
                 Rows.of(
                         RowKind.SCENARIOS,
-                        "instrument=SPX-call1460 down5=-21.4058 down4=-21 down3=-20 down2=-17 down1=-10 up1=10 up2=22 up3=35 up4=50 up5=65.4514"));
+                        "instrument=SPX-call1460 underlying_price=1451.19 down5=-21.4058 down4=-21 down3=-20 down2=-17 down1=-10 up1=10 up2=22 up3=35 up4=50 up5=65.4514"));
 
         assertThat(market.requirement("portfolio", "SPY=100000 SPX-call1460=-100"))
                 .isEqualTo(948_342);

@@ -150,7 +150,7 @@ class PropagationTest {
         second.restart();
         decide(
                 Instrument.option("C", Kind.CALL, 4 * ONE, "X", 100 * ONE),
-                new Scenarios("C", Collections.nCopies(Scenarios.POINTS, 6 * ONE)));
+                new Scenarios("C", Collections.nCopies(Scenarios.POINTS, 6 * ONE), 100 * ONE));
         carry();
         first.clock(11);
         assertThat(terms(second, "C").strike()).isEqualTo(50 * ONE);
@@ -173,7 +173,7 @@ class PropagationTest {
     void aVectorThatReachesAShardLateIsForThePriceAtWhichItWasDecided() {
         decide(
                 Instrument.option("P", Kind.PUT, 4 * ONE, "X", 100 * ONE),
-                new Scenarios("P", Collections.nCopies(Scenarios.POINTS, ONE)));
+                new Scenarios("P", Collections.nCopies(Scenarios.POINTS, ONE), 100 * ONE));
         second.tick("X", "90", 1);
         carry();
         assertThat(second.vector("P")).isInstanceOf(RiskVector.Modelled.class);

@@ -4,7 +4,9 @@ import static org.shortfall.model.Decimals.ONE;
 
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -38,6 +40,9 @@ public final class RandomJournal {
 
     private final Random random;
     private final List<Item> items = new ArrayList<>();
+
+    /** Of the epochs so far. A vector that is for one of these will often stand. */
+    private final Map<String, Long> lastPrices = new HashMap<>();
 
     private RandomJournal(long seed) {
         random = new Random(seed);
@@ -82,7 +87,8 @@ public final class RandomJournal {
             List<Long> gains = Stream.generate(() -> random.nextLong(-5 * ONE, 5 * ONE))
                     .limit(Scenarios.POINTS)
                     .toList();
-            return new Scenarios(pick(List.of("CALL", "PUT")), gains);
+            String option = pick(List.of("CALL", "PUT"));
+            return new Scenarios(option, gains, lastPrices.getOrDefault(option.equals("CALL") ? "ACME" : "BETA", 0L));
         } else if (draw < 70) {
             return new Tick(pick(INSTRUMENTS), price(), timeNs());
         } else if (draw < 85) {
@@ -133,7 +139,9 @@ public final class RandomJournal {
         Marks.Builder marks = new Marks.Builder(8);
         for (int id = 0; id <= INSTRUMENTS.size(); id++) {
             if (random.nextBoolean()) {
-                marks.add(id, price(), timeNs());
+                long price = price();
+                marks.add(id, price, timeNs());
+                lastPrices.put(id < INSTRUMENTS.size() ? INSTRUMENTS.get(id) : "", Math.max(0, price));
             }
         }
         return Epoch.of(timeNs(), marks.build());

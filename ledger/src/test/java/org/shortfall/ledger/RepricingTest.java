@@ -36,6 +36,11 @@ class RepricingTest {
                 "PUT kind=put underlying=ACME strike=100 price=4 multiplier=100 expiry=2027-03-19");
     }
 
+    private void useVersionFour() {
+        market = market(Version.V4);
+        seller = market.open("portfolio", "PUT=-1");
+    }
+
     private static Input vector(String more) {
         return Rows.of(
                 RowKind.SCENARIOS,
@@ -72,7 +77,7 @@ class RepricingTest {
     @Test
     void aSuppliedVectorStandsWithinOnePercentOfItsPrice() {
         assertCharged(MODELLED);
-        market.save(vector(""));
+        market.save(vector(" underlying_price=100"));
         assertCharged(SUPPLIED);
         market.tick("ACME=99 PUT=4.50");
         assertCharged(SUPPLIED);
@@ -100,25 +105,25 @@ class RepricingTest {
 
     @Test
     void aSuppliedVectorStandsForADayAndCanThenBeGivenAgain() {
-        market.save(vector(""));
+        market.save(vector(" underlying_price=100"));
         long lapseS = market.nowS + 24 * 3600;
         market.waitHours(23.9);
         assertCharged(SUPPLIED);
         assertThat(market.desk.rig.epochNeededAtNs).isEqualTo(lapseS * SECOND);
         market.waitHours(0.2);
         assertCharged(MODELLED);
-        market.save(vector(""));
+        market.save(vector(" underlying_price=100"));
         assertCharged(SUPPLIED);
     }
 
     @Test
     void aSuppliedVectorStandsOnlyForTheMovesThatItWasFor() {
-        market.save(vector(""));
+        market.save(vector(" underlying_price=100"));
         market.define("ACME long_rate=0.5");
         assertCharged(SUPPLIED);
         market.define("ACME move_down=0.2");
         assertCharged(1604.09);
-        market.save(vector(""));
+        market.save(vector(" underlying_price=100"));
         assertCharged(SUPPLIED);
     }
 
@@ -144,7 +149,7 @@ class RepricingTest {
     @ParameterizedTest
     @CsvSource({"2, 1, 50, 49", "1, 10, 1000, 980", "3, 2, 66.66666666, 65.33333333"})
     void aSplitChangesNoCharge(long shares, long old, String same, String lower) {
-        market.save(vector(""));
+        market.save(vector(" underlying_price=100"));
         market.save(Split.now("actions", 1, "ACME", shares, old, ++market.nowS * SECOND));
         market.tick("ACME=" + same);
         assertCharged(SUPPLIED);
@@ -154,7 +159,8 @@ class RepricingTest {
     }
 
     @Test
-    void aVectorIsKeptUntilAMarkLeavesItsBand() {
+    void versionFourKeepsAVectorUntilAMarkLeavesItsBand() {
+        useVersionFour();
         market.tick("ACME=99.86 PUT=4.11");
         assertCharged(MODELLED);
         market.tick("ACME=99.84");
@@ -164,7 +170,8 @@ class RepricingTest {
     }
 
     @Test
-    void aFeedsBounceOfTwoCentsIsTakenUpWithinASecondAndAnyMoreAtOnce() {
+    void versionFourTakesUpAFeedsBounceOfTwoCentsWithinASecondAndAnyMoreAtOnce() {
+        useVersionFour();
         market.tick("ACME=130 PUT=0.10");
         double atTen = market.requirement(seller);
         long startNs = market.nowS * SECOND;
@@ -181,7 +188,8 @@ class RepricingTest {
     }
 
     @Test
-    void soIsACheapStocksButNotADearOnes() {
+    void versionFourDefersACheapStocksBounceButNotADearOnes() {
+        useVersionFour();
         market.define("ACME max_move=10", "PUT strike=5");
         market.tick("ACME=5 PUT=0.20");
         long startNs = market.nowS * SECOND;
@@ -237,7 +245,7 @@ class RepricingTest {
         market.tick("PUT=0.01");
         assertThat(market.margin(seller).incomplete()).isFalse();
         market.tick("PUT=0");
-        market.save(vector(""));
+        market.save(vector(" underlying_price=100"));
         assertThat(market.margin(seller).incomplete()).isFalse();
         market.tick("ACME=102");
         assertThat(market.margin(seller).incomplete()).isTrue();

@@ -204,7 +204,7 @@ class SplitOrderTest {
                 stock("ACME", 100),
                 Instrument.option("CALL", Kind.CALL, 4 * ONE, "ACME", 110 * ONE),
                 Instrument.option("PUT", Kind.PUT, 5 * ONE, "ACME", 95 * ONE),
-                new Scenarios("PUT", Collections.nCopies(Scenarios.POINTS, -ONE)),
+                new Scenarios("PUT", Collections.nCopies(Scenarios.POINTS, -ONE), seed % 4 == 3 ? null : 100 * ONE),
                 account("A"),
                 new Account("B", Method.PORTFOLIO, BigDecimal.TEN),
                 new OpeningPosition("A", "", "ACME", 101),

@@ -44,7 +44,8 @@ class SplitTest {
     private Desk desk = desk(Version.CURRENT);
 
     private static Desk desk(Version version) {
-        return new Desk(version, acme(Rates.DEFAULT, 600), CALL, VECTOR, account("A", 0), account("B", 0));
+        Scenarios vector = version == Version.V1 ? VECTOR : new Scenarios("CALL", VECTOR.gains(), 100 * ONE);
+        return new Desk(version, acme(Rates.DEFAULT, 600), CALL, vector, account("A", 0), account("B", 0));
     }
 
     private static Instrument acme(Rates rates, long liquid) {

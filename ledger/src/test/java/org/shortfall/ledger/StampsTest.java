@@ -87,7 +87,7 @@ class StampsTest {
     }
 
     private static Input vector(long gain) {
-        return new Scenarios("C", Collections.nCopies(Scenarios.POINTS, gain * ONE));
+        return new Scenarios("C", Collections.nCopies(Scenarios.POINTS, gain * ONE), 100 * ONE);
     }
 
     private long stamp(long nodeTimeNs) {

@@ -137,10 +137,10 @@ class SuspectPricesTest {
     }
 
     @Test
-    void anOptionsOwnMarkMayMoveByAnyShareButItsUnderlyingsConcernsItsHolders() {
+    void anOptionsOwnMarkMayMoveByMoreThanMaxMoveButItsUnderlyingsConcernsItsHolders() {
         desk.send(Instrument.option("PUT", Kind.PUT, price("0.05"), "X", price("80")));
         desk.fill("B", "PUT", 1, "3", 1);
-        desk.tick("PUT", "5", 2);
+        desk.tick("PUT", "0.55", 2);
         assertThat(causes("B")).isEmpty();
         desk.tick("X", "40", 2);
         assertThat(causes("B")).containsExactly(SUSPECT_MARK);

@@ -146,14 +146,18 @@ public record Instrument(
         return resized(price, multiplier, strike, liquidQuantity, deliverable);
     }
 
-    /** The same without what this version could not store, and with its default time of settlement. Version 1 had no {@link RiskTerms}. */
+    /** The same without what this version could not store, and with the expiry and the time of settlement that its symbol implies. Version 1 had no {@link RiskTerms}. */
     public Instrument asIn(Version version) {
         OsiSymbol symbol =
                 kind.isOption() && version.has(RuleChange.MORNING_SETTLEMENT) ? OsiSymbol.parse(instrument) : null;
         RiskTerms stored = symbol != null && symbol.settlesInTheMorning()
                 ? RiskTerms.ofSettlement(SettlementTime.AM).then(risk())
                 : ownRisk;
-        return restated(instrument, rates.asIn(version), feed, version.has(RuleChange.RISK_TERMS) ? stored : null);
+        Instrument terms =
+                restated(instrument, rates.asIn(version), feed, version.has(RuleChange.RISK_TERMS) ? stored : null);
+        return symbol != null && expiry == null && version.has(RuleChange.CONSISTENT_TERMS)
+                ? terms.withExpiry(symbol.expiry())
+                : terms;
     }
 
     /** The same terms under another of the instrument's names. */

@@ -114,6 +114,19 @@ public record Rates(
         return !isUnstated(LONG);
     }
 
+    /** Those that were stated. Applied to {@link #DEFAULT} it gives these again. */
+    public RatesChange stated() {
+        return new RatesChange(
+                isUnstated(LONG) ? null : longRate,
+                isUnstated(SHORT) ? null : shortRate,
+                isUnstated(OPTION) ? null : optionRate,
+                isUnstated(DOWN) ? null : moveDown,
+                isUnstated(UP) ? null : moveUp,
+                addonRate,
+                ownMaxMove,
+                leverage());
+    }
+
     public boolean statesShortRate() {
         return !isUnstated(SHORT);
     }

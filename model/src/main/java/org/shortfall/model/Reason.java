@@ -87,7 +87,9 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
         BUST_AFTER_STATEMENT(
                 Flag.INCOMPLETE, true, "a bust or correction was booked after a statement had adjusted the account"),
         LAGGING_OPTION(
-                Flag.INCOMPLETE, false, "the option has not been quoted since its index moved far past its mark");
+                Flag.INCOMPLETE, false, "the option has not been quoted since its index moved far past its mark"),
+        UNQUOTED_OPTION(
+                Flag.INCOMPLETE, false, "the short option has not been quoted through a large move of its underlying");
 
         private final Flag flag;
         private final boolean dismissible;
@@ -112,6 +114,11 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
 
         public Flag flag() {
             return flag;
+        }
+
+        /** Whether it is about the model, and so flags only those who are short of the option and charged by its vector. */
+        public boolean isOfShorts() {
+            return this == NO_MODEL_PRICE || this == UNQUOTED_OPTION;
         }
 
         /** Whether a {@link Dismissal} can end an account's doubt of this cause. */

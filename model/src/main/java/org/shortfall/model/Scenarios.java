@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a unit of an option gains at each of the ten points, from down5 to up5, as {@link Decimals}.
  *
- * @param underlyingPrice the price that the gains are from; null for the underlying's mark when they are journaled
+ * @param underlyingPrice the price that the gains are from; null only in old journals, where it is the underlying's mark when they were journaled
  */
 public record Scenarios(
         String instrument,
@@ -24,6 +24,7 @@ public record Scenarios(
         }
     }
 
+    /** A vector with no price, which a shard refuses from version 5. */
     public Scenarios(String instrument, List<Long> gains) {
         this(instrument, gains, null);
     }

@@ -213,6 +213,14 @@ public final class Validator {
         require(kind.isOption(), name + " is not an option, so it can't have scenarios");
     }
 
+    /** Gains that were worked out at last night's close must not pass for gains from this morning's mark. */
+    public static void statesItsPrice(Scenarios vector) {
+        require(
+                vector.underlyingPrice() != null,
+                "the scenarios of " + vector.instrument()
+                        + " need an underlying_price, the price that their gains are from");
+    }
+
     public static void delivery(String name, Kind kind) {
         require(kind.isOption(), name + " is not an option, so it can't be exercised or assigned");
     }

@@ -136,6 +136,13 @@ final class FeedIntake {
         }
     }
 
+    void askForImage(String name) {
+        LocalFeed feed = feeds.get(name);
+        if (feed != null) {
+            feed.retract();
+        }
+    }
+
     /** Marks dated after the limit may have hidden any feed's later ticks. */
     void undatedAfter(long limitNs) {
         held.values().removeIf(tick -> tick.timeNs > limitNs);

@@ -67,6 +67,10 @@ final class MarkTable {
         return !Tick.supersedes(timeNs, price, cells[at(id) + JOURNALED_TIME], cells[at(id) + JOURNALED_PRICE]);
     }
 
+    boolean hasJournaledAfter(int id, long timeNs) {
+        return cells[at(id) + JOURNALED_TIME] > timeNs;
+    }
+
     boolean isJournaled(int id) {
         return isJournaled(id, price(id), timeNs(id));
     }

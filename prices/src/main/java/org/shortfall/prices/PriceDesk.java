@@ -136,7 +136,7 @@ public final class PriceDesk {
      * An instrument was defined or restored, or its terms or its mark changed outside an epoch. Call this in journal
      * order with {@link #committed}, and before any answer can reflect it.
      *
-     * @param markTimeNs negative while the mark is the opening price
+     * @param markTimeNs negative while the mark is the opening price, and zero if the ledger has taken its date away
      */
     public void listed(int id, Instrument terms, int feed, long mark, long markTimeNs) {
         state.freshness.listed(id, feed, terms.feed());

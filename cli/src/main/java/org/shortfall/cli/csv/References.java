@@ -39,6 +39,7 @@ final class References {
 
     private final Set<String> futures = new HashSet<>();
     private final Set<String> indexes = new HashSet<>();
+    private final Map<String, Set<String>> stocksByClass = new HashMap<>();
 
     References(Collection<Instrument> defined) {
         defined.forEach(this::define);
@@ -66,6 +67,10 @@ final class References {
         } else {
             indexes.remove(instrument.instrument());
         }
+        String riskClass = instrument.risk().riskClass();
+        if (instrument.kind() == Kind.STOCK && riskClass != null) {
+            stocksByClass.computeIfAbsent(riskClass, _ -> new HashSet<>()).add(instrument.instrument());
+        }
         nameHashes.add(RowKey.wideHash(instrument.instrument()));
         instruments.merge(instrument.instrument(), instrument, (old, given) -> changesFx(old, given) ? old : given);
     }
@@ -74,9 +79,11 @@ final class References {
     void check(Input input) {
         switch (input) {
             case InstrumentChange change -> checkTerms(change, termsAfter(change));
-            case Scenarios scenarios ->
+            case Scenarios scenarios -> {
                 Validator.scenarios(
                         scenarios.instrument(), require(scenarios.instrument()).kind());
+                Validator.statesItsPrice(scenarios);
+            }
             case CashMovement cash -> checkCurrency(cash.currency());
             case Split split -> {
                 if (require(split.instrument()).kind() != Kind.STOCK) {
@@ -141,7 +148,7 @@ final class References {
         Validator.terms(
                 instrument,
                 instruments.getOrDefault(instrument.instrument(), instrument).kind());
-        checkClass(instrument.risk().riskClass());
+        checkClass(change.risk().riskClass());
         // By another interface these would wait in suspense, but a file has no later row to wait for.
         if (instrument.kind().isOption()
                 && change.underlying() != null
@@ -157,10 +164,13 @@ final class References {
 
     /** A broker's file often has its asset classes under this heading, which would let every stock hedge every other. */
     private void checkClass(@Nullable String name) {
-        if (name != null && ASSET_CLASS.matcher(name).matches() && !instruments.containsKey(name)) {
+        if (name != null
+                && (stocksByClass.getOrDefault(name, Set.of()).size() > 1
+                        || ASSET_CLASS.matcher(name).matches())
+                && !instruments.containsKey(name)) {
             throw new InvalidInputException(
                     "the class '" + name
-                            + "' looks like an asset class, but a class here is what nets in full, such as an index and its funds: use --ignore-column class");
+                            + "' names no instrument and looks like an asset class, but a class here is what nets in full, such as an index and its funds: use --ignore-column class");
         }
     }
 

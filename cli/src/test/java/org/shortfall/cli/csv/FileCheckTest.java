@@ -181,6 +181,13 @@ class FileCheckTest {
                 .allMatch(problem -> problem.contains("looks like an asset class"));
     }
 
+    @Test
+    void twoStocksShareNoClassThatNamesNoInstrument() throws IOException {
+        String rows = "instrument,kind,price,class\nP,stock,1,Technology\nQ,stock,1,Technology\n";
+        assertThat(problems(INSTRUMENTS, rows)).hasSize(2).allMatch(problem -> problem.contains("names no instrument"));
+        assertThat(problems(INSTRUMENTS, rows + "Technology,index,1,\n")).isEmpty();
+    }
+
     private static String untidyPositions(Random random) {
         String lineEnd = random.nextBoolean() ? "\n" : "\r\n";
         StringBuilder text = new StringBuilder("\uFEFFBook\naccount;instrument;quantity;venue\n");

@@ -20,6 +20,7 @@ const ENDINGS = {
     "Load its exercises and assignments. To let the rest lapse: shortfall confirm INSTRUMENT --reason TEXT",
   lagging_option: "It ends with the option's next price, or by: shortfall confirm INSTRUMENT --reason TEXT",
   no_model_price: "Give the option a price above zero, a volatility or a vector.",
+  unquoted_option: "Give the option a new price or a volatility, or confirm its mark.",
   unadjusted_option:
     "Load its new terms (shortfall load adjustments). If they stand: shortfall confirm INSTRUMENT --reason TEXT",
   undated_price: "It ends with the next price, or by: shortfall confirm INSTRUMENT --reason TEXT",

@@ -1255,7 +1255,7 @@ components:
         up5: {$ref: "#/components/schemas/Decimal"}
         underlying_price:
           $ref: "#/components/schemas/Decimal"
-          description: The underlying's price that the gains are from. By default it is the mark when they are journaled
+          description: The underlying's price that the gains are from. A row without it is refused
     Instrument:
       type: object
       additionalProperties: false

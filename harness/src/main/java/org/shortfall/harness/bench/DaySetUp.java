@@ -7,7 +7,6 @@ import java.util.List;
 import org.shortfall.client.ClientOptions;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.ClusterFolder;
-import org.shortfall.harness.drive.RunClock;
 import org.shortfall.harness.results.TrafficShare;
 import org.shortfall.harness.verify.RunLog;
 import org.shortfall.harness.workload.Day;
@@ -58,18 +57,9 @@ final class DaySetUp {
                     ShortfallClient.open(ClientOptions.of(folder, part.site(), folder.adminToken()))) {
                 BookLoader.send(client, inputs.stream());
                 if (schedule.day() == Day.DOUBTS) {
-                    openDoubts(client, new DoubtsDay(workload), offsetNs);
+                    BookLoader.send(client, new DoubtsDay(workload).opening(Clock.SYSTEM.wallNs() + offsetNs).stream());
                 }
             }
         }
-    }
-
-    private static void openDoubts(ShortfallClient client, DoubtsDay day, long offsetNs) {
-        // The journal's time dates a jump, and a confirmation must not seem to come before it.
-        long confirmedNs = Clock.SYSTEM.wallNs() + offsetNs + Schedule.NS_PER_S;
-        BookLoader.send(client, day.confirmations(confirmedNs));
-        // The client may send a confirmation twice, and the copy covers any jump up to its time.
-        new RunClock(confirmedNs / 1_000_000 + 1, offsetNs).sleepUntil(0);
-        BookLoader.send(client, day.opening(Clock.SYSTEM.wallNs() + offsetNs).stream());
     }
 }

@@ -49,7 +49,7 @@ final class BenchCsvCommand extends Subcommand {
                 workload.instruments().definitions().map(BenchCsvCommand::cells));
         write(
                 "scenarios",
-                "instrument,down5,down4,down3,down2,down1,up1,up2,up3,up4,up5",
+                "instrument,underlying_price,down5,down4,down3,down2,down1,up1,up2,up3,up4,up5",
                 workload.instruments().scenarios().map(BenchCsvCommand::cells));
         write(
                 "accounts",
@@ -114,7 +114,7 @@ final class BenchCsvCommand extends Subcommand {
 
     private static List<?> cells(Scenarios scenarios) {
         return Stream.<Object>concat(
-                        Stream.of(scenarios.instrument()),
+                        Stream.of(scenarios.instrument(), number(Objects.requireNonNull(scenarios.underlyingPrice()))),
                         scenarios.gains().stream().map(BenchCsvCommand::number))
                 .toList();
     }

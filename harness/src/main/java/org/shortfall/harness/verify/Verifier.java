@@ -2,10 +2,7 @@ package org.shortfall.harness.verify;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import org.shortfall.client.ClientOptions;
 import org.shortfall.client.Consistency;
 import org.shortfall.client.ShortfallClient;
@@ -18,9 +15,6 @@ import org.shortfall.harness.results.Wrongs;
 import org.shortfall.harness.workload.Workload;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Instrument;
-import org.shortfall.model.InstrumentChange;
-import org.shortfall.model.RatesChange;
-import org.shortfall.model.Version;
 import org.shortfall.protocol.service.Query;
 
 /** The checks that need the cluster. They are made once every load process has finished. */
@@ -37,7 +31,6 @@ public final class Verifier {
         CompletableFuture<SampleAudit> audit = CompletableFuture.supplyAsync(
                 () -> audit(folder, sites.getLast(), workload, results, auditWrongs),
                 job -> Thread.ofPlatform().daemon().name("audit").start(job));
-        repriceEveryOption(folder, sites.getFirst(), workload);
         FinalState expected = new FinalState(workload, runs, instrumentNames(folder, sites.getFirst()));
         Wrongs wrongs = new Wrongs();
         sites.forEach(site -> expected.compare(site.name(), export(folder, site), wrongs));
@@ -45,41 +38,6 @@ public final class Verifier {
         wrongs.addAll(auditWrongs);
         return new FinalCheck(
                 (long) sites.size() * workload.accounts().count(), audited.recomputed(), audited.pastHistory(), wrongs);
-    }
-
-    /**
-     * An option's vector is from some marks within a band of the closing ones, and which depends on how the ticks fell into
-     * epochs. A change of an underlying's terms prices its options again, so after changing one and changing it back, every
-     * figure follows from the closing marks alone.
-     */
-    private static void repriceEveryOption(ClusterFolder folder, Site site, Workload workload) {
-        Set<String> underlyings = workload.instruments()
-                .definitions()
-                .map(Instrument::underlying)
-                .filter(Objects::nonNull)
-                .collect(Collectors.toSet());
-        List<Instrument> heads = workload.instruments()
-                .definitions()
-                .filter(terms -> underlyings.contains(terms.instrument()))
-                .toList();
-        try (ShortfallClient client = open(folder, site)) {
-            for (long change : new long[] {1, 0}) {
-                client.submitAll(heads.stream()
-                                .map(terms -> InstrumentChange.ofRates(
-                                        terms.instrument(),
-                                        new RatesChange(
-                                                null,
-                                                null,
-                                                null,
-                                                null,
-                                                null,
-                                                null,
-                                                terms.rates().maxMove(terms.kind(), Version.CURRENT) + change,
-                                                null)))
-                                .toList())
-                        .join();
-            }
-        }
     }
 
     private static List<String> instrumentNames(ClusterFolder folder, Site site) {

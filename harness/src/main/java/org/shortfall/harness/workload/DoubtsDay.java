@@ -41,9 +41,14 @@ public final class DoubtsDay {
         return ticks(MISPRINT_FACTOR, nowNs - 1).toList();
     }
 
-    /** The inputs that open the doubts. {@code nowNs} must be later than the time of the misprints' confirmations. */
+    /** The inputs that open the doubts, in order. {@code nowNs} is read once the misprints have been saved. */
     public List<Input> opening(long nowNs) {
-        return Stream.concat(ticks(1, nowNs), unpricedOn(WorkloadInstruments.feedName(0)))
+        return Stream.of(
+                        // The journal's time dates a jump, and the confirmation must not seem to come before it.
+                        confirmations(nowNs + Schedule.NS_PER_S),
+                        ticks(1, nowNs),
+                        unpricedOn(WorkloadInstruments.feedName(0)))
+                .flatMap(inputs -> inputs)
                 .toList();
     }
 
@@ -76,7 +81,7 @@ public final class DoubtsDay {
                         timeNs));
     }
 
-    public Stream<Input> confirmations(long timeNs) {
+    private Stream<Input> confirmations(long timeNs) {
         return IntStream.range(0, suspects)
                 .mapToObj(stock -> new PriceConfirmation(instruments.name(stock), "bench", "a day of doubts", timeNs));
     }

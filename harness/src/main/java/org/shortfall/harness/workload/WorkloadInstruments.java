@@ -262,6 +262,7 @@ public final class WorkloadInstruments {
                 .filter(point -> point != 0)
                 .mapToLong(point -> Math.round(100 * (model.value(spot * (1 + 0.03 * point)) - now)) * (CENT / 100))
                 .toArray();
-        return new Scenarios(names[option], Arrays.stream(gains).boxed().toList());
+        return new Scenarios(
+                names[option], Arrays.stream(gains).boxed().toList(), openingCents[underlyings[option]] * CENT);
     }
 }

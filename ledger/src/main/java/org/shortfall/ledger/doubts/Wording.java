@@ -42,6 +42,7 @@ public enum Wording {
     CARRIED_PRICE("the position in %s that is stated at %s"),
     NOT_IN_IMAGE("it did until its latest image"),
     PRICED_AT("it is from %s"),
+    QUOTED_AT("its mark goes with the underlying at %s: price it, give it a volatility, or confirm it"),
     NEEDS_MODEL_INPUT("it needs a mark above zero, a volatility or a vector"),
 
     // Expiry.

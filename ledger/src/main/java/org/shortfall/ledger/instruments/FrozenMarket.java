@@ -18,6 +18,7 @@ import org.shortfall.margin.rules.RiskVector;
 import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
 import org.shortfall.model.Version;
 
 /** Every instrument's terms and mark at one position. Any thread may read it. */
@@ -142,6 +143,15 @@ public final class FrozenMarket implements Market {
         if (anchors.usesSupplied(option)) {
             return new RiskVector.Supplied(definition.scenarios(), underlyingMark);
         }
+        if (version.has(RuleChange.OPTIONS_PRICED_AT_THE_MARKS)) {
+            Definition underlying = definition(definition.terms().underlying());
+            return new RiskVector.Modelled(new Anchor(
+                    definition.terms(),
+                    underlying.terms(),
+                    mark(definition.terms().underlying(), underlying),
+                    mark(option, definition),
+                    today));
+        }
         Terms underlying = definition(definition.terms().underlying()).terms();
         return new RiskVector.Modelled(
                 new Anchor(definition.terms(), underlying, underlyingMark, anchors.mark(option), today));
@@ -157,7 +167,7 @@ public final class FrozenMarket implements Market {
         StandIn standIn = definition.standIn();
         return new MarkedTerms(
                 definition.terms(),
-                standIn == null ? ticks.price(instrument) : standIn.mark(),
+                mark(instrument, definition),
                 definition.scenarios(),
                 standIn != null && standIn.overridden());
     }
@@ -185,6 +195,11 @@ public final class FrozenMarket implements Market {
                 definition.terms().feed(),
                 ticks.price(instrument),
                 ticks.timeNs(instrument));
+    }
+
+    private long mark(int instrument, Definition definition) {
+        StandIn standIn = definition.standIn();
+        return standIn == null ? ticks.price(instrument) : standIn.mark();
     }
 
     private Definition definition(int instrument) {

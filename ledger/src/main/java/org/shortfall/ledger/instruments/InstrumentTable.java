@@ -417,6 +417,12 @@ public final class InstrumentTable implements Section {
         return ticks.price(id);
     }
 
+    /** Lets any tick replace the instrument's latest. */
+    public void undate(int id) {
+        ticks.set(id, ticks.price(id), 0);
+        announceTick(id);
+    }
+
     public void undateAfter(long limitNs) {
         for (int id = 0; id < definitions.length; id++) {
             if (isListed(id) && ticks.timeNs(id) > limitNs) {

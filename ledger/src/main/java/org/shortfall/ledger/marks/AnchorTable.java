@@ -9,8 +9,9 @@ import org.shortfall.ledger.snapshot.LongRows;
 import org.shortfall.protocol.ByteReader;
 
 /**
- * The marks at which each option was last priced, and the band that each option's or underlying's mark may move in
- * before something must be priced again. It is packed so that an ordinary tick reads one cell and writes nothing.
+ * The marks at which each option was last anchored, and the band that each option's or underlying's mark may move in
+ * before it must be anchored again. An option's mark is checked for misprints when it is anchored, and before version 5 it
+ * was priced only then. It is packed so that an ordinary tick reads one cell and writes nothing.
  */
 public final class AnchorTable {
     // A band is its lowest mark and how many marks it admits. A blank row has no band, and admits every mark.
@@ -29,6 +30,9 @@ public final class AnchorTable {
 
     /** The instruments whose marks have left their bands, or whose terms have changed. It is empty between inputs. */
     public final IdSet outdated = new IdSet();
+
+    /** The instruments whose marks have moved at all. It is empty between inputs. */
+    public final IdSet moved = new IdSet();
 
     private final LongRows rows;
 
@@ -53,6 +57,7 @@ public final class AnchorTable {
 
     /** The mark that values the instrument is now this. */
     public void marked(int id, long mark) {
+        moved.add(id);
         if (!isInBand(id, mark)) {
             outdated.add(id);
         }

@@ -30,6 +30,10 @@ public final class TrustTable implements Section {
         return suspect.stream().boxed().collect(Collectors.toMap(id -> id, id -> rows.get(id, REFERENCE)));
     }
 
+    public boolean isSuspect(int id) {
+        return suspect.get(id);
+    }
+
     /** Whether a mark in this period is trusted and changes nothing here. */
     public boolean isOrdinary(int id, long mark, long period) {
         long[] page = rows.pageToRead(id);

@@ -266,7 +266,7 @@ public final class RecordsApplier {
                 case Alias alias -> renamings.alias(alias);
                 case Expiry expiry -> actions.expire(expiry);
                 case PriceOverride override -> actions.override(override);
-                case PriceConfirmation confirmation -> state.prices.suspectMarks.confirm(confirmation);
+                case PriceConfirmation confirmation -> state.prices.confirmations.take(confirmation);
                 case PriceRelease release -> actions.release(release);
                 case Fill fill -> fill(fill);
                 case Execution execution -> reports.execution(execution);

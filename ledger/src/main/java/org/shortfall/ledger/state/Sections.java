@@ -177,6 +177,10 @@ public final class Sections {
         sections.put(Part.TRUSTED_MARKS, prices.suspectMarks.table);
         sections.put(Part.TRUSTED_QUOTES, prices.jumps.table);
         sections.put(Part.LAGGING_OPTIONS, prices.lagging);
+        sections.put(Part.UNQUOTED_OPTIONS, prices.unquoted);
+        sections.put(Part.CONFIRMATIONS, prices.confirmations.given);
+        sections.put(Part.PAST_NAMES, expired.pastNames.keys);
+        sections.put(Part.FORGOTTEN_NAMES, expired.pastNames.forgotten);
         sections.put(Part.EARLY_FILLS, prices.earlyFills);
         sections.put(Part.MANUAL_PRICES, prices.manual);
         sections.put(Part.SUPPLIED_VECTORS, repricing.supplied);

@@ -2,6 +2,7 @@ package org.shortfall.margin.rules;
 
 import static org.shortfall.model.Decimals.ONE;
 
+import java.util.Collections;
 import java.util.Locale;
 import org.shortfall.margin.pricing.OptionCurve;
 import org.shortfall.model.Decimals;
@@ -13,7 +14,7 @@ import org.shortfall.model.Scenarios;
 
 /**
  * All that the model prices one option from: terms, marks and the date. It also says how far the marks may move before
- * the option must be priced again, which takes no pricing. journal/repricing.md has the measurements behind those bands.
+ * the option must be anchored again, which takes no pricing. journal/repricing.md has the measurements behind those bands.
  *
  * @param mark the option's own
  * @param today see {@link Market#today}
@@ -30,6 +31,12 @@ public record Anchor(Terms option, Terms underlying, long underlyingMark, long m
 
     /** A bounce is at most this share of the smaller stress move. */
     private static final double BOUNCE = 0.04;
+
+    /** An option's quote is outdated once its underlying has moved by this share of the smaller stress move. */
+    private static final double LARGE_MOVE = 1.0 / 3;
+
+    /** An outdated quote matters if it changes a gain by this share of the underlying. */
+    private static final double GAIN_THAT_MATTERS = 0.0025;
 
     private static final long MOST_BOUNCE = ONE / 50;
 
@@ -111,6 +118,19 @@ public record Anchor(Terms option, Terms underlying, long underlyingMark, long m
      */
     public boolean lacksModelPrice() {
         return !usesStatedVolatility() && (mark <= 0 || (underlyingMark <= 0 && timeValue() == 0));
+    }
+
+    /** Whether the underlying has moved so far from this mark that a quote from then may imply another volatility now. */
+    public boolean hasMovedFarFrom(long quotedAt) {
+        return !usesStatedVolatility() && Math.abs(underlyingMark - quotedAt) > LARGE_MOVE * stressMove();
+    }
+
+    /** Whether a seller's worst loss would be markedly different by the volatility that its mark implied at {@code quotedAt}. */
+    public boolean misstatesLossSince(long quotedAt) {
+        Gains now = gains();
+        Gains atOldVolatility = gains(new Anchor(option, underlying, quotedAt, mark, today).curve());
+        return Math.abs(Collections.max(atOldVolatility) - Collections.max(now))
+                > GAIN_THAT_MATTERS * Math.abs(price());
     }
 
     OptionCurve curve() {

@@ -175,11 +175,10 @@ public final class Reference {
     private List<Reason> reasons(List<Reason> own, Reason.Flag flag) {
         Stream<Reason> ofMarks = doubted.entrySet().stream()
                 .flatMap(doubts -> doubts.getValue().stream()
-                        .filter(reason -> reason.cause() != Reason.Cause.NO_MODEL_PRICE
-                                || shortsUnderStress.contains(doubts.getKey()))
+                        .filter(reason -> !reason.cause().isOfShorts() || shortsUnderStress.contains(doubts.getKey()))
                         .sorted())
-                .sorted(Comparator.comparing(reason ->
-                        reason.cause() == Reason.Cause.LATE_TICK || reason.cause() == Reason.Cause.NO_MODEL_PRICE));
+                .sorted(Comparator.comparing(reason -> reason.cause() == Reason.Cause.LATE_TICK
+                        || reason.cause().isOfShorts()));
         return Reason.join(own, ofMarks.filter(reason -> reason.flag() == flag).toList());
     }
 }

@@ -42,7 +42,7 @@ class ExampleTest {
             long stockMark = book.market()
                     .listing(book.market().listing(option).terms().underlying())
                     .mark();
-            List<Long> gains = row.stream().skip(1).map(Fixtures::price).toList();
+            List<Long> gains = row.stream().skip(2).map(Fixtures::price).toList();
             book.setVectors(new int[] {option}, new RiskVector[] {new RiskVector.Supplied(gains, stockMark)});
         }
         for (List<String> row : rows("accounts")) {

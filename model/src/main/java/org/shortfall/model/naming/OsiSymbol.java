@@ -1,10 +1,15 @@
 package org.shortfall.model.naming;
 
+import java.time.DayOfWeek;
+import java.time.LocalDate;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Instrument;
+import org.shortfall.model.InvalidInputException;
 
 /**
  * An option's name of the form {@code IBM   270319C00150000}, which has to change with its strike or its root.
@@ -49,6 +54,30 @@ public record OsiSymbol(String root, String series, long strike) {
         String bare = other.root.strip();
         String padding = root.endsWith(" ") ? " ".repeat(Math.max(0, PADDED_ROOT - bare.length())) : "";
         return new OsiSymbol(bare + padding, series, strike);
+    }
+
+    public LocalDate expiry() {
+        return LocalDate.parse("20" + series.substring(0, SERIES_LENGTH - 1), DateTimeFormatter.BASIC_ISO_DATE);
+    }
+
+    /** Refuses terms with another right or strike, or with an expiry that is more than so many days from the symbol's. */
+    public void requireAgreement(Instrument terms, int daysMoved) {
+        LocalDate stated = terms.expiry();
+        // Symbols used to give the Saturday after the last day of trading.
+        int allowed = Math.max(daysMoved, expiry().getDayOfWeek() == DayOfWeek.SATURDAY ? 1 : 0);
+        if (!terms.kind().isOption()
+                || !suits(terms)
+                || (stated != null && Math.abs(ChronoUnit.DAYS.between(stated, expiry())) > allowed)) {
+            throw new InvalidInputException("%s is the symbol of a %s of %s at %s, but the terms are those of a %s%s%s"
+                    .formatted(
+                            this,
+                            series.endsWith("C") ? "call" : "put",
+                            expiry(),
+                            Decimals.format(strike),
+                            terms.kind().name().toLowerCase(Locale.ROOT),
+                            stated == null ? "" : " of " + stated,
+                            terms.strike() == 0 ? "" : " at " + Decimals.format(terms.strike())));
+        }
     }
 
     /** Whether it gives this option's strike and right. */

@@ -95,7 +95,8 @@ final class ActionRows {
     }
 
     static PriceConfirmation confirmation(Fields row) {
-        return new PriceConfirmation(row.name("instrument"), row.name("operator"), row.name("reason"), row.nowNs());
+        return new PriceConfirmation(
+                row.name("instrument"), row.name("operator"), row.name("reason"), row.nowNs(), true);
     }
 
     static PriceRelease release(Fields row) {

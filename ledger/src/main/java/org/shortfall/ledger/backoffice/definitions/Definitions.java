@@ -3,6 +3,7 @@ package org.shortfall.ledger.backoffice.definitions;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.backoffice.bookings.Need;
 import org.shortfall.ledger.backoffice.bookings.Suspense;
 import org.shortfall.ledger.backoffice.prices.PriceDoubts;
@@ -31,6 +32,7 @@ public final class Definitions {
     private final InstrumentTable instruments;
     private final Suspense suspense;
     private final Consumer<Need> met;
+    private final Contradictions contradictions;
 
     /** {@code met} hears of each definition that something in suspense may be waiting for. */
     public Definitions(Sections state, Consumer<Need> met) {
@@ -39,6 +41,7 @@ public final class Definitions {
         instruments = state.instruments;
         suspense = state.suspense;
         this.met = met;
+        contradictions = new Contradictions(state);
     }
 
     /**
@@ -75,6 +78,9 @@ public final class Definitions {
         InstrumentChange change = waiting instanceof InstrumentChange earlier ? earlier.then(sent) : sent;
         Instrument old = waiting instanceof Instrument terms ? terms : instruments.defined(sent.instrument());
         Instrument terms = change.applyTo(old, instruments::defined);
+        if (sent.kind() != null) {
+            contradictions.checkNoFormerSymbol(sent.instrument(), terms);
+        }
         String underlying = terms.underlying();
         if (old != null || !terms.kind().isOption() || underlying == null || instruments.defined(underlying) != null) {
             return instrument(terms);
@@ -105,6 +111,7 @@ public final class Definitions {
         if (state.names.instruments().isOfBoughtStock(sent.instrument())) {
             return Verdict.DUPLICATE;
         }
+        contradictions.checkNoFormerSymbol(sent.instrument(), sent);
         if (state.expired.hasSpareId() && isNewAndReady(sent)) {
             state.expired.giveSpareIdTo(sent.instrument());
         }
@@ -141,7 +148,13 @@ public final class Definitions {
                 names.intern(riskClass);
             }
             int id = names.id(given.instrument());
+            Definition old = instruments.find(id);
+            Long markBefore =
+                    old != null && old.terms().kind() == given.kind() ? state.adjustments.marketMark(id) : null;
             instruments.define(id, state.adjustments.inPresentShares(id, given, state.versions.active()));
+            if (old == null || old.openingPrice() != instruments.get(id).openingPrice()) {
+                state.prices.opened(id, markBefore);
+            }
             met.accept(Need.instrument(id));
         } else {
             suspense.add(position, given, need);
@@ -156,7 +169,7 @@ public final class Definitions {
         }
         int id = names.intern(sent.instrument());
         Scenarios scenarios = new Scenarios(
-                sent.instrument(), state.adjustments.inPresentShares(id, sent.gains()), sent.underlyingPrice());
+                sent.instrument(), state.adjustments.inPresentShares(id, sent.gains()), priceInPresentShares(id, sent));
         Definition old = instruments.find(id);
         if (old == null && lacksRoom()) {
             return Suspense.FULL;
@@ -169,9 +182,29 @@ public final class Definitions {
                 && (!isModelled || state.repricing.supplied.isRepeat(id, scenarios.underlyingPrice()))) {
             return Verdict.DUPLICATE;
         }
+        if (state.versions.has(RuleChange.CONSISTENT_TERMS) && !state.propagation.isTaking()) {
+            Validator.statesItsPrice(scenarios);
+        }
         suspense.supersede(scenarios);
         place(state.progress.position(), scenarios);
         return Verdict.SAVED;
+    }
+
+    /** A vector that a split has replaced is known by its gains, and its underlying's price is from before that split too. */
+    private @Nullable Long priceInPresentShares(int id, Scenarios sent) {
+        Long stated = sent.underlyingPrice();
+        if (stated == null || !state.versions.has(RuleChange.CONSISTENT_TERMS) || !state.adjustments.has(id)) {
+            return stated;
+        }
+        long price = stated;
+        boolean isOld = false;
+        for (Conversion conversion : state.adjustments.of(id).conversions()) {
+            isOld |= conversion.scenarios().equals(sent.gains());
+            price = isOld ? conversion.ofUnderlying().price(price) : price;
+        }
+        // A split that is not whole leaves the gains as they were, so only the price that stands can tell.
+        boolean hasPresentGains = sent.gains().equals(instruments.get(id).scenarios());
+        return hasPresentGains && !state.repricing.supplied.isRepeat(id, price) ? stated : price;
     }
 
     public void place(long position, Scenarios scenarios) {
@@ -197,6 +230,7 @@ public final class Definitions {
         if (forgotten != null) {
             return forgotten;
         }
+        contradictions.checkTerms(given, old == null ? null : instruments.given(names.id(name)));
         if (isFx
                 && given.price() == 0
                 && state.versions.has(RuleChange.CHECKED_PRICES)

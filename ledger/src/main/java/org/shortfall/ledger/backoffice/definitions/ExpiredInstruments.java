@@ -62,6 +62,8 @@ public final class ExpiredInstruments implements Section {
     /** The id of a forgotten instrument, with when that was. */
     private record Spare(int id, long round, long epoch) {}
 
+    public final PastNames pastNames;
+
     private final Sections state;
     private final InstrumentNames names;
     private final Forgetting forgetting;
@@ -78,6 +80,7 @@ public final class ExpiredInstruments implements Section {
         this.state = state;
         names = state.names.instruments();
         forgetting = new Forgetting(state, effects);
+        pastNames = new PastNames(state);
         state.versions.onActivation(RuleChange.FORGOTTEN_INSTRUMENTS, this::takeEarlierSettlements);
     }
 
@@ -173,6 +176,7 @@ public final class ExpiredInstruments implements Section {
         BitSet all = new BitSet();
         for (Settled each : due) {
             forgottenUntilDay = Math.max(forgottenUntilDay, each.day);
+            pastNames.forgotten(each.id, each.day != NO_DAY);
             all.set(each.id);
             spare.add(new Spare(each.id, round, state.progress.tag().epoch()));
         }

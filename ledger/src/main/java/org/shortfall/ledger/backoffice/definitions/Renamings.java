@@ -117,6 +117,7 @@ public final class Renamings {
         if (state.calendar.of(id).count() > 0) {
             state.splitAgreement.rename(names.name(id), change.newSymbol());
         }
+        state.expired.pastNames.renamed(id);
         names.setSymbol(id, names.spellings().id(change.newSymbol()));
         return Verdict.SAVED;
     }
@@ -136,6 +137,7 @@ public final class Renamings {
         boolean merges = instruments.isListed(other) && names.name(other).equals(name);
         requireMergeable(merges ? obstacleToMerging(other, id, instruments.given(id)) : null, name, id);
         requireRoomForNames(id, merges ? names.spellingsOf(other).size() : 1);
+        new Contradictions(state).checkName(name, id);
         int spelling = names.spellings().intern(name);
         boolean wasItsSymbol = other != Names.UNKNOWN && names.name(other).equals(name);
         if (!merges && instruments.isListed(other) && state.versions.has(RuleChange.REUSED_NAMES)) {

@@ -3,6 +3,7 @@ package org.shortfall.ledger.backoffice.prices;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 import org.shortfall.ledger.actions.Adjustment;
+import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.effects.ListedInstrument;
@@ -20,7 +21,7 @@ import org.shortfall.protocol.Epoch;
 import org.shortfall.protocol.Marks;
 
 /**
- * Doubts the age of each instrument that is priced by hand, once its price is old by the journal's time. The doubts follow
+ * Dates prices, and doubts the age of each that was set by hand, once it is old by the journal's time. The doubts follow
  * from that time and the prices' dates alone, so it does not matter when a replica looks, as long as it looks in time.
  */
 public final class ManualPrices implements Section {
@@ -30,10 +31,13 @@ public final class ManualPrices implements Section {
     /** Prices grow old on the minute, so that a file of them costs one search and not one each. */
     private static final long STEP_NS = TimeUnit.MINUTES.toNanos(1);
 
+    /** The date of an opening price that an earlier version did not date, as it was on a feed. */
+    private static final long UNKNOWN_NS = 1;
+
     private final Sections state;
     private final InstrumentTable instruments;
 
-    /** An opening price has no date of its own, so it takes that of the next epoch. It is zero until then. */
+    /** When each opening price was loaded. Where that was not known, it is zero until the next epoch gives it a date. */
     private final LongRows openedNs = new LongRows(1);
 
     private final BitSet manual = new BitSet();
@@ -47,6 +51,16 @@ public final class ManualPrices implements Section {
         this.state = state;
         instruments = state.instruments;
         state.versions.onActivation(RuleChange.MANUAL_PRICES_AGE, () -> instruments.forEachListed(this::follow));
+        state.versions.onActivation(
+                RuleChange.ONE_GATE_FOR_MARKS,
+                () -> instruments.forEachListed(id -> {
+                    if (!manual.get(id)
+                            && isOpeningPrice(id)
+                            && !state.names.instruments().isForgotten(id)) {
+                        openedNs.set(id, 0, UNKNOWN_NS);
+                    }
+                    follow(id);
+                }));
     }
 
     /** After a whole snapshot. */
@@ -66,24 +80,86 @@ public final class ManualPrices implements Section {
         }
     }
 
+    /** The instrument's id is about to mean nothing. */
+    void forget(int id) {
+        if (hasOneGate()) {
+            openedNs.clear(id);
+            undated.clear(id);
+        }
+    }
+
+    /** A user has given the instrument a new opening price. */
+    void opened(int id) {
+        openedNs.set(id, 0, state.calendar.bodyNs());
+        follow(id);
+    }
+
+    /** The date of the mark in force, or zero if it has none yet. */
+    long pricedNs(int id) {
+        Adjustment adjustment = state.adjustments.has(id) ? state.adjustments.of(id) : Adjustment.NONE;
+        if (adjustment.override() != null) {
+            return adjustment.override().timeNs();
+        }
+        long timeNs = instruments.latestTick(id).timeNs();
+        if (adjustment.splits() != null && hasOneGate()) {
+            timeNs = beforeDividends(id, adjustment.splits(), timeNs);
+        }
+        return timeNs == ListedInstrument.NEVER_TICKED ? openedNs.get(id, 0) : timeNs;
+    }
+
+    /** A dividend that lowers a price which a split has converted dates the result at that split. It is no newer for that. */
+    private long beforeDividends(int id, SplitHistory splits, long timeNs) {
+        long pricedNs = timeNs;
+        for (int era = splits.eraAt(timeNs); era > 0; era--) {
+            long effectiveNs = splits.conversions().get(era - 1).effectiveNs();
+            if (pricedNs >= effectiveNs
+                    && !(Ticks.mayBeLoweredFrom(effectiveNs, pricedNs)
+                            && state.dividends.anyPaidAfter(id, effectiveNs - 1))) {
+                break;
+            }
+            pricedNs = Math.max(
+                    ListedInstrument.NEVER_TICKED, splits.quotes().get(era - 1).timeNs());
+        }
+        return pricedNs;
+    }
+
+    /** The instrument's feed has priced it. A snapshot need not carry the date of an opening price that counts no more. */
+    void fed(int id) {
+        if (hasOneGate() && !isOpeningPrice(id) && !state.adjustments.has(id)) {
+            openedNs.clear(id);
+        }
+    }
+
+    private boolean isOpeningPrice(int id) {
+        return instruments.latestTick(id).timeNs() == ListedInstrument.NEVER_TICKED;
+    }
+
+    private boolean hasOneGate() {
+        return state.versions.has(RuleChange.ONE_GATE_FOR_MARKS);
+    }
+
     /** Follows a change of the instrument's terms, override or settlement. */
     void follow(int id) {
         if (classify(id)) {
             review(id);
         } else {
-            openingPriceChanged(id);
+            if (!hasOneGate()) {
+                openingPriceChanged(id);
+            }
             end(id);
         }
     }
 
     /** Says whether the instrument is priced by hand. A forgotten id only borrows that feed. */
     private boolean classify(int id) {
+        boolean isForgotten = state.names.instruments().isForgotten(id);
         boolean isManual = state.versions.has(RuleChange.MANUAL_PRICES_AGE)
-                && instruments.get(id).terms().feed() == state.feeds.id(Instrument.MANUAL_FEED)
-                && !state.names.instruments().isForgotten(id)
+                && (instruments.get(id).terms().feed() == state.feeds.id(Instrument.MANUAL_FEED)
+                        || (hasOneGate() && state.adjustments.of(id).override() != null))
+                && !isForgotten
                 && !state.adjustments.isSettled(id);
         manual.set(id, isManual);
-        undated.set(id, isManual && openedNs.get(id, 0) == 0);
+        undated.set(id, (hasOneGate() ? !isForgotten && isOpeningPrice(id) : isManual) && openedNs.get(id, 0) == 0);
         return isManual;
     }
 
@@ -96,8 +172,11 @@ public final class ManualPrices implements Section {
     void afterEpoch(Epoch epoch, long beforeNs) {
         long nowNs = state.calendar.nowNs();
         undated.stream().forEach(id -> {
-            openedNs.set(id, 0, nowNs);
-            review(id);
+            // A restored replica would not have counted one that has ticked since.
+            if (!hasOneGate() || isOpeningPrice(id)) {
+                openedNs.set(id, 0, nowNs);
+            }
+            ticked(id);
         });
         undated.clear();
         if (!manual.isEmpty()) {
@@ -115,12 +194,8 @@ public final class ManualPrices implements Section {
     }
 
     private void review(int id) {
-        Adjustment adjustment = state.adjustments.of(id);
-        long timeNs = adjustment.override() != null
-                ? adjustment.override().timeNs()
-                : instruments.latestTick(id).timeNs();
-        boolean isOpeningPrice = timeNs == ListedInstrument.NEVER_TICKED;
-        long pricedNs = isOpeningPrice ? openedNs.get(id, 0) : timeNs;
+        boolean isOpeningPrice = state.adjustments.of(id).override() == null && isOpeningPrice(id);
+        long pricedNs = pricedNs(id);
         long oldFromNs = Math.ceilDiv(Math.min(pricedNs, Long.MAX_VALUE / 2) + LIFE_NS, STEP_NS) * STEP_NS;
         if (isOpeningPrice && pricedNs == 0) {
             end(id);
@@ -130,7 +205,11 @@ public final class ManualPrices implements Section {
         } else {
             old.set(id);
             state.doubts.raiseOnInstrument(
-                    id, Reason.Cause.OLD_PRICE, Phrase.of(Wording.PRICED_AT, Times.toInstant(pricedNs)));
+                    id,
+                    Reason.Cause.OLD_PRICE,
+                    hasOneGate() && pricedNs <= UNKNOWN_NS
+                            ? Phrase.NONE
+                            : Phrase.of(Wording.PRICED_AT, Times.toInstant(pricedNs)));
         }
     }
 

@@ -45,6 +45,7 @@ final class MovedMarks {
     void tell(long period) {
         for (int i = 0; i < count; i++) {
             effects.mark(ids[i], marks[i]);
+            state.instruments.anchors.moved.add(ids[i]);
         }
         tellAnchors(state.instruments.anchors);
         if (period != Ticks.UNJUDGED) {

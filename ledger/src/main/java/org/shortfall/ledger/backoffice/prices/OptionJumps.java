@@ -29,6 +29,9 @@ public final class OptionJumps {
     /** A fall to zero is suspect from over this share of the underlying. */
     private static final int WORTHLESS_PERCENT = 1;
 
+    /** A cheap option's misprint is within that share, so a mark may also be only this many times too high or too low. A slipped decimal point is more. */
+    private static final int MOST_TIMES = 8;
+
     /** A mark is looked at again once it has moved by this part of the allowance. */
     private static final int STEPS = 10;
 
@@ -48,7 +51,14 @@ public final class OptionJumps {
      * @return whether the mark is trusted and under its ceiling, and its band has been ended there
      */
     boolean judge(int id, Terms option, Terms underlying, long mark, long delivered, long ceiling) {
-        if (delivered == 0 && underlying.kind() != Kind.FUTURE) {
+        boolean hasOneGate = state.versions.has(RuleChange.ONE_GATE_FOR_MARKS);
+        boolean isUnderlyingAtZero = delivered == 0 && underlying.kind() != Kind.FUTURE;
+        // A misprint of the underlying makes no quote right, so the trusted ones stand still until it ends.
+        boolean standsStill =
+                hasOneGate && (isUnderlyingAtZero || state.prices.suspectMarks.isInDoubt(option.underlying()));
+        if (standsStill && (isUnderlyingAtZero || table.isBlank(id))) {
+            return false;
+        } else if (isUnderlyingAtZero) {
             table.clear(id);
             return false;
         }
@@ -66,9 +76,18 @@ public final class OptionJumps {
         long allowance = share(ALLOWANCE_PERCENT, underlying, reference.delivered(), delivered);
         long low = reference.lowest(option, delivered) - allowance;
         long high = reference.highest(option, delivered) + allowance;
+        if (hasOneGate) {
+            low = Math.max(low, lowestOfItsSize(option, underlying, reference, delivered));
+            high = Math.min(
+                    high,
+                    highestOfItsSize(option, reference, delivered, Math.max(allowance / STEPS, leastMove(underlying))));
+        }
         boolean isLow = mark < Math.max(low, kept(id, option, underlying, delivered) - allowance);
         if (isLow || mark > high || (mark == 0 && isFallToZero(option, underlying, table.latest(id), delivered))) {
             doubt(id, mark, allowance, timeNs);
+            return false;
+        } else if (standsStill) {
+            instruments.anchors.narrow(id, mark, mark, 0);
             return false;
         }
         long step = allowance / STEPS;
@@ -77,6 +96,21 @@ public final class OptionJumps {
         instruments.anchors.narrow(
                 id, Math.max(0, Math.max(low, mark - step)), mark <= ceiling ? Math.min(high, ceiling) : high, 0);
         return mark <= ceiling;
+    }
+
+    /** Time and a fall in volatility can take most of a cheap option's price overnight, so only a dearer one's fall counts. */
+    private long lowestOfItsSize(Terms option, Terms underlying, OptionQuote reference, long delivered) {
+        long explained = reference.lowest(option, delivered);
+        return hasLapsed(option, delivered)
+                ? 0
+                : Math.min(
+                        explained / MOST_TIMES,
+                        explained - share(WORTHLESS_PERCENT, underlying, reference.delivered(), delivered));
+    }
+
+    private static long highestOfItsSize(Terms option, OptionQuote reference, long delivered, long smallMove) {
+        long explained = reference.highest(option, delivered);
+        return Math.max(explained * MOST_TIMES, explained + smallMove);
     }
 
     /**
@@ -147,7 +181,9 @@ public final class OptionJumps {
         boolean isRestated = was.strike() != now.strike()
                 || !was.multiplier().equals(now.multiplier())
                 || !Objects.equals(was.deliverable(), now.deliverable())
-                || (old.openingPrice() != definition.openingPrice() && isNeverTicked(id));
+                || (old.openingPrice() != definition.openingPrice()
+                        && isNeverTicked(id)
+                        && !state.versions.has(RuleChange.ONE_GATE_FOR_MARKS));
         if (isOtherContract || (isRestated && !table.isSuspect(id))) {
             table.clear(id);
         }
@@ -192,17 +228,24 @@ public final class OptionJumps {
     }
 
     /** From its last day on, an option that is out of the money really is worth nothing. */
-    private boolean isFallToZero(Terms option, Terms underlying, OptionQuote from, long delivered) {
-        boolean hasLapsed = option.expiryDay() != Terms.NO_EXPIRY
+    private boolean hasLapsed(Terms option, long delivered) {
+        return option.expiryDay() != Terms.NO_EXPIRY
                 && option.expiryDay() <= instruments.today()
                 && Rules.inTheMoney(option, delivered) <= 0;
-        return !hasLapsed && from.mark() > share(WORTHLESS_PERCENT, underlying, from.delivered(), delivered);
+    }
+
+    private boolean isFallToZero(Terms option, Terms underlying, OptionQuote from, long delivered) {
+        return !hasLapsed(option, delivered)
+                && from.mark() > share(WORTHLESS_PERCENT, underlying, from.delivered(), delivered);
     }
 
     /** Of the underlying before or after its move, whichever is more. One step of a penny stock's option is more than that. */
     private static long share(int percent, Terms underlying, long before, long after) {
-        long share = Math.max(Math.abs(before), Math.abs(after)) / 100 * percent;
-        return underlying.kind() == Kind.STOCK ? Math.max(share, Plausibility.SMALL_MOVE) : share;
+        return Math.max(Math.max(Math.abs(before), Math.abs(after)) / 100 * percent, leastMove(underlying));
+    }
+
+    private static long leastMove(Terms underlying) {
+        return underlying.kind() == Kind.STOCK ? Plausibility.SMALL_MOVE : 0;
     }
 
     /** An opening price of zero only says that none was known. */

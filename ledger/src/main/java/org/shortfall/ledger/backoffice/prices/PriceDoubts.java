@@ -26,7 +26,9 @@ public final class PriceDoubts {
     public final SuspectMarks suspectMarks;
     public final OptionJumps jumps;
     public final LaggingOptions lagging;
+    public final UnquotedOptions unquoted;
     public final SuspectOptions options;
+    public final Confirmations confirmations;
     public final EarlyFills earlyFills;
     public final ManualPrices manual;
     public final Lapses lapses;
@@ -40,7 +42,9 @@ public final class PriceDoubts {
         suspectMarks = new SuspectMarks(state);
         jumps = new OptionJumps(state);
         lagging = new LaggingOptions(state);
+        unquoted = new UnquotedOptions(state);
         options = new SuspectOptions(state, jumps, lagging);
+        confirmations = new Confirmations(state);
         earlyFills = new EarlyFills(state);
         manual = new ManualPrices(state);
         lapses = new Lapses(state, effects);
@@ -52,6 +56,7 @@ public final class PriceDoubts {
         // An old journal does not say which feed a tick came from. The images that follow the upgrade do.
         state.versions.onActivation(
                 RuleChange.CHECKED_PRICES, () -> state.instruments.forEachListed(id -> defined(null, id)));
+        state.versions.onActivation(RuleChange.ONE_GATE_FOR_MARKS, state.undatedPrices::askFeedsAgain);
     }
 
     /** A currency at zero would erase every balance and charge in it. */
@@ -74,6 +79,39 @@ public final class PriceDoubts {
     void ticked(int id) {
         manual.ticked(id);
         lagging.review(id);
+        if (state.versions.has(RuleChange.OPTIONS_PRICED_AT_THE_MARKS)) {
+            // The time of a price by hand decides which quotes go with it, even if the mark has hardly moved.
+            state.instruments.anchors.outdated.add(id);
+        }
+    }
+
+    /**
+     * A user has just defined the instrument with this opening price, which it did not have. That is dated and judged like any
+     * other price. A split only converts it, and so does not come here.
+     *
+     * @param before the market's mark until then, or null for a new instrument
+     */
+    public void opened(int id, @Nullable Long before) {
+        if (!hasOneGate()) {
+            return;
+        }
+        manual.opened(id);
+        long mark = state.adjustments.marketMark(id);
+        // An opening price of zero only says that none was known.
+        if (before != null && before != mark && (before != 0 || suspectMarks.table.get(id) != null)) {
+            long timeNs = state.calendar.bodyNs();
+            suspectMarks.moved(id, before, mark, SuspectMarks.periodAt(timeNs), timeNs);
+        }
+    }
+
+    /** The instrument's id is about to mean nothing. */
+    void forget(int id) {
+        unquoted.clear(id);
+        manual.forget(id);
+    }
+
+    private boolean hasOneGate() {
+        return state.versions.has(RuleChange.ONE_GATE_FOR_MARKS);
     }
 
     /** Follows an epoch's marks. The journal's time was {@code beforeNs} until then. */
@@ -82,6 +120,7 @@ public final class PriceDoubts {
             expiries.timeMovedFrom(beforeNs);
             manual.afterEpoch(epoch, beforeNs);
             lagging.afterEpoch();
+            unquoted.afterEpoch();
             earlyFills.afterEpoch();
             state.calendar.needEpochAt(Math.min(expiries.tomorrowNs(), manual.nextReviewNs()));
             unmentioned.drop(epoch.drops());
@@ -101,9 +140,12 @@ public final class PriceDoubts {
         if (old != null) {
             suspectMarks.redefined(id, old.terms());
             jumps.redefined(id, old);
+            if (old.terms().underlying() != state.instruments.get(id).terms().underlying()) {
+                unquoted.clear(id);
+            }
             redefinedHoldings.defined(id, old.terms());
         }
-        if (old != null && old.openingPrice() != state.instruments.get(id).openingPrice()) {
+        if (old != null && old.openingPrice() != state.instruments.get(id).openingPrice() && !hasOneGate()) {
             manual.openingPriceChanged(id);
         }
         manual.follow(id);
@@ -114,6 +156,9 @@ public final class PriceDoubts {
         suspectMarks.adjusted(id, old);
         jumps.adjusted(id, old);
         Adjustment now = state.adjustments.of(id);
+        if (now.conversions().size() > old.conversions().size()) {
+            unquoted.converted(id, now.conversions().getLast());
+        }
         if (now.settlement() != null || !Objects.equals(old.override(), now.override())) {
             options.lookAgain(id);
             manual.follow(id);

@@ -3,6 +3,7 @@ package org.shortfall.ledger.backoffice.prices;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
@@ -15,16 +16,18 @@ import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.margin.rules.Anchor;
+import org.shortfall.margin.rules.Market;
 import org.shortfall.margin.rules.RiskVector;
 import org.shortfall.margin.rules.Terms;
+import org.shortfall.model.Limits;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
 import org.shortfall.protocol.ByteReader;
 
 /**
  * Decides, from version 2, which vector each option has: the one supplied while that stands, or else the model's at the
- * marks where the option was last anchored. It prices nothing. A mark that leaves its band is noted as it passes, and what
- * depends on it is anchored anew once the whole input has been applied, so that an epoch's marks count together.
+ * present marks. Before version 5 it was at the marks where the option was last anchored. It prices nothing. A mark that moves is
+ * noted as it passes, and what depends on it is dealt with once the whole input has been applied, so that an epoch's marks count together.
  */
 public final class Repricing implements Section {
     private static final int FETCHED_AT_ONCE = 64;
@@ -36,6 +39,9 @@ public final class Repricing implements Section {
     private final Effects effects;
 
     private final IdSet outdated;
+
+    /** The options that need a new vector. It is empty between inputs. */
+    private final IdSet due = new IdSet();
 
     /** The options whose vectors the books have yet to hear of. */
     private final IdSet untold = new IdSet();
@@ -54,6 +60,8 @@ public final class Repricing implements Section {
         supplied = new SuppliedVectors(instruments, state.calendar);
         state.progress.betweenInputs(this::refresh);
         state.versions.onActivation(RuleChange.MODEL_VECTORS, this::begin);
+        state.versions.onActivation(
+                RuleChange.OPTIONS_PRICED_AT_THE_MARKS, () -> instruments.forEachListed(outdated::add));
     }
 
     /**
@@ -99,6 +107,7 @@ public final class Repricing implements Section {
     public void forget(int id) {
         anchors.clear(id);
         supplied.forget(id);
+        state.prices.forget(id);
         doubt(id, false);
     }
 
@@ -108,6 +117,45 @@ public final class Repricing implements Section {
             outdated.forEach(id -> instruments.forEachOptionOn(id, outdated::add));
             refresh(outdated.drain());
         }
+        if (!anchors.moved.isEmpty()) {
+            followMarks(anchors.moved.drain());
+        }
+        if (!due.isEmpty()) {
+            renewVectors(due.drain());
+        }
+    }
+
+    private void followMarks(int[] moved) {
+        if (!isAtTheMarks()) {
+            return;
+        }
+        IntConsumer outdateVector = option -> {
+            if (!anchors.usesSupplied(option)) {
+                due.add(option);
+            }
+        };
+        for (int id : moved) {
+            if (instruments.isOption(id)) {
+                outdateVector.accept(id);
+            }
+            instruments.forEachOptionOn(id, outdateVector);
+        }
+    }
+
+    private void renewVectors(int[] options) {
+        Market market = instruments.presentMarket();
+        for (int option : options) {
+            RiskVector vector = market.vector(option);
+            toTell(option, vector);
+            doubt(
+                    option,
+                    vector instanceof RiskVector.Modelled modelled
+                            && modelled.anchor().lacksModelPrice());
+        }
+    }
+
+    private boolean isAtTheMarks() {
+        return state.versions.has(RuleChange.OPTIONS_PRICED_AT_THE_MARKS);
     }
 
     /** The result does not depend on the order, as every underlying's band is cleared before any is narrowed. */
@@ -125,13 +173,14 @@ public final class Repricing implements Section {
                 state.prices.options.fetch(ids, i, end);
             }
             if (instruments.isOption(ids[i])) {
-                toTell(ids[i], anchor(ids[i]));
+                anchor(ids[i]);
+                due.add(ids[i]);
             }
             state.prices.options.anchored(ids[i]);
         }
     }
 
-    private RiskVector anchor(int option) {
+    private void anchor(int option) {
         Definition definition = instruments.get(option);
         int underlying = definition.terms().underlying();
         Terms underlyingTerms = instruments.get(underlying).terms();
@@ -140,12 +189,13 @@ public final class Repricing implements Section {
         if (vector != null && vector.standsAt(price)) {
             narrow(underlying, vector.underlyingMark() - vector.band(), vector.underlyingMark() + vector.band(), 0);
             anchors.useSupplied(option, vector.underlyingMark());
-            doubt(option, false);
-            return vector;
+            return;
         }
         Anchor anchor =
                 new Anchor(definition.terms(), underlyingTerms, price, instruments.mark(option), instruments.today());
-        long band = anchor.underlyingBand();
+        // From version 5 no move waits, or a supplied vector would stand for too long. The band takes in a bounce
+        // instead.
+        long band = Math.max(anchor.underlyingBand(), isAtTheMarks() ? anchor.bounce() : 0);
         long low = price - band;
         long high = price + band;
         // The band ends where the supplied vector would stand again.
@@ -154,11 +204,9 @@ public final class Repricing implements Section {
         } else if (vector != null) {
             low = Math.max(low, vector.underlyingMark() + vector.band() + 1);
         }
-        long bounce = anchor.bounce();
+        long bounce = isAtTheMarks() ? 0 : anchor.bounce();
         narrow(underlying, low, high, bounce);
-        anchors.anchor(option, price, anchor.mark(), anchor.markBand(), bounce);
-        doubt(option, anchor.lacksModelPrice());
-        return new RiskVector.Modelled(anchor);
+        anchors.anchor(option, price, anchor.mark(), isAtTheMarks() ? 2 * Limits.MAX_PRICE : anchor.markBand(), bounce);
     }
 
     /** Version 1 allowed an option on an option. That underlying keeps its own band, and takes its options with it. */

@@ -90,7 +90,7 @@ public final class SuspectMarks {
      * Shards see ticks at different moments, so one may have nothing to confirm, or a newer doubt that stands. The outcome
      * says neither, as it must be the same everywhere.
      */
-    public Verdict confirm(PriceConfirmation confirmation) {
+    Verdict confirm(PriceConfirmation confirmation) {
         int id = state.instruments.listedId(confirmation.instrument());
         int doubts = state.doubts.onInstruments.of(id).size();
         if (table.get(id) instanceof TrustedMark.Suspect suspect && suspect.jumpedAtNs() <= confirmation.timeNs()) {
@@ -98,6 +98,7 @@ public final class SuspectMarks {
         } else if (!state.prices.options.confirm(id, confirmation.timeNs())) {
             state.prices.lapses.end(id);
             state.prices.lagging.end(id);
+            state.prices.unquoted.confirm(id);
             state.doubts.endOnInstrument(id, Reason.Cause.LATE_SPLIT);
             state.doubts.endOnInstrument(id, Reason.Cause.LATE_DIVIDEND);
             state.doubts.endOnInstrument(id, Reason.Cause.UNADJUSTED_OPTION);
@@ -211,7 +212,16 @@ public final class SuspectMarks {
         }
     }
 
+    /** Whether the mark in force has jumped. An option's is not known here. */
+    boolean isInDoubt(int id) {
+        return table.isSuspect(id) && state.adjustments.of(id).override() == null;
+    }
+
     private void flag(int id) {
+        if (state.versions.has(RuleChange.ONE_GATE_FOR_MARKS)) {
+            // Its options are judged only while it is trusted.
+            state.instruments.anchors.outdated.add(id);
+        }
         if (table.get(id) instanceof TrustedMark.Suspect suspect
                 && state.adjustments.of(id).override() == null) {
 

@@ -67,6 +67,7 @@ public final class SuspectOptions {
         if (!isInForce() || !instruments.isOption(id) || hasSetPrice(id)) {
             end(id);
             lagging.clear(id);
+            state.prices.unquoted.clear(id);
             noteRoughRange(id);
         } else {
             judge(id, instruments.mark(id));
@@ -120,6 +121,7 @@ public final class SuspectOptions {
         if (jumps.isInForce()) {
             long delivered = Rules.delivered(option, underlyingMark);
             lagging.anchored(id, option, mark, delivered);
+            state.prices.unquoted.anchored(id, option);
             if (jumps.judge(id, option, underlying, mark, delivered, ceiling)
                     && instruments.anchors.underlyingMark(id) == underlyingMark) {
                 end(id);

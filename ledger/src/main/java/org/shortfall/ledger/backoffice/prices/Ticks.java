@@ -48,6 +48,11 @@ public final class Ticks {
         moved = new MovedMarks(state, effects);
     }
 
+    /** Each dividend that lowers a price dates it a nanosecond later, so such a price is never a microsecond later. */
+    static boolean mayBeLoweredFrom(long pricedNs, long timeNs) {
+        return timeNs >= pricedNs && timeNs - pricedNs < 1_000;
+    }
+
     public Verdict tick(Tick tick) {
         if (names.isOfBoughtStock(tick.instrument())) {
             return Verdict.DUPLICATE;
@@ -72,6 +77,10 @@ public final class Ticks {
         }
         if (tick.timeNs() < 0) {
             return Verdict.refused("the tick is dated before 1970");
+        }
+        if (!state.propagation.isTaking() && state.expired.pastNames.isOfForgottenContract(id, tick.timeNs())) {
+            return Verdict.refused(
+                    "this price is so old that it may be that of an earlier contract named " + tick.instrument());
         }
         if (tick.undated() && isMarkedByItsFeed(id)) {
             return Verdict.refused(
@@ -207,6 +216,7 @@ public final class Ticks {
         long price = marks.price(row);
         return instruments.isListed(id)
                 && !names.hadAnotherOwner(id, marks.timeNs(row))
+                && !state.expired.pastNames.isOfForgottenContract(id, marks.timeNs(row))
                 && !instruments.refusesPrice(id, price)
                 && !state.prices.refusesMark(id, price)
                 && price >= -Limits.MAX_PRICE

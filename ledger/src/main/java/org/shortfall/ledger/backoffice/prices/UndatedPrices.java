@@ -3,6 +3,7 @@ package org.shortfall.ledger.backoffice.prices;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.actions.Adjustment;
 import org.shortfall.ledger.actions.Quote;
 import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.doubts.Phrase;
@@ -49,12 +50,56 @@ public final class UndatedPrices implements Section {
         replaced(id);
         if (tick.undated() && isInForce()) {
             sentNs.put(id, tick.timeNs());
+            if (hasOneGate()) {
+                // The deciding shard refuses such a price once the feed has named the instrument, but this one may be
+                // ahead of it.
+                state.prices.unmentioned.pricedWithNoTime(id);
+            }
             long exTimeNs = state.dividends.latestPaidNs(id);
             if ((before != null && before.suggestsOldShares(tick.price()))
                     || (exTimeNs != 0 && beforeNs <= exTimeNs && isPricedByHand(id))) {
                 doubt(id);
             }
         }
+    }
+
+    /** An earlier version let such a price stand above its feed's. */
+    void askFeedsAgain() {
+        sentNs.keySet().stream().filter(this::isMark).forEach(state.prices.unmentioned::pricedWithNoTime);
+    }
+
+    /**
+     * The instrument's own feed has named it. A price with no time was dated when it was sent, and so may have beaten a tick
+     * that is really later. It then loses that date, which makes the desk ask the feed for an image.
+     *
+     * @return whether the mark is still such a price
+     */
+    boolean giveWayToFeed(int id) {
+        if (!hasOneGate() || !isMark(id)) {
+            return false;
+        }
+        long timeNs = sentNs.getOrDefault(id, 0L);
+        if (timeNs != 0) {
+            sentNs.put(id, 0L);
+            Adjustment adjustment = state.adjustments.of(id);
+            if (adjustment.splits() != null) {
+                state.adjustments.set(
+                        id, adjustment.withSplits(adjustment.splits().undatedAfter(timeNs - 1)));
+            }
+            state.instruments.undate(id);
+        }
+        return true;
+    }
+
+    private boolean isMark(int id) {
+        Long timeNs = sentNs.get(id);
+        return timeNs != null
+                && Ticks.mayBeLoweredFrom(
+                        timeNs, state.instruments.latestTick(id).timeNs());
+    }
+
+    private boolean hasOneGate() {
+        return state.versions.has(RuleChange.ONE_GATE_FOR_MARKS);
     }
 
     public void paid(int id, Dividend dividend, boolean isLarge) {

@@ -80,10 +80,23 @@ public final class Unmentioned {
         for (Mentions each : mentions) {
             int feed = state.feeds.id(each.feed());
             for (int id : each.instruments()) {
-                if (ids.get(id) && feedOf(id) == feed) {
+                if (ids.get(id) && feedOf(id) == feed && hasItsFeedsPrice(id)) {
                     end(id);
+                    state.prices.manual.fed(id);
                 }
             }
+        }
+    }
+
+    /** The feed has named the instrument, but its tick may have been passed over. The desk then names it again. */
+    private boolean hasItsFeedsPrice(int id) {
+        return !state.undatedPrices.giveWayToFeed(id) && !state.expired.pastNames.isOfForgottenContract(id, 0);
+    }
+
+    /** The instrument's mark is a price with no time, so its feed must price it again. */
+    void pricedWithNoTime(int id) {
+        if (isFed(id)) {
+            joinedFeed(id);
         }
     }
 

@@ -74,7 +74,8 @@ public record OwnShares(Sections state, long acceptedNs) {
             case PriceRelease it -> new PriceRelease(ownName(it.instrument(), null), it.operator(), it.reason());
             case PriceConfirmation it
             when state.versions.has(RuleChange.NAMES_HAVE_SPANS) ->
-                new PriceConfirmation(ownName(it.instrument(), null), it.operator(), it.reason(), it.timeNs());
+                new PriceConfirmation(
+                        ownName(it.instrument(), null), it.operator(), it.reason(), it.timeNs(), it.undated());
             case Alias it -> new Alias(ownName(it.instrument(), null), it.alias(), it.effectiveNs());
             case SymbolChange it -> new SymbolChange(ownName(it.instrument(), null), it.newSymbol(), it.effectiveNs());
             default -> input;

@@ -1,0 +1,75 @@
+package org.shortfall.ledger.backoffice.definitions;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.names.InstrumentNames;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.RuleChange;
+import org.shortfall.model.Version;
+import org.shortfall.model.naming.OsiSymbol;
+
+/** Refuses terms that contradict the instrument's own names, or what the shard knows already. Only the deciding shard asks. */
+record Contradictions(Sections state) {
+    /** An exchange that closes unexpectedly moves an expiry by this much at most, and the symbol stays. */
+    private static final int MOST_DAYS_MOVED = 3;
+
+    /** @param old null for a new instrument */
+    void checkTerms(Instrument given, @Nullable Instrument old) {
+        if (!applies()) {
+            return;
+        }
+        if (old == null) {
+            checkSymbol(given.instrument(), given, 0);
+            if (state.expired.pastNames.mayBeForgotten(given)) {
+                throw new InvalidInputException(
+                        given.instrument()
+                                + " has been settled and forgotten. A later contract under its name needs an expiry of its own");
+            }
+        } else if (given.kind() != old.kind()
+                || given.strike() != old.strike()
+                || !Objects.equals(given.expiry(), old.expiry())) {
+            InstrumentNames names = state.names.instruments();
+            names.namesOf(names.id(old.instrument())).forEach(name -> checkSymbol(name, given, MOST_DAYS_MOVED));
+        }
+    }
+
+    /** The instrument is about to get this name too. */
+    void checkName(String name, int id) {
+        if (applies()) {
+            checkSymbol(name, state.instruments.given(id), MOST_DAYS_MOVED);
+        }
+    }
+
+    /** A whole definition under a symbol that the instrument has given up may be that of the symbol's next owner. */
+    void checkNoFormerSymbol(String name, Instrument sent) {
+        int id = state.names.instruments().id(name);
+        if (!applies()
+                || !state.instruments.isListed(id)
+                || sent.kind().isOption()
+                || !state.expired.pastNames.isFormerSymbol(name, id)) {
+            return;
+        }
+        Instrument old = state.instruments.given(id);
+        Version version = state.versions.active();
+        if (!state.adjustments
+                .inPresentShares(id, sent.named(old.instrument()).asIn(version), version)
+                .equals(old)) {
+            throw new InvalidInputException(
+                    "%1$s is a former symbol of %2$s. To change its terms, send them under %2$s. To reuse the ticker, define the new listing under a name of its own and change that to %1$s"
+                            .formatted(name, old.instrument()));
+        }
+    }
+
+    private static void checkSymbol(String name, Instrument terms, int daysMoved) {
+        OsiSymbol symbol = OsiSymbol.parse(name);
+        if (symbol != null) {
+            symbol.requireAgreement(terms, daysMoved);
+        }
+    }
+
+    private boolean applies() {
+        return state.versions.has(RuleChange.CONSISTENT_TERMS) && !state.propagation.isTaking();
+    }
+}

@@ -1,0 +1,201 @@
+package org.shortfall.ledger.backoffice.prices;
+
+import java.util.BitSet;
+import org.shortfall.ledger.actions.Conversion;
+import org.shortfall.ledger.actions.Ratio;
+import org.shortfall.ledger.doubts.Phrase;
+import org.shortfall.ledger.doubts.Wording;
+import org.shortfall.ledger.instruments.InstrumentTable;
+import org.shortfall.ledger.snapshot.Items;
+import org.shortfall.ledger.snapshot.LongRows;
+import org.shortfall.ledger.snapshot.Section;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.margin.rules.Anchor;
+import org.shortfall.margin.rules.Terms;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
+import org.shortfall.protocol.ByteReader;
+
+/**
+ * Doubts an option that has not been quoted through a large move of its underlying. The model takes its old mark for a
+ * present one, and so fits it the wrong volatility. journal/options-at-the-marks.md has the reasons.
+ */
+public final class UnquotedOptions implements Section {
+    private static final int IS_FOLLOWED = 0;
+
+    /** The time of the option's latest quote, and the underlying's mark that the quote goes with. */
+    private static final int QUOTE_NS = 1;
+
+    private static final int QUOTED_AT = 2;
+
+    /** The underlying's mark and its time when the option was last anchored, and the time from which a quote goes with it. */
+    private static final int UNDERLYING = 3;
+
+    private static final int UNDERLYING_NS = 4;
+    private static final int STANDS_FROM_NS = 5;
+
+    /** By the journal's time, and zero while no quote is due. */
+    private static final int DUE_SINCE_NS = 6;
+
+    private static final int WIDTH = 7;
+
+    private static final Reason.Cause CAUSE = Reason.Cause.UNQUOTED_OPTION;
+
+    private final Sections state;
+    private final InstrumentTable instruments;
+    private final LongRows rows = new LongRows(WIDTH);
+    private final BitSet due = new BitSet();
+    private final BitSet doubted = new BitSet();
+
+    UnquotedOptions(Sections state) {
+        this.state = state;
+        instruments = state.instruments;
+    }
+
+    /** The option has just been anchored. */
+    void anchored(int id, Terms option) {
+        if (!state.versions.has(RuleChange.OPTIONS_PRICED_AT_THE_MARKS)) {
+            return;
+        }
+        pairQuote(id, option.underlying());
+        if (instruments.anchors.usesSupplied(id) || !anchor(id).hasMovedFarFrom(rows.get(id, QUOTED_AT))) {
+            end(id);
+        } else if (!due.get(id)) {
+            due.set(id);
+            rows.set(id, DUE_SINCE_NS, Math.max(1, state.calendar.nowNs()));
+        }
+        if (isOverdue(id)) {
+            doubtIfItMatters(id);
+        }
+    }
+
+    /** Finds the underlying's mark that the option's latest quote goes with. Times decide, as either may arrive first. */
+    private void pairQuote(int id, int underlying) {
+        long[] row = rows.pageToWrite(id);
+        int at = rows.start(id);
+        long mark = instruments.mark(underlying);
+        long markNs = state.prices.manual.pricedNs(underlying);
+        long quoteNs = state.prices.manual.pricedNs(id);
+        long standsFromNs = row[at + STANDS_FROM_NS];
+        if (markNs != row[at + UNDERLYING_NS]) {
+            // A feed vouches for each price until the next. Between two files, a quote goes with the nearer.
+            boolean isExact = row[at + IS_FOLLOWED] == 0 || state.prices.unmentioned.isFed(underlying);
+            standsFromNs = markNs - (isExact ? 0 : Math.abs(markNs - row[at + UNDERLYING_NS]) / 2);
+        }
+        boolean isNewQuote = quoteNs != row[at + QUOTE_NS];
+        if (row[at + IS_FOLLOWED] == 0 || quoteNs >= standsFromNs) {
+            row[at + QUOTED_AT] = mark;
+        } else if (isNewQuote && quoteNs >= row[at + STANDS_FROM_NS] - PriceDoubts.TICKS_OVERDUE_NS) {
+            row[at + QUOTED_AT] = row[at + UNDERLYING];
+            end(id);
+        }
+        row[at + IS_FOLLOWED] = 1;
+        row[at + QUOTE_NS] = quoteNs;
+        row[at + UNDERLYING] = mark;
+        row[at + UNDERLYING_NS] = markNs;
+        row[at + STANDS_FROM_NS] = standsFromNs;
+    }
+
+    /** A quote at the same price moves no mark, and counts all the same. */
+    void afterEpoch() {
+        for (int id = due.nextSetBit(0); id >= 0; id = due.nextSetBit(id + 1)) {
+            if (state.prices.manual.pricedNs(id) != rows.get(id, QUOTE_NS) || isOverdue(id)) {
+                state.prices.options.lookAgain(id);
+            }
+        }
+    }
+
+    /** A live feed's quotes trail their underlying by a moment, so they are given time to follow. */
+    private boolean isOverdue(int id) {
+        return due.get(id)
+                && !doubted.get(id)
+                && (state.calendar.nowNs() - rows.get(id, DUE_SINCE_NS) > PriceDoubts.TICKS_OVERDUE_NS
+                        || !state.prices.unmentioned.isFed(id));
+    }
+
+    private void doubtIfItMatters(int id) {
+        long quotedAt = rows.get(id, QUOTED_AT);
+        Anchor anchor = anchor(id);
+        // A suspect underlying flags the same accounts, and has its options anchored again once it is trusted.
+        if (state.prices.suspectMarks.isInDoubt(anchor.option().underlying()) || !anchor.misstatesLossSince(quotedAt)) {
+            end(id);
+        } else {
+            doubted.set(id);
+            raise(id);
+        }
+    }
+
+    private void raise(int id) {
+        state.doubts.raiseOnInstrument(
+                id, CAUSE, Phrase.of(Wording.QUOTED_AT, Decimals.format(rows.get(id, QUOTED_AT))));
+    }
+
+    /** An operator's word makes the mark a present one. */
+    void confirm(int id) {
+        if (due.get(id)) {
+            clear(id);
+            state.prices.options.lookAgain(id);
+        }
+    }
+
+    /** The option has been converted. Only the marks from before that are in the old shares. */
+    void converted(int id, Conversion conversion) {
+        if (rows.get(id, IS_FOLLOWED) == 0) {
+            return;
+        }
+        Ratio ratio = conversion.ofUnderlying();
+        boolean isUnderlyingOld = isFromBefore(instruments.get(id).terms().underlying(), conversion);
+        if (isFromBefore(id, conversion) || isUnderlyingOld) {
+            rows.set(id, QUOTED_AT, ratio.price(rows.get(id, QUOTED_AT)));
+        }
+        if (isUnderlyingOld) {
+            rows.set(id, UNDERLYING, ratio.price(rows.get(id, UNDERLYING)));
+        }
+        if (doubted.get(id)) {
+            raise(id);
+        }
+    }
+
+    private boolean isFromBefore(int id, Conversion conversion) {
+        return instruments.latestTick(id).timeNs() < conversion.effectiveNs();
+    }
+
+    void clear(int id) {
+        if (rows.get(id, IS_FOLLOWED) != 0) {
+            end(id);
+            rows.clear(id);
+        }
+    }
+
+    private void end(int id) {
+        if (due.get(id)) {
+            due.clear(id);
+            doubted.clear(id);
+            rows.set(id, DUE_SINCE_NS, 0);
+            state.doubts.endOnInstrument(id, CAUSE);
+        }
+    }
+
+    private Anchor anchor(int id) {
+        Terms option = instruments.get(id).terms();
+        return new Anchor(
+                option,
+                instruments.get(option.underlying()).terms(),
+                instruments.mark(option.underlying()),
+                instruments.mark(id),
+                instruments.today());
+    }
+
+    @Override
+    public Items freeze() {
+        return rows.freeze();
+    }
+
+    @Override
+    public void restore(ByteReader item) {
+        int id = rows.restore(item);
+        due.set(id, rows.get(id, DUE_SINCE_NS) != 0);
+        doubted.set(id, state.doubts.isOnInstrument(id, CAUSE));
+    }
+}

@@ -1,0 +1,110 @@
+package org.shortfall.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.ledger.Desk.SECOND;
+import static org.shortfall.model.Reason.Cause.UNQUOTED_OPTION;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.shortfall.model.PriceConfirmation;
+import org.shortfall.model.Split;
+import org.shortfall.protocol.Epoch;
+import org.shortfall.protocol.Marks;
+
+/** An option's charge follows from the marks at the tag, and is doubted if its own mark is from another market. */
+class OptionsAtTheMarksTest {
+    private static final String PUT = "P kind=put underlying=X strike=80 expiry=2027-04-20 price=";
+
+    private PortfolioDesk market = new PortfolioDesk("X kind=stock price=100", PUT + "0.00092284");
+    private final FeedDesk feed = new FeedDesk(market);
+    private final String seller = market.open("portfolio", "P=-1000");
+
+    @ParameterizedTest
+    @CsvSource({
+        "put, 80, 100, 0.10, 99.86, 0.1029",
+        "call, 70, 80, 10, 79.89, 10",
+        "put, 80, 100, 0.10, 100, 0.08",
+        "put, 5, 5, 0.20, 4.98, 0.20"
+    })
+    void theSameMarksGiveTheSameChargeWhateverCameBefore(
+            String kind, String strike, String stock, String option, String newStock, String newOption) {
+        String terms = "P kind=%s underlying=X strike=%s expiry=2027-04-20 price=".formatted(kind, strike);
+        PortfolioDesk fresh = new PortfolioDesk("X kind=stock price=" + newStock, terms + newOption);
+        market = new PortfolioDesk("X kind=stock price=" + stock, terms + option);
+        String holder = market.open("portfolio", "X=100000 P=-1000");
+        Marks marks = new Marks.Builder(2)
+                .add(0, Desk.price(newStock), market.nowS * SECOND)
+                .add(1, Desk.price(newOption), market.nowS * SECOND)
+                .build();
+
+        market.desk.rig.apply(Epoch.of(market.nowS * SECOND, marks));
+
+        double right = fresh.requirement("portfolio", "X=100000 P=-1000");
+        assertThat(market.requirement(holder)).isEqualTo(right);
+        market.desk.restart();
+        assertThat(market.requirement(holder)).isEqualTo(right);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "X=90, false",
+        "X=90; 1, true",
+        "X=98; X=96; X=94; X=92; 1, true",
+        "X=96; 3600, false",
+        "X=110; 3600, false",
+        "X=90; 1; P=0.10165785, false",
+        "X=90; 1; P=0.00092284, false",
+        "X=90 P=0.10165785; 1, false",
+        "X=90; 1; X=99, false",
+        "X=96; P=0.00092284; X=92; 1, false",
+        "X=90; 1; X=90.5; 3600, true"
+    })
+    void aSellerIsFlaggedWhileTheOptionMissesALargeMoveThatMatters(String steps, boolean isFlagged) {
+        String buyer = market.open("portfolio", "P=1000");
+        String byRules = market.open("rules", "P=-1000");
+        feed.play("X=100 P=0.00092284; " + steps);
+
+        assertThat(feed.doubts(seller)).isEqualTo(isFlagged ? List.of(UNQUOTED_OPTION) : List.of());
+        assertThat(feed.doubts(buyer)).isEmpty();
+        assertThat(feed.doubts(byRules)).isEmpty();
+    }
+
+    @Test
+    void aSplitKeepsTheDoubtAndAConfirmationOrAVolatilityEndsIt() {
+        feed.play("X=100 P=0.00092284; X=90; 1");
+        market.save(Split.now("actions", 1, "X", 2, 1, ++market.nowS * SECOND));
+        feed.play("1");
+        assertThat(market.margin(seller).reasons())
+                .singleElement()
+                .satisfies(reason -> assertThat(reason.detail()).contains("underlying at 50"));
+
+        market.save(new PriceConfirmation("P", "kim", "no bid", market.nowS * SECOND));
+        feed.play("1");
+        assertThat(feed.doubts(seller)).isEmpty();
+
+        feed.play("X=41; 1");
+        assertThat(feed.doubts(seller)).containsExactly(UNQUOTED_OPTION);
+        market.define("P volatility=0.2");
+        assertThat(feed.doubts(seller)).isEmpty();
+    }
+
+    @Test
+    void aSplitAloneIsNoMove() {
+        feed.play("X=100 P=0.00092284");
+        market.save(Split.now("actions", 1, "X", 2, 1, ++market.nowS * SECOND));
+        feed.play("X=50; 1");
+        assertThat(feed.doubts(seller)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"X=90 P=0.10165785, false", "P=0.10165785 X=90, false", "X=90, true"})
+    void filesOfClosesMayComeInEitherOrder(String closes, boolean isFlagged) {
+        market.define("X feed=manual", "P feed=manual");
+        market.tick("X=100 P=0.00092284");
+        market.waitHours(24);
+        market.tick(closes);
+        assertThat(feed.doubts(seller)).isEqualTo(isFlagged ? List.of(UNQUOTED_OPTION) : List.of());
+    }
+}

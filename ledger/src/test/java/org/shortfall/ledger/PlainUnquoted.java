@@ -1,0 +1,61 @@
+package org.shortfall.ledger;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
+import org.shortfall.margin.rules.Anchor;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Reason;
+
+/** The options of a {@link RandomJournal} that were not quoted through a large move. No feed has named any. */
+final class PlainUnquoted {
+    private record Seen(long quoteNs, long quotedAt, long stock, long stockNs, long stockStandsFromNs) {}
+
+    private final Map<Integer, Seen> seen = new HashMap<>();
+    private final Set<Integer> doubted = new HashSet<>();
+
+    void look(int option, Anchor at, long quoteNs, long stockNs, boolean isSupplied, boolean isStockSuspect) {
+        Seen old = seen.get(option);
+        long quotedAt = at.underlyingMark();
+        long standsFromNs = stockNs;
+        if (old != null) {
+            standsFromNs =
+                    stockNs == old.stockNs ? old.stockStandsFromNs : stockNs - Math.abs(stockNs - old.stockNs) / 2;
+            if (quoteNs < standsFromNs && quoteNs != old.quoteNs) {
+                quotedAt = old.stock;
+                doubted.remove(option);
+            } else if (quoteNs < standsFromNs) {
+                quotedAt = old.quotedAt;
+            }
+        }
+        seen.put(option, new Seen(quoteNs, quotedAt, at.underlyingMark(), stockNs, standsFromNs));
+        if (isSupplied || !at.hasMovedFarFrom(quotedAt)) {
+            doubted.remove(option);
+        } else if (!isStockSuspect && at.misstatesLossSince(quotedAt)) {
+            doubted.add(option);
+        }
+    }
+
+    /** Those in doubt that have been quoted since they were looked at. */
+    List<Integer> quotedAgain(IntToLongFunction pricedNs) {
+        return doubted.stream()
+                .filter(option -> pricedNs.applyAsLong(option) != seen.get(option).quoteNs)
+                .toList();
+    }
+
+    Stream<Reason> reasons(int option, String name) {
+        return doubted.contains(option)
+                ? Stream.of(new Reason(
+                        Reason.Cause.UNQUOTED_OPTION,
+                        name,
+                        "",
+                        "",
+                        "its mark goes with the underlying at " + Decimals.format(seen.get(option).quotedAt)
+                                + ": price it, give it a volatility, or confirm it"))
+                : Stream.empty();
+    }
+}
