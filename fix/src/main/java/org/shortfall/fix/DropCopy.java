@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.fix.reports.Booker;
@@ -85,13 +86,15 @@ final class DropCopy implements AutoCloseable {
                 .thenCombine(book(messages), (_, results) -> () -> answer(messages, results));
     }
 
-    /** The booker throws only by a bug of its own. That must cost no more than the message that meets it. */
+    /** Unless a look-up fails, the booker throws only by a bug of its own. That must cost no more than the message that meets it. */
     private CompletableFuture<List<Booker.Settled>> book(List<FixEnvelope> messages) {
         if (messages.isEmpty()) {
             return CompletableFuture.completedFuture(List.of());
         }
         try {
             return booker.book(messages.stream().map(FixEnvelope::text).toList());
+        } catch (CompletionException lookUpFailed) {
+            throw lookUpFailed;
         } catch (RuntimeException e) {
             if (messages.size() == 1) {
                 return giveUp(messages.getFirst(), e);

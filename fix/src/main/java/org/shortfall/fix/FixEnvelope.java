@@ -5,10 +5,13 @@ import static java.util.Objects.requireNonNullElse;
 import java.util.Set;
 import quickfix.MessageUtils;
 import quickfix.SessionID;
+import quickfix.field.ExecRefID;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
 import quickfix.field.SenderCompID;
 import quickfix.field.TargetCompID;
+import quickfix.field.TradeReportRefID;
+import quickfix.field.TradeReportTransType;
 
 /**
  * A message as the session sees it. The body is not parsed, so nothing in it can stop the session.
@@ -46,6 +49,13 @@ record FixEnvelope(String text, String type, int number) {
 
     boolean isReport() {
         return REPORTS.contains(type);
+    }
+
+    /** Whether it may be a bust or a correction. */
+    boolean mayAmend() {
+        return !field(ExecRefID.FIELD).isEmpty()
+                || !field(TradeReportRefID.FIELD).isEmpty()
+                || number(TradeReportTransType.FIELD) > 0;
     }
 
     /** The framer has seen to it that the text ends in a CheckSum field. */

@@ -189,7 +189,7 @@ final class Link {
         long nowNs = System.nanoTime();
         Optional<Request> due = resends.due(numbering.wanted(), nowNs);
         due.ifPresent(numbering::onAsked);
-        early.releaseBefore(isAwaitingResend(nowNs) ? numbering.firstOwed() : Integer.MAX_VALUE);
+        early.releaseBefore(isAwaitingResend(nowNs) ? numbering.firstOwed() : Integer.MAX_VALUE, firstMissing());
         if (!unanswered.isEmpty() && isCaughtUp(nowNs)) {
             prove(nowNs);
             unanswered.forEach(this::answer);
@@ -258,7 +258,8 @@ final class Link {
 
     /** The connection has closed. Returns what the next one needs to know of it. */
     Earlier end() {
-        early.releaseAll();
+        // An amendment that still waits is past the bookmark, so it is asked for again.
+        early.releaseBefore(Integer.MAX_VALUE, firstMissing());
         report(State.DROPPED);
         return new Earlier(connection, true, bookmark(), forerunners.continued());
     }
@@ -299,6 +300,10 @@ final class Link {
             parts.store.setSaved(bookmark);
             sent.complete(parts.reporter.tell(status));
         }));
+    }
+
+    private int firstMissing() {
+        return numbering.hasGap() ? numbering.firstOwed() : Integer.MAX_VALUE;
     }
 
     private boolean isAwaitingResend(long nowNs) {

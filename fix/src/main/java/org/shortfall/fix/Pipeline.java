@@ -19,7 +19,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Saves what one session receives, many messages at a time. One thread sends whatever has gathered as a batch, and
  * another takes the outcomes in order and sends again, for as long as it takes, any batch whose outcome is unknown.
- * That may reorder reports, which the ledger allows.
+ * That may reorder reports, which the ledger allows. But what a report means depends on those before it, so no batch is
+ * read until the last has been.
  */
 final class Pipeline implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Pipeline.class);
@@ -49,7 +50,10 @@ final class Pipeline implements AutoCloseable {
     /** Runs once all before it is saved. */
     record Then(Runnable action) implements Step {}
 
-    /** Saves the steps. What the future gives is run in the batch's turn, to count and answer them. */
+    /**
+     * Saves the steps. What the future gives is run in the batch's turn, to count and answer them. It throws if it can't
+     * read them yet.
+     */
     interface Saver extends Function<List<Step>, CompletableFuture<Runnable>> {}
 
     private record Batch(List<Step> steps, CompletableFuture<Runnable> outcome) {}
@@ -122,8 +126,15 @@ final class Pipeline implements AutoCloseable {
         inFlight.put(new Batch(steps, outcome));
     }
 
-    private CompletableFuture<Runnable> send(List<Step> steps) {
-        return CompletableFuture.completedFuture(steps).thenCompose(saver);
+    private CompletableFuture<Runnable> send(List<Step> steps) throws InterruptedException {
+        while (true) {
+            try {
+                return saver.apply(steps);
+            } catch (RuntimeException e) {
+                LOG.warn("Reading FIX messages again: {}", e.getMessage());
+                Thread.sleep(RETRY_PAUSE);
+            }
+        }
     }
 
     private void settleNext() throws InterruptedException {

@@ -120,6 +120,18 @@ class GapTest {
     }
 
     @Test
+    void aBustWaitsForAResendHoweverSlow() throws Exception {
+        try (RawVenue venue = logOn("ORDER")) {
+            venue.send(3, "8", fill("ORDER", "B").replace("150=F|1=ORDER", "150=H|19=T"));
+            venue.await("2");
+            venue.await("2");
+            venue.send(2, "8", "43=Y|" + fill("ORDER", "T"));
+            venue.awaitSaved(4);
+            FixCluster.await(() -> cluster.margin("ORDER").reasons().toString().contains("Account (1) is missing"));
+        }
+    }
+
+    @Test
     void anUnmarkedLegIsNotBookedAgainFromASummaryThatFollowsARestart() throws Exception {
         cluster.client.submit(Instrument.stock("BETA", 50 * Decimals.ONE)).join();
         String first = "37=O|" + fill("LEG", "1");

@@ -3,9 +3,11 @@ package org.shortfall.fix;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -54,6 +56,44 @@ class PipelineTest {
                 pipeline.add(message);
                 assertThat(calls.take().steps).containsExactly(message);
             }
+        }
+    }
+
+    @Test
+    void noBatchIsReadBeforeOneWhoseLookUpFailed() throws Exception {
+        BlockingQueue<Pipeline.Step> read = new LinkedBlockingQueue<>();
+        AtomicBoolean isCutOff = new AtomicBoolean(true);
+        Pipeline.Saver saver = steps -> {
+            read.addAll(steps);
+            if (isCutOff.get()) {
+                throw new CompletionException(new ShortfallException(ShortfallException.Reason.UNAVAILABLE, "no"));
+            }
+            return CompletableFuture.completedFuture(() -> {});
+        };
+        try (Pipeline pipeline = new Pipeline("test", saver)) {
+            Pipeline.Step trade = new Pipeline.Book(new FixEnvelope("", "8", 2));
+            Pipeline.Step bust = new Pipeline.Book(new FixEnvelope("", "8", 3));
+            pipeline.add(trade);
+            assertThat(read.take()).isEqualTo(trade);
+            pipeline.add(bust);
+            assertThat(List.of(read.take(), read.take())).containsOnly(trade);
+            isCutOff.set(false);
+            FixCluster.await(() -> read.contains(bust));
+        }
+    }
+
+    @Test
+    void failedBatchesGoAgainTogether() throws Exception {
+        try (Pipeline pipeline = new Pipeline("test", this::call)) {
+            List<Call> failing = new ArrayList<>();
+            for (int number = 1; number <= 4; number++) {
+                pipeline.add(new Pipeline.Book(new FixEnvelope("", "8", number)));
+                failing.add(calls.take());
+            }
+            failing.subList(0, 3)
+                    .reversed()
+                    .forEach(call -> call.outcome.completeExceptionally(new IllegalStateException("full")));
+            assertThat(calls.take().steps).hasSize(3);
         }
     }
 

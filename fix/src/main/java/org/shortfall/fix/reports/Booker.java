@@ -47,13 +47,12 @@ public final class Booker {
     /**
      * Takes the text of application messages, in the order received, and may wait for look-ups. It completes once all their fills
      * and doubts are saved. If it fails, call again with the same messages.
+     *
+     * @throws CompletionException if a look-up fails. No later message may then be given before these, as it would be read
+     *     without them
      */
     public CompletableFuture<List<Settled>> book(List<String> messages) {
-        try {
-            return save(planner.plan(messages));
-        } catch (CompletionException e) {
-            return CompletableFuture.failedFuture(e);
-        }
+        return save(planner.plan(messages));
     }
 
     private CompletableFuture<List<Settled>> save(Planner.Planned planned) {
