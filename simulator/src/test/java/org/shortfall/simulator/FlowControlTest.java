@@ -149,6 +149,8 @@ class FlowControlTest {
             s.run(100);
             long position = s.simulation.status(s.a).position();
 
+            // A lost message has the new fills that are on their way sent again, which rightly journals them twice.
+            s.network.setLoss(0);
             Venue again = venue(s, 1, s.c).lateBy(60_000).send(saved + 1000, 500);
             s.simulation.await("the repeats", () -> again.answeredFills() == saved + 1000);
 
