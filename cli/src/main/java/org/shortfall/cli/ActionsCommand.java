@@ -1,15 +1,17 @@
 package org.shortfall.cli;
 
 import java.util.List;
+import org.shortfall.client.Seen;
+import org.shortfall.client.ShortfallClient;
 import org.shortfall.commands.Subcommand;
 import org.shortfall.gateway.ActionViews;
+import org.shortfall.gateway.JsonViews;
 import org.shortfall.model.ActionList;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.PriceOverride;
 import org.shortfall.model.Split;
 import org.shortfall.model.Times;
-import org.shortfall.protocol.service.Query;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,13 +28,14 @@ final class ActionsCommand extends Subcommand {
 
     @Override
     protected void run() {
-        List<ActionList> shards = reads.askEveryShard(new Query.Actions());
+        Seen<List<ActionList>> seen = reads.ask(ShortfallClient::actions);
         if (json) {
-            printJson(ActionViews.of(shards));
+            printJson(JsonViews.enveloped(seen, ActionViews::of));
         } else {
             TextTable table = new TextTable().add("SHARD", "ACTION", "INSTRUMENT", "DETAILS");
-            shards.forEach(list -> addRows(list, table));
+            seen.value().forEach(list -> addRows(list, table));
             table.print(out());
+            ReadOptions.printIfBehind(seen, out());
         }
     }
 

@@ -2,6 +2,7 @@ package org.shortfall.cli;
 
 import java.util.Locale;
 import java.util.Objects;
+import org.shortfall.client.Seen;
 import org.shortfall.commands.Subcommand;
 import org.shortfall.gateway.JsonViews;
 import org.shortfall.model.Activity;
@@ -26,10 +27,10 @@ final class ActivityCommand extends Subcommand {
 
     @Override
     protected void run() {
-        Activity activity = reads.askPast(past -> past.activity(account, span.from(), span.to(), list.limit()))
-                .value();
+        Seen<Activity> seen = reads.askPast(past -> past.activity(account, span.from(), span.to(), list.limit()));
+        Activity activity = seen.value();
         if (list.isJson()) {
-            printJson(JsonViews.activity(activity));
+            printJson(JsonViews.enveloped(seen, JsonViews::activity));
             return;
         }
         TextTable table =
@@ -50,5 +51,6 @@ final class ActivityCommand extends Subcommand {
         out().println((activity.items().size() < activity.total() ? "The latest " : "")
                 + activity.items().size() + " of " + activity.total() + ". "
                 + AnswerText.span(activity.from(), activity.to()));
+        ReadOptions.printIfBehind(seen, out());
     }
 }

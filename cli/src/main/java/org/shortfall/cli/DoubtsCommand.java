@@ -3,6 +3,7 @@ package org.shortfall.cli;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.client.FirmDoubts;
+import org.shortfall.client.Seen;
 import org.shortfall.commands.Subcommand;
 import org.shortfall.gateway.JsonViews;
 import org.shortfall.model.Reason;
@@ -16,7 +17,7 @@ final class DoubtsCommand extends Subcommand {
     @Mixin
     private ReadOptions reads = new ReadOptions();
 
-    @Option(names = "--limit", paramLabel = "N", description = "How many for each shard. Default: ${DEFAULT-VALUE}.")
+    @Option(names = "--limit", paramLabel = "N", description = "How many to show. Default: ${DEFAULT-VALUE}.")
     private int limit = 1000;
 
     @Option(
@@ -31,20 +32,18 @@ final class DoubtsCommand extends Subcommand {
     @Override
     protected void run() {
         int named = holders != null ? holders : json ? 1000 : 5;
-        FirmDoubts firm = FirmDoubts.merge(
-                reads.ask((cluster, consistency) -> cluster.doubts(limit, named, consistency))
-                        .value(),
-                named);
+        Seen<FirmDoubts> seen = reads.ask((cluster, consistency) -> cluster.doubts(limit, named, consistency))
+                .map(shards -> FirmDoubts.merge(shards, limit, named));
         if (json) {
-            printJson(JsonViews.doubts(firm));
-        } else if (firm.total() == 0) {
+            printJson(JsonViews.enveloped(seen, JsonViews::doubts));
+        } else if (seen.value().total() == 0 && !seen.isBehind()) {
             out().println("No doubt is open.");
         } else {
-            print(firm);
+            print(seen.value(), seen.isBehind());
         }
     }
 
-    private void print(FirmDoubts firm) {
+    private void print(FirmDoubts firm, boolean isPartial) {
         TextTable table = new TextTable().add("SHARD", "POSITION", "FLAG", "REASON", "AT STAKE", "ACCOUNTS", "WHAT");
         TextTable ifTrusted = new TextTable().add("INSTRUMENT", "TRUSTED PRICE", "HOLDERS SHORT AT THE TRUSTED PRICES");
         boolean isAnyShort = false;
@@ -73,8 +72,9 @@ final class DoubtsCommand extends Subcommand {
         }
         table.print(out());
         out().println(firm.total() + " open" + (firm.doubts().size() < firm.total() ? "; --limit shows more." : "."));
-        if (firm.doubts().stream().anyMatch(doubt -> doubt.item().reason().cause() == Reason.Cause.SHARD_SILENT)) {
-            out().println("PARTIAL: every amount and count leaves out the accounts of a silent shard.");
+        if (isPartial) {
+            out().println(
+                            "PARTIAL: every amount and count leaves out the accounts of a silent shard, and what one that is out of touch has missed.");
         }
         if (isAnyShort) {
             out().println();

@@ -5,7 +5,7 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.shortfall.client.ShortfallClient;
+import org.shortfall.client.Seen;
 import org.shortfall.commands.Subcommand;
 import org.shortfall.commands.TableWriter;
 import org.shortfall.gateway.StatementViews;
@@ -13,7 +13,6 @@ import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Moment;
 import org.shortfall.protocol.service.AccountStatement;
 import org.shortfall.protocol.service.Inventory;
-import org.shortfall.protocol.service.Listing;
 import org.shortfall.protocol.service.Query;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -53,9 +52,12 @@ final class ExportCommand extends Subcommand {
     }
 
     private void write(List<String> columns, Function<AccountStatement, Stream<List<@Nullable Object>>> rows) {
-        List<Inventory> shards = reads.askEveryShard(new Query.Holdings(null, cutOffNs()));
+        Query.Holdings query = new Query.Holdings(null, cutOffNs());
+        Seen<List<Inventory>> seen = reads.ask((cluster, consistency) -> cluster.queryEveryShard(query, consistency));
+        // The table must stay one that reconcile reads.
+        ReadOptions.printIfBehind(seen, err());
         try (TableWriter table = new TableWriter(out(), columns)) {
-            StatementViews.accounts(shards).flatMap(rows).forEachOrdered(table::write);
+            StatementViews.accounts(seen.value()).flatMap(rows).forEachOrdered(table::write);
         }
     }
 
@@ -69,10 +71,12 @@ final class ExportCommand extends Subcommand {
 
     private void writeAnswers() {
         Moment moment = at.moment();
-        List<Listing> shards = (moment == null
-                        ? reads.ask(ShortfallClient::export)
-                        : reads.askPast(past -> past.export(moment)))
-                .value();
-        AnswerCsv.writeWithAges(out(), shards.stream().flatMap(shard -> shard.answers().stream()));
+        AnswerCsv.warmUp();
+        reads.stream(
+                (cluster, consistency) -> moment == null
+                        ? cluster.export(consistency)
+                        : cluster.past(consistency).export(moment),
+                seen -> AnswerCsv.writeWithAges(
+                        out(), seen.value().stream().flatMap(shard -> shard.answers().stream()), seen::waitedMs));
     }
 }

@@ -4,6 +4,7 @@ import org.shortfall.client.FirmExposure;
 import org.shortfall.client.Seen;
 import org.shortfall.commands.Subcommand;
 import org.shortfall.gateway.FirmViews;
+import org.shortfall.gateway.JsonViews;
 import org.shortfall.model.Answer;
 import org.shortfall.protocol.service.HolderList;
 import picocli.CommandLine.Command;
@@ -23,10 +24,15 @@ final class ExposureCommand extends Subcommand {
 
     @Override
     protected void run() {
-        Seen<FirmExposure> seen =
-                reads.ask((cluster, consistency) -> cluster.exposure(instrument, list.limit(), consistency));
+        reads.print(
+                (cluster, consistency) -> cluster.exposure(instrument, list.limit(), consistency),
+                exposure -> exposure.summary().stale(),
+                this::print);
+    }
+
+    private void print(Seen<FirmExposure> seen) {
         if (list.isJson()) {
-            printJson(FirmViews.exposure(instrument, seen, 0));
+            printJson(JsonViews.enveloped(seen, exposure -> FirmViews.exposure(instrument, exposure)));
         } else {
             print(seen.value());
         }

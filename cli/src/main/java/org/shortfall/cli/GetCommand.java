@@ -1,8 +1,12 @@
 package org.shortfall.cli;
 
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.client.Consistency;
 import org.shortfall.client.Seen;
+import org.shortfall.client.ShortfallClient;
 import org.shortfall.commands.Subcommand;
 import org.shortfall.gateway.JsonViews;
 import org.shortfall.model.Answer;
@@ -33,42 +37,56 @@ final class GetCommand extends Subcommand {
     @Option(names = "--json", description = "Print JSON.")
     private boolean json;
 
+    private volatile @Nullable AccountDetail lastDetail;
+
     @Override
     protected void run() {
         Moment moment = at.moment();
         if (moment != null) {
             print(reads.askPast(past -> past.read(account, moment)), null);
         } else if (json) {
-            Seen<Answer> seen = read();
-            print(seen, seen.value().margin().incomplete() ? readDetail().value() : null);
+            reads.print(this::readWithStakes, Answer::stale, seen -> print(seen, lastDetail));
         } else {
-            printWithCharges();
+            reads.print(this::readWithDetail, Answer::stale, this::printWithCharges);
         }
+    }
+
+    private CompletableFuture<Seen<Answer>> readWithStakes(ShortfallClient cluster, Consistency consistency) {
+        return read(cluster, consistency)
+                .thenCompose(seen -> seen.value().margin().incomplete()
+                        ? readWithDetail(cluster, consistency)
+                        : CompletableFuture.completedFuture(seen));
     }
 
     /** Breaking a large account down takes longer than its answer stays fresh, so that is then read again. */
-    private void printWithCharges() {
-        Seen<AccountDetail> detail = readDetail();
-        Answer ofCharges = detail.value().answer();
-        Seen<Answer> shown = ofCharges.stale() ? read() : detail.map(AccountDetail::answer);
-        print(shown, detail.value());
-        AccountDetail.ManualPrice manual = detail.value().oldestManualPrice();
+    private CompletableFuture<Seen<Answer>> readWithDetail(ShortfallClient cluster, Consistency consistency) {
+        return ReadOptions.about(account, new Query.Detail(account, CHARGES_SHOWN))
+                .apply(cluster, consistency)
+                .thenCompose(seen -> {
+                    lastDetail = seen.value();
+                    return seen.value().answer().stale()
+                            ? read(cluster, consistency)
+                            : CompletableFuture.completedFuture(seen.map(AccountDetail::answer));
+                });
+    }
+
+    private CompletableFuture<Seen<Answer>> read(ShortfallClient cluster, Consistency consistency) {
+        return cluster.read(account, consistency)
+                .thenApply(seen -> seen.map(found -> found.orElseThrow(this::unknown)));
+    }
+
+    private void printWithCharges(Seen<Answer> shown) {
+        AccountDetail detail = Objects.requireNonNull(lastDetail);
+        print(shown, detail);
+        AccountDetail.ManualPrice manual = detail.oldestManualPrice();
         if (manual != null) {
             out().println(AnswerText.oldestManualPrice(manual));
         }
-        ChargeText.print(detail.value().charges(), out());
-        if (!detail.value().charges().isEmpty() && !shown.value().margin().equals(ofCharges.margin())) {
-            out().println("The charges are as of position " + ofCharges.tag().position() + ".");
+        ChargeText.print(detail.charges(), out());
+        if (!detail.charges().isEmpty()
+                && !shown.value().margin().equals(detail.answer().margin())) {
+            out().println("The charges are as of position " + detail.tag().position() + ".");
         }
-    }
-
-    private Seen<AccountDetail> readDetail() {
-        return reads.askAbout(account, new Query.Detail(account, CHARGES_SHOWN));
-    }
-
-    private Seen<Answer> read() {
-        return reads.ask((cluster, consistency) -> cluster.read(account, consistency))
-                .map(found -> found.orElseThrow(this::unknown));
     }
 
     /** Only the detail knows the suspect marks' sizes, and an answer's few reasons may leave the largest out. */
@@ -77,10 +95,11 @@ final class GetCommand extends Subcommand {
         List<AccountDetail.Stake> stakes = detail == null ? List.of() : detail.stakes();
         Margin ifTrusted = detail == null ? null : detail.ifTrusted();
         if (json) {
-            printJson(JsonViews.answer(answer)
-                    .with("stakes", ifTrusted == null ? null : stakes)
-                    .with("if_trusted", ifTrusted)
-                    .with("token", seen.token()));
+            printJson(JsonViews.enveloped(
+                    seen,
+                    _ -> JsonViews.answer(answer)
+                            .with("stakes", ifTrusted == null ? null : stakes)
+                            .with("if_trusted", ifTrusted)));
             return;
         }
         out().println(AnswerText.title(answer));

@@ -31,11 +31,16 @@ final class ShortfallsCommand extends Subcommand {
     @Override
     protected void run() {
         BigDecimal share = ShockOptions.share("--within", within);
-        Seen<ShortfallPage> seen =
-                reads.ask((cluster, consistency) -> cluster.shortfallsWithin(share, 0, list.limit(), consistency));
+        reads.print(
+                (cluster, consistency) -> cluster.shortfallsWithin(share, 0, list.limit(), consistency),
+                ShortfallPage::stale,
+                seen -> print(seen, share));
+    }
+
+    private void print(Seen<ShortfallPage> seen, BigDecimal share) {
         ShortfallPage page = seen.value();
         if (list.isJson()) {
-            printJson(JsonViews.shortfalls(page, 0).with("token", seen.token()));
+            printJson(JsonViews.enveloped(seen, JsonViews::shortfalls));
             return;
         }
         boolean withNear = share.signum() > 0;

@@ -5,6 +5,7 @@ import org.shortfall.client.FirmStress;
 import org.shortfall.client.Seen;
 import org.shortfall.commands.Subcommand;
 import org.shortfall.gateway.FirmViews;
+import org.shortfall.gateway.JsonViews;
 import org.shortfall.model.Margin;
 import org.shortfall.protocol.service.Forecast;
 import picocli.CommandLine.Command;
@@ -23,10 +24,15 @@ final class StressCommand extends Subcommand {
 
     @Override
     protected void run() {
-        Seen<FirmStress> seen = reads.ask(
-                (cluster, consistency) -> cluster.stress(shock.move(), shock.prices(), list.limit(), consistency));
+        reads.print(
+                (cluster, consistency) -> cluster.stress(shock.move(), shock.prices(), list.limit(), consistency),
+                stress -> stress.summary().stale(),
+                this::print);
+    }
+
+    private void print(Seen<FirmStress> seen) {
         if (list.isJson()) {
-            printJson(FirmViews.stress(seen, 0));
+            printJson(JsonViews.enveloped(seen, FirmViews::stress));
         } else {
             print(seen.value());
         }

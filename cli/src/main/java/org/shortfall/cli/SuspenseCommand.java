@@ -1,10 +1,10 @@
 package org.shortfall.cli;
 
 import java.util.List;
+import org.shortfall.client.Seen;
 import org.shortfall.commands.Subcommand;
 import org.shortfall.model.Input;
 import org.shortfall.model.Limits;
-import org.shortfall.protocol.service.Query;
 import org.shortfall.protocol.service.SuspenseList;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -21,7 +21,8 @@ final class SuspenseCommand extends Subcommand {
     @Override
     protected void run() {
         Limits.whole("--limit", limit, 1, Integer.MAX_VALUE);
-        List<SuspenseList> shards = reads.askEveryShard(new Query.Suspense(limit));
+        Seen<List<SuspenseList>> seen = reads.ask((cluster, consistency) -> cluster.suspense(limit, consistency));
+        List<SuspenseList> shards = seen.value();
         TextTable table = new TextTable().add("SHARD", "POSITION", "INPUT", "ACCOUNT", "WAITS FOR");
         for (int shard = 1; shard <= shards.size(); shard++) {
             for (SuspenseList.Item item : shards.get(shard - 1).items()) {
@@ -30,5 +31,6 @@ final class SuspenseCommand extends Subcommand {
             }
         }
         table.print(out());
+        ReadOptions.printIfBehind(seen, out());
     }
 }

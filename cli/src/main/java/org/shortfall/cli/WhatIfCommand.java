@@ -8,7 +8,9 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.shortfall.client.Seen;
 import org.shortfall.commands.Subcommand;
+import org.shortfall.gateway.JsonViews;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
@@ -53,12 +55,19 @@ final class WhatIfCommand extends Subcommand {
     @Override
     protected void run() {
         Moment moment = at.moment();
-        Forecast forecast = (moment == null
-                        ? reads.askAbout(account, new Query.WhatIf(account, null, supposition()))
-                        : reads.askPast(past -> past.whatIf(account, moment, supposition())))
-                .value();
+        Supposition supposition = supposition();
+        reads.print(
+                moment == null
+                        ? ReadOptions.about(account, new Query.WhatIf(account, null, supposition))
+                        : (cluster, consistency) -> cluster.past(consistency).whatIf(account, moment, supposition),
+                forecast -> forecast.actual().stale(),
+                this::print);
+    }
+
+    private void print(Seen<Forecast> seen) {
+        Forecast forecast = seen.value();
         if (json) {
-            printJson(forecast);
+            printJson(JsonViews.enveloped(seen, JsonViews::forecast));
             return;
         }
         out().println(AnswerText.title(forecast.actual()));

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.client.Seen;
 import org.shortfall.commands.Subcommand;
 import org.shortfall.gateway.JsonViews;
 import org.shortfall.model.Margin;
@@ -33,10 +34,10 @@ final class WhyCommand extends Subcommand {
 
     @Override
     protected void run() {
-        Movement movement =
-                reads.askPast(past -> past.why(account, span.from(), span.to())).value();
+        Seen<Movement> seen = reads.askPast(past -> past.why(account, span.from(), span.to()));
+        Movement movement = seen.value();
         if (json) {
-            printJson(JsonViews.movement(movement));
+            printJson(JsonViews.enveloped(seen, JsonViews::movement));
             return;
         }
         TextTable table = new TextTable().add(account, "EQUITY", "REQUIREMENT", "EXCESS");
@@ -50,6 +51,7 @@ final class WhyCommand extends Subcommand {
         printMovers(movement.instruments());
         out().println(AnswerText.span(movement.from(), movement.to()));
         AnswerText.printReasons(movement.after().reasons(), out());
+        ReadOptions.printIfBehind(seen, out());
     }
 
     private void printMovers(List<Movement.Mover> movers) {

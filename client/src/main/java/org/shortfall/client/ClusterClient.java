@@ -13,6 +13,7 @@ import org.shortfall.model.Clock;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Input;
 import org.shortfall.model.Limits;
+import org.shortfall.model.Reason;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Token;
 import org.shortfall.protocol.Body;
@@ -20,6 +21,7 @@ import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedOutcome;
 import org.shortfall.protocol.NameSpace;
 import org.shortfall.protocol.Smile;
+import org.shortfall.protocol.service.Envelope;
 import org.shortfall.protocol.service.Gate;
 import org.shortfall.protocol.service.Query;
 import org.shortfall.protocol.service.Receipt;
@@ -135,7 +137,15 @@ final class ClusterClient implements ShortfallClient {
             }
         });
         return answer.thenApply(found ->
-                new Seen<>(found, found.map(it -> floor.including(it.tag())).orElse(floor)));
+                found.map(it -> Seen.of(found, floor, envelopeOf(it))).orElseGet(() -> new Seen<>(found, floor)));
+    }
+
+    private static Envelope envelopeOf(Answer answer) {
+        return new Envelope(
+                answer.tag(),
+                answer.stale()
+                        && answer.staleReasons().stream()
+                                .anyMatch(reason -> reason.cause() == Reason.Cause.OUT_OF_TOUCH));
     }
 
     @Override

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.shortfall.model.Reason;
 import org.shortfall.model.Tag;
 import org.shortfall.protocol.service.DoubtList;
 import org.shortfall.protocol.service.DoubtList.Item;
@@ -16,46 +15,44 @@ import org.shortfall.protocol.service.DoubtList.Stake;
  * Every shard's doubts as one list, the largest first. Each shard has its own copy of a doubt on an instrument or a feed,
  * and those are added up into one.
  *
- * @param total where a limit has cut the shards' lists, a doubt that was left out counts once for each shard
+ * @param total how many there are, listed or not
  * @param tags of the shards that answered
  */
 public record FirmDoubts(List<Doubt> doubts, int total, List<Tag> tags) {
     /** A doubt, with the first shard that has it. Its position is that shard's. */
     public record Doubt(int shard, Item item) {}
 
-    /** Names up to {@code holders} accounts for each doubt. */
-    public static FirmDoubts merge(List<DoubtList> shards, int holders) {
+    /** Keeps the {@code limit} largest after any that stand for missing shards, and names up to {@code holders} accounts for each. */
+    public static FirmDoubts merge(List<DoubtList> shards, int limit, int holders) {
         Map<Object, Doubt> merged = new HashMap<>();
         int leftOut = 0;
         for (DoubtList shard : shards) {
             leftOut += shard.total() - shard.items().size();
             for (Item item : shard.items()) {
                 Doubt doubt = new Doubt(shard.tag().shard(), item);
+                // The shards may word the details differently, since they see ticks at different moments.
                 merged.merge(
-                        isShared(item) ? item.reason().withDetail("") : doubt,
+                        item.isShared() ? item.reason().withDetail("") : doubt,
                         doubt,
                         (first, next) -> new Doubt(first.shard, sum(first.item, next.item, holders)));
             }
         }
+        long silent = shards.stream().filter(FirmDoubts::isMissing).count();
         return new FirmDoubts(
                 merged.values().stream()
                         .sorted(Comparator.comparing(Doubt::item, DoubtList.LARGEST_FIRST)
                                 .thenComparingInt(Doubt::shard))
+                        .limit(limit + silent)
                         .toList(),
                 merged.size() + leftOut,
                 shards.stream()
-                        .filter(shard ->
-                                !FirmQuery.isMissing(shard.items().stream().map(Item::reason)))
+                        .filter(shard -> !isMissing(shard))
                         .map(DoubtList::tag)
                         .toList());
     }
 
-    /** The shards may word the details differently, since they see ticks at different moments. */
-    private static boolean isShared(Item item) {
-        Reason reason = item.reason();
-        boolean isGap = reason.cause() == Reason.Cause.REJECTED_REPORT;
-        return item.account() == null
-                && (isGap || !reason.instrument().isEmpty() || !reason.feed().isEmpty());
+    private static boolean isMissing(DoubtList shard) {
+        return FirmQuery.isMissing(shard.items().stream().map(Item::reason));
     }
 
     private static Item sum(Item first, Item next, int holders) {

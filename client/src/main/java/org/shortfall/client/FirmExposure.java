@@ -26,4 +26,12 @@ public record FirmExposure(
     public HolderList.Sum net() {
         return longs.plus(shorts);
     }
+
+    FirmExposure agedBy(long elapsedMs) {
+        return new FirmExposure(
+                largest.stream().map(each -> each.agedBy(elapsedMs)).toList(),
+                summary.agedBy(elapsedMs),
+                longs,
+                shorts);
+    }
 }

@@ -25,4 +25,12 @@ public record FirmStress(List<Forecast> worst, ShortfallPage summary, int inShor
                 shards.stream().mapToInt(Stress::inShortfall).sum(),
                 shards.stream().map(Stress::shortfall).reduce(BigDecimal.ZERO, BigDecimal::add));
     }
+
+    FirmStress agedBy(long elapsedMs) {
+        return new FirmStress(
+                worst.stream().map(each -> each.agedBy(elapsedMs)).toList(),
+                summary.agedBy(elapsedMs),
+                inShortfall,
+                shortfall);
+    }
 }

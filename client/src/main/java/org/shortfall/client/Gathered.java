@@ -2,11 +2,7 @@ package org.shortfall.client;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
-import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.model.Input;
-import org.shortfall.model.Token;
 
 /** Joins many results into one future. */
 final class Gathered {
@@ -28,14 +24,6 @@ final class Gathered {
                 future.completeExceptionally(failure);
             }
         };
-    }
-
-    static <R> CompletableFuture<Seen<List<R>>> fromEveryShard(
-            ClusterConfig cluster, IntFunction<CompletableFuture<Seen<R>>> ask) {
-        return all(IntStream.rangeClosed(1, cluster.shardCount()).mapToObj(ask).toList())
-                .thenApply(parts -> new Seen<>(
-                        parts.stream().map(Seen::value).toList(),
-                        parts.stream().map(Seen::token).reduce(Token::merge).orElseThrow()));
     }
 
     static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> parts) {

@@ -10,6 +10,8 @@ import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Moment;
 import org.shortfall.model.Movement;
+import org.shortfall.model.Tag;
+import org.shortfall.model.Token;
 import org.shortfall.protocol.service.AccountAt;
 import org.shortfall.protocol.service.Forecast;
 import org.shortfall.protocol.service.Listing;
@@ -52,9 +54,10 @@ public final class Past {
         if (at instanceof Moment.AtPosition && client.cluster().shardCount() > 1) {
             throw new InvalidInputException("each shard counts its own positions, so give a time");
         }
-        return Gathered.fromEveryShard(
+        return FirmQuery.ask(
                 client.cluster(),
-                shard -> askAt(shard, at, Query.ExportAt::new).thenApply(seen -> seen.map(all -> ownedBy(shard, all))));
+                shard -> askAt(shard, at, Query.ExportAt::new).thenApply(seen -> seen.map(all -> ownedBy(shard, all))),
+                null);
     }
 
     /**
@@ -74,19 +77,29 @@ public final class Past {
             throw new InvalidInputException("from is after to");
         }
         int shard = shardOf(account);
-        return position(shard, from).thenCompose(first -> askAt(shard, to, last -> query.apply(first, last)));
+        return position(shard, from)
+                .thenCompose(first -> askAt(shard, to, last -> query.apply(first.value(), last))
+                        .thenApply(seen -> seen.after(first)));
     }
 
+    /** A node that is out of touch may give too early a position for a time, whichever node answers for that. */
     private <R> CompletableFuture<Seen<R>> askAt(int shard, Moment at, LongFunction<Query<R>> query) {
-        return position(shard, at).thenCompose(position -> client.query(shard, query.apply(position), consistency));
+        return position(shard, at)
+                .thenCompose(position -> client.query(shard, query.apply(position.value()), consistency)
+                        .thenApply(seen -> seen.after(position)));
     }
 
-    private CompletableFuture<Long> position(int shard, Moment at) {
+    private CompletableFuture<Seen<Long>> position(int shard, Moment at) {
         return switch (at) {
-            case Moment.AtPosition(long position) -> CompletableFuture.completedFuture(position);
+            case Moment.AtPosition(long position) ->
+                CompletableFuture.completedFuture(new Seen<>(
+                        position,
+                        Token.empty(
+                                client.cluster().id().toString(),
+                                client.cluster().shardCount())));
             case Moment.AtTime(long timeNs) ->
                 client.query(shard, new Query.PositionAt(timeNs), consistency)
-                        .thenApply(seen -> seen.value().position());
+                        .thenApply(seen -> seen.map(Tag::position));
         };
     }
 

@@ -3,9 +3,9 @@ package org.shortfall.client;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Token;
 import org.shortfall.protocol.Smile;
+import org.shortfall.protocol.service.Envelope;
 import org.shortfall.protocol.service.Gate;
 import org.shortfall.protocol.service.Query;
-import org.shortfall.protocol.service.Valued;
 import org.shortfall.protocol.wire.Request;
 import org.shortfall.protocol.wire.Response;
 
@@ -39,15 +39,23 @@ final class QueryCall<R> extends Call {
 
     @Override
     void onResponse(NodeLink from, Response response) {
+        Envelope envelope = response instanceof Response.Listed listed
+                ? listed.envelope()
+                : ((Response.Result) response).envelope();
         long agedNs = agedNs(
                 from,
                 response instanceof Response.Listed listed
                         ? listed.agedAtNs()
                         : ((Response.Result) response).agedAtNs());
+        if (envelope != null) {
+            context.saw(envelope.tag().shard(), gate, envelope.tag().position());
+        }
         // Decoding a long result on the loop would hold up acknowledgements.
         Thread.startVirtualThread(() -> {
             try {
-                handler.onResult(0, seen(decode(response), agedNs));
+                R result = decode(response);
+                Seen<R> seen = envelope == null ? new Seen<>(result, floor) : Seen.of(result, floor, envelope);
+                handler.onResult(0, seen.valuedAt(agedNs).now());
             } catch (RuntimeException e) {
                 fail(ShortfallException.invalid(e));
             }
@@ -58,28 +66,6 @@ final class QueryCall<R> extends Call {
         return response instanceof Response.Listed listed
                 ? query.resultType().cast(listed.listing())
                 : Smile.decode(((Response.Result) response).smile(), query.resultType());
-    }
-
-    private Seen<R> seen(R result, long agedNs) {
-        if (!(result instanceof Valued valued)) {
-            return new Seen<>(result, floor);
-        }
-        R aged = query.resultType().cast(valued.agedBy(toMs(System.nanoTime() - agedNs)));
-        if (looksBack()) {
-            return new Seen<>(aged, floor);
-        }
-        context.saw(valued.tag().shard(), gate, valued.tag().position());
-        return new Seen<>(aged, floor.including(valued.tag()));
-    }
-
-    /**
-     * Whether the query is about an earlier position. Such a position must not enter the client's token, where it would
-     * let the next read skip its check with the leader.
-     */
-    private boolean looksBack() {
-        return query instanceof Query.AsOf
-                || query instanceof Query.ExportAt
-                || (query instanceof Query.WhatIf whatIf && whatIf.position() != null);
     }
 
     @Override

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -44,8 +45,16 @@ public final class Reconciler {
 
     private final ShortfallClient client;
 
+    private final long mostBreaks;
+
     public Reconciler(ShortfallClient client) {
+        this(client, Long.MAX_VALUE);
+    }
+
+    /** For a process that has other work. A statement with more breaks than this fails as overloaded, and changes nothing. */
+    public Reconciler(ShortfallClient client, long mostBreaks) {
         this.client = client;
+        this.mostBreaks = mostBreaks;
     }
 
     /** The breaks as of the cut-off, in order of account. Whatever is dated after it is left out. Nothing changes. */
@@ -118,46 +127,56 @@ public final class Reconciler {
                         new Query.Holdings(names.size() > MOST_NAMES_ASKED ? null : names, cutOffNs),
                         Consistency.CONFIRMED)));
         List<Compared> compared = new ArrayList<>();
+        AtomicLong breaks = new AtomicLong();
         asked.forEach((shard, inventory) -> compared.addAll(compare(
-                statement,
-                byShard.getOrDefault(shard, List.of()),
-                await(inventory).value(),
-                cutOffNs,
-                toAdjust)));
+                        statement,
+                        byShard.getOrDefault(shard, List.of()),
+                        await(inventory).value(),
+                        cutOffNs,
+                        toAdjust)
+                .map(account -> counted(account, breaks))
+                .toList()));
         return compared;
     }
 
-    private static List<Compared> compare(
+    private Compared counted(Compared account, AtomicLong breaks) {
+        if (breaks.addAndGet(account.comparison.breaks().size()) > mostBreaks) {
+            throw new ShortfallException(
+                    ShortfallException.Reason.OVERLOADED,
+                    "the statement has over " + mostBreaks
+                            + " breaks, which is more than this node has room for: use 'shortfall reconcile'");
+        }
+        return account;
+    }
+
+    private static Stream<Compared> compare(
             Statement statement, List<String> accounts, Inventory inventory, long cutOffNs, boolean toAdjust) {
         Map<String, Inventory.Packed> defined = new HashMap<>();
         inventory.accounts().forEach(packed -> defined.put(packed.account(), packed));
         Function<String, Inventory.Article> articles = articlesOf(inventory);
-        return accounts.parallelStream()
-                .map(account -> {
-                    Inventory.Packed packed = defined.get(account);
-                    if (packed == null && toAdjust) {
-                        throw new InvalidInputException("account " + account + " is not defined");
-                    } else if (packed != null && packed.cutOffNs() > cutOffNs) {
-                        throw new InvalidInputException("account %s has had a later statement, as of %s"
-                                .formatted(account, Times.toInstant(packed.cutOffNs())));
-                    }
-                    AccountStatement booked = packed == null
-                            ? new AccountStatement(account, List.of(), new TreeMap<>())
-                            : inventory.open(packed);
-                    return new Compared(
-                            account,
-                            inventory.tag().position(),
-                            packed != null && packed.halfLoaded(),
-                            new Comparison(
-                                    booked,
-                                    packed == null ? List.of() : packed.amendments(),
-                                    packed == null ? List.of() : packed.dividends(),
-                                    statement.of(account),
-                                    statement.isByBook(),
-                                    articles,
-                                    toAdjust));
-                })
-                .toList();
+        return accounts.parallelStream().map(account -> {
+            Inventory.Packed packed = defined.get(account);
+            if (packed == null && toAdjust) {
+                throw new InvalidInputException("account " + account + " is not defined");
+            } else if (packed != null && packed.cutOffNs() > cutOffNs) {
+                throw new InvalidInputException("account %s has had a later statement, as of %s"
+                        .formatted(account, Times.toInstant(packed.cutOffNs())));
+            }
+            AccountStatement booked =
+                    packed == null ? new AccountStatement(account, List.of(), new TreeMap<>()) : inventory.open(packed);
+            return new Compared(
+                    account,
+                    inventory.tag().position(),
+                    packed != null && packed.halfLoaded(),
+                    new Comparison(
+                            booked,
+                            packed == null ? List.of() : packed.amendments(),
+                            packed == null ? List.of() : packed.dividends(),
+                            statement.of(account),
+                            statement.isByBook(),
+                            articles,
+                            toAdjust));
+        });
     }
 
     private static Function<String, Inventory.Article> articlesOf(Inventory inventory) {

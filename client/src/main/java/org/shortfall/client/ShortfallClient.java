@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.shortfall.cluster.ClusterConfig;
+import org.shortfall.model.ActionList;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Clock;
 import org.shortfall.model.Decimals;
@@ -21,6 +22,7 @@ import org.shortfall.protocol.service.HolderList;
 import org.shortfall.protocol.service.Listing;
 import org.shortfall.protocol.service.Query;
 import org.shortfall.protocol.service.Stress;
+import org.shortfall.protocol.service.SuspenseList;
 
 /**
  * A connection to a cluster. It uses its home site while that is well and another while it is not, and sends again
@@ -123,7 +125,28 @@ public interface ShortfallClient extends AutoCloseable {
         return new Past(this, consistency);
     }
 
-    /** Each shard's {@code limit} largest doubts, each with up to {@code holders} of the accounts that it flags. {@link FirmDoubts} joins them. */
+    /** Each shard's actions. If a stale answer will do, a shard that does not answer has none. */
+    default CompletableFuture<Seen<List<ActionList>>> actions(Consistency consistency) {
+        return queryEveryShard(
+                new Query.Actions(),
+                consistency,
+                none -> new ActionList(
+                        none.tag().shard(),
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        Map.of()));
+    }
+
+    /** The same, for each shard's oldest {@code limit} inputs in suspense. */
+    default CompletableFuture<Seen<List<SuspenseList>>> suspense(int limit, Consistency consistency) {
+        return queryEveryShard(new Query.Suspense(limit), consistency, _ -> new SuspenseList(List.of()));
+    }
+
+    /** Each shard's {@code limit} largest doubts and all that shards share, each with up to {@code holders} of the accounts that it flags. {@link FirmDoubts} joins them. */
     default CompletableFuture<Seen<List<DoubtList>>> doubts(int limit, int holders, Consistency consistency) {
         return queryEveryShard(new Query.Doubts(limit, holders, null), consistency, DoubtList::ofMissing);
     }
@@ -166,7 +189,7 @@ public interface ShortfallClient extends AutoCloseable {
 
     /** Asks every shard. The results are in the order of the shards. */
     default <R> CompletableFuture<Seen<List<R>>> queryEveryShard(Query<R> query, Consistency consistency) {
-        return Gathered.fromEveryShard(cluster(), shard -> query(shard, query, consistency));
+        return FirmQuery.ask(cluster(), shard -> query(shard, query, consistency), null);
     }
 
     /**
@@ -175,7 +198,8 @@ public interface ShortfallClient extends AutoCloseable {
      */
     default <R> CompletableFuture<Seen<List<R>>> queryEveryShard(
             Query<R> query, Consistency consistency, Function<Listing, R> standIn) {
-        return FirmQuery.ask(this, query, consistency, standIn);
+        return FirmQuery.ask(
+                cluster(), shard -> query(shard, query, consistency), consistency.isStaleOk() ? standIn : null);
     }
 
     /** Asks one node, once, and fails soon if it is down. This is how an operator's command is sent. */

@@ -44,6 +44,19 @@ public record ShortfallPage(
         return tags.stream().mapToLong(Tag::timeNs).min().orElse(0);
     }
 
+    ShortfallPage agedBy(long elapsedMs) {
+        int ageMs = (int) Math.min(Answer.UNKNOWN_AGE, priceAgeMs + elapsedMs);
+        return new ShortfallPage(
+                Answer.agedBy(accounts, elapsedMs),
+                total,
+                tags,
+                ageMs,
+                stale || ageMs > Limits.FRESH_MS,
+                Reason.atAge(ageMs, reasons),
+                Answer.agedBy(doubtful, elapsedMs),
+                doubtfulTotal);
+    }
+
     /** All that the shards gave, in their order. */
     public static ShortfallPage joining(List<Listing> shards) {
         return of(shards, Stream::toList);

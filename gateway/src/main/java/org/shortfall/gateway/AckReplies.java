@@ -28,13 +28,21 @@ final class AckReplies {
     private AckReplies() {}
 
     /** It is called on the client's thread, so the body is left for another to make. */
-    static HttpReply of(List<Ack> acks, Token after) {
+    static HttpReply of(List<Ack> acks, Token token) {
         int refused = firstRefused(acks);
         HttpResponseStatus status = refused < 0 ? HttpResponseStatus.OK : HttpResponseStatus.UNPROCESSABLE_ENTITY;
-        return new HttpReply.Whole(status, HttpHeaderValues.APPLICATION_JSON, () -> encode(acks, refused, after));
+        return new HttpReply.Whole(status, HttpHeaderValues.APPLICATION_JSON, () -> encode(acks, refused, token));
     }
 
-    private static byte[] encode(List<Ack> acks, int refused, Token after) {
+    static Token tokenOf(List<Ack> acks, Token empty) {
+        Token token = empty;
+        for (Ack ack : acks) {
+            token = token.merge(ack.token());
+        }
+        return token;
+    }
+
+    private static byte[] encode(List<Ack> acks, int refused, Token token) {
         ByteWriter out = new ByteWriter(USUAL_OTHER_BYTES + USUAL_ROW_BYTES * acks.size()).u8('{');
         if (refused >= 0) {
             put(
@@ -45,10 +53,10 @@ final class AckReplies {
             put(out, ",\"row\":", Json.encode(refused + 1)).u8(',');
         }
         put(out, "\"results\":[".getBytes(UTF_8));
-        Token token = after;
+
         for (int row = 0; row < acks.size(); row++) {
             Ack ack = acks.get(row);
-            token = token.merge(ack.token());
+
             put(row == 0 ? out : out.u8(','), result(ack));
         }
         return put(out, "],\"token\":", Json.encode(token)).u8('}').toArray();

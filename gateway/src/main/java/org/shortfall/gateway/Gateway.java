@@ -144,7 +144,9 @@ public final class Gateway implements AutoCloseable {
         ReadEndpoints reads = new ReadEndpoints(ownSite, node.shard());
         List<HttpRoute> routes = new ArrayList<>(reads.routes());
         routes.addAll(new StatementEndpoints(ownSite, anySite, reads, new LongReplies()).routes());
-        routes.addAll(new InputEndpoints(anySite, admin, ownSite, inputs -> lackOfRoom.apply(inputs)).routes());
+        routes.addAll(
+                new InputEndpoints(anySite, admin, ownSite, new AckTokens(anySite), inputs -> lackOfRoom.apply(inputs))
+                        .routes());
         routes.addAll(new TokenEndpoints(new ApiTokens(anySite), adminToken).routes());
         routes.add(new StreamEndpoint(streams, budget, metrics).route());
         routes.addAll(new OperationsEndpoints(ownSite, node.name(), metrics, () -> fixHealth.get()).routes());

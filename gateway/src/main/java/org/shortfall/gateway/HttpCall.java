@@ -160,6 +160,10 @@ final class HttpCall {
                 text == null ? 0 : Limits.decimal(name, Decimals.parse(name, text), 0, Limits.MAX_RATE));
     }
 
+    Token emptyToken() {
+        return emptyToken;
+    }
+
     /** Covers every {@code after}. */
     Token after() {
         Token merged = emptyToken;

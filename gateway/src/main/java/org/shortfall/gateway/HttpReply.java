@@ -6,8 +6,9 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.shortfall.client.Seen;
 
 /** What a call is answered with. */
 sealed interface HttpReply {
@@ -31,13 +32,17 @@ sealed interface HttpReply {
         return json(HttpResponseStatus.OK, value);
     }
 
-    /** For a value with ages in it. The function is told how many milliseconds the reply has waited to be sent. */
-    static HttpReply aging(LongFunction<Object> valueAfterMs) {
-        long madeAtNs = System.nanoTime();
+    /** Every reply to a read is made here, so each has its envelope, and ages that count the time taken to encode it. */
+    static <T> HttpReply of(Seen<T> seen, Function<T, JsonObject> view) {
+        return written(seen, aged -> JsonViews.enveloped(aged, view));
+    }
+
+    /** The same, for a view that writes its own envelope. */
+    static <T> HttpReply written(Seen<T> seen, Function<Seen<T>, Object> view) {
         return new Whole(
                 HttpResponseStatus.OK,
                 HttpHeaderValues.APPLICATION_JSON,
-                () -> Json.encode(valueAfterMs.apply(msSince(madeAtNs))));
+                () -> seen.written(aged -> Json.encode(view.apply(aged))));
     }
 
     /** The same reply, with any work of making its body done. */

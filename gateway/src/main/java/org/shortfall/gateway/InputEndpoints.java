@@ -45,6 +45,7 @@ record InputEndpoints(
         ShortfallClient anySite,
         ShortfallClient admin,
         ShortfallClient ownSite,
+        AckTokens tokens,
         Function<List<Input>, Optional<String>> lackOfRoom) {
     private static final String AS_OF = "as_of";
 
@@ -111,9 +112,10 @@ record InputEndpoints(
             }
             // A row must never be booked without its flag, so the flags are saved first.
             requireRoom(inputs);
-            return client.submitAll(List.copyOf(unknownTimes), call.caller)
-                    .thenComposeAsync(_ -> sendRest(client, call, inputs), Gateway.WORKERS)
-                    .thenCompose(acks -> reply(call, acks));
+            return reply(
+                    call,
+                    client.submitAll(List.copyOf(unknownTimes), call.caller)
+                            .thenComposeAsync(_ -> sendRest(client, call, inputs), Gateway.WORKERS));
         });
     }
 
@@ -141,9 +143,10 @@ record InputEndpoints(
             }
             requireRoom(inputs);
             List<CutOff> first = List.copyOf(cutOffs.values());
-            return admin.submitAll(first, call.caller)
-                    .thenComposeAsync(acks -> sendAfterCutOffs(call, first, acks, inputs), Gateway.WORKERS)
-                    .thenCompose(acks -> reply(call, acks));
+            return reply(
+                    call,
+                    admin.submitAll(first, call.caller)
+                            .thenComposeAsync(acks -> sendAfterCutOffs(call, first, acks, inputs), Gateway.WORKERS));
         });
     }
 
@@ -180,7 +183,7 @@ record InputEndpoints(
                         ? CompletableFuture.completedFuture(Collections.nCopies(
                                 inputs.size(),
                                 Ack.refused(
-                                        String.valueOf(HttpFailure.of(failure).getMessage()), call.after())))
+                                        String.valueOf(HttpFailure.of(failure).getMessage()), call.emptyToken())))
                         : CompletableFuture.failedFuture(failure));
     }
 
@@ -192,11 +195,13 @@ record InputEndpoints(
 
     private CompletableFuture<HttpReply> submit(ShortfallClient client, HttpCall call, List<Input> inputs) {
         requireRoom(inputs);
-        return send(client, call, inputs).thenCompose(acks -> reply(call, acks));
+        return reply(call, send(client, call, inputs));
     }
 
-    private CompletableFuture<HttpReply> reply(HttpCall call, List<Ack> acks) {
-        return CompletableFuture.completedFuture(AckReplies.of(acks, call.after()));
+    private CompletableFuture<HttpReply> reply(HttpCall call, CompletableFuture<List<Ack>> sent) {
+        Function<Token, CompletableFuture<Token>> covering = tokens.covering(call.after());
+        return sent.thenCompose(acks -> covering.apply(AckReplies.tokenOf(acks, call.emptyToken()))
+                .thenApply(token -> AckReplies.of(acks, token)));
     }
 
     private static CompletableFuture<List<Ack>> send(ShortfallClient client, HttpCall call, List<Input> inputs) {

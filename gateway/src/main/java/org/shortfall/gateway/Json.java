@@ -17,6 +17,8 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.shortfall.model.Amendment;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Delivery;
@@ -42,6 +44,7 @@ public final class Json {
             .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
             .addModule(new SimpleModule()
                     .addSerializer(Streamed.class, new StreamedSerializer())
+                    .addSerializer(StreamedArray.class, new StreamedArraySerializer())
                     .addSerializer(BigDecimal.class, as(BigDecimal::toPlainString))
                     .addSerializer(Quantity.class, asNumber())
                     .addSerializer(Multiplier.class, asNumber())
@@ -70,6 +73,8 @@ public final class Json {
 
     private record Streamed(Consumer<Fields> view) {}
 
+    private record StreamedArray(Supplier<Stream<?>> items) {}
+
     private Json() {}
 
     /** UTF-8, on one line. */
@@ -95,6 +100,11 @@ public final class Json {
     /** A value that is encoded as a view's fields, with no map between. */
     static Object streamed(Consumer<Fields> view) {
         return new Streamed(view);
+    }
+
+    /** An array whose items are each made only as they are written. A sorted stream's iterator would make them all first. */
+    static Object array(Supplier<Stream<?>> items) {
+        return new StreamedArray(items);
     }
 
     /** Such as {@code cash_movement}. */
@@ -136,6 +146,21 @@ public final class Json {
                 }
             });
             out.writeEndObject();
+        }
+    }
+
+    private static final class StreamedArraySerializer extends JsonSerializer<StreamedArray> {
+        @Override
+        public void serialize(StreamedArray array, JsonGenerator out, SerializerProvider provider) throws IOException {
+            out.writeStartArray();
+            array.items().get().forEachOrdered(item -> {
+                try {
+                    provider.defaultSerializeValue(item, out);
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            });
+            out.writeEndArray();
         }
     }
 

@@ -2,8 +2,11 @@ package org.shortfall.gateway;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.shortfall.client.FirmDoubts;
 import org.shortfall.client.NodeReport;
+import org.shortfall.client.Seen;
 import org.shortfall.client.ShortfallPage;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.model.Activity;
@@ -15,6 +18,7 @@ import org.shortfall.model.Reason;
 import org.shortfall.model.Tag;
 import org.shortfall.model.Times;
 import org.shortfall.protocol.service.DoubtList;
+import org.shortfall.protocol.service.Forecast;
 
 /** The public field names, in order, as {@link Json} writes them. */
 public final class JsonViews {
@@ -71,19 +75,46 @@ public final class JsonViews {
                 .with("reasons", reasons(Reason.atAge(ageMs, reasons)));
     }
 
-    static JsonObject list(ShortfallPage page, long waitedMs) {
-        return Json.object("accounts", Answer.agedBy(page.accounts(), waitedMs))
+    /**
+     * A view with what every reply to a read has. One that holds answers has its own tags and marks, to which this only
+     * adds that a shard is behind.
+     */
+    public static <T> JsonObject enveloped(Seen<T> seen, Function<T, JsonObject> view) {
+        JsonObject fields = view.apply(seen.value());
+        if (!fields.containsKey("position")) {
+            fields.putIfAbsent("tags", seen.tags());
+        }
+        if (!Objects.equals(fields.get("stale"), true)) {
+            List<?> own = (List<?>) fields.getOrDefault("reasons", List.of());
+            fields.with("stale", seen.isBehind())
+                    .with(
+                            "reasons",
+                            Stream.concat(
+                                            own.stream(),
+                                            seen.behind().values().stream().map(JsonViews::reason))
+                                    .toList());
+        }
+        return fields.with("partial_shards", seen.isBehind() ? seen.behind().keySet() : null)
+                .with("token", seen.token());
+    }
+
+    static JsonObject list(ShortfallPage page) {
+        return Json.object("accounts", page.accounts())
                 .with("total", page.total())
                 .with("tags", page.tags())
-                .withAll(age(page.priceAgeMs() + waitedMs, page.stale(), page.reasons()))
+                .withAll(age(page.priceAgeMs(), page.stale(), page.reasons()))
                 .with("incomplete", page.incomplete())
                 .with("time", Times.format(page.timeNs()));
     }
 
-    public static JsonObject shortfalls(ShortfallPage page, long waitedMs) {
-        return list(page, waitedMs)
-                .with("doubtful", Answer.agedBy(page.doubtful(), waitedMs))
-                .with("doubtful_total", page.doubtfulTotal());
+    public static JsonObject shortfalls(ShortfallPage page) {
+        return list(page).with("doubtful", page.doubtful()).with("doubtful_total", page.doubtfulTotal());
+    }
+
+    public static JsonObject forecast(Forecast forecast) {
+        return Json.fieldsOf(forecast)
+                .with("stale", forecast.actual().stale())
+                .with("reasons", reasons(forecast.actual().staleReasons()));
     }
 
     public static JsonObject movement(Movement movement) {

@@ -20,7 +20,6 @@ import org.shortfall.client.ShortfallPage;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.InvalidInputException;
-import org.shortfall.model.Reason;
 import org.shortfall.protocol.service.Forecast;
 import org.shortfall.protocol.service.NameSearch;
 import org.shortfall.protocol.service.Query;
@@ -66,13 +65,8 @@ final class ReadEndpoints {
 
     private CompletableFuture<HttpReply> accountNames(HttpCall call) {
         Query.AccountNames query = new Query.AccountNames(search(call), call.whole("limit", DEFAULT_LIMIT, MAX_LIMIT));
-        List<Reason> missing = new ArrayList<>();
-        return client.queryEveryShard(query, call.consistency(), none -> {
-                    missing.addAll(none.reasons());
-                    return new NameSearch.Found(List.of(), 0);
-                })
-                .thenApply(replying(found -> Json.fieldsOf(query.search().merge(found, query.limit()))
-                        .with("reasons", JsonViews.reasons(missing))));
+        return client.queryEveryShard(query, call.consistency(), _ -> new NameSearch.Found(List.of(), 0))
+                .thenApply(replying(found -> Json.fieldsOf(query.search().merge(found, query.limit()))));
     }
 
     private static NameSearch search(HttpCall call) {
@@ -84,19 +78,34 @@ final class ReadEndpoints {
         if (call.parameter("at") != null) {
             return costly(() -> client.past(call.consistency())
                     .read(account, call.moment("at"))
-                    .thenApply(seen -> answer(account, seen.map(Optional::of))));
+                    .thenApply(replying(JsonViews::answer)));
         }
-        return client.read(account, call.consistency()).thenApply(seen -> answer(account, seen));
+        return client.read(account, call.consistency())
+                .thenCompose(seen -> seen.value().isPresent()
+                        ? CompletableFuture.completedFuture(answer(seen.map(Optional::get)))
+                        : noSuchAccount(call, account));
     }
 
-    private static HttpReply answer(String account, Seen<Optional<Answer>> seen) {
-        if (seen.value().isEmpty()) {
-            return new HttpFailure(HttpResponseStatus.NOT_FOUND, "there is no account " + account).reply();
-        }
-        return HttpReply.aging(ms -> Json.streamed(field -> {
-            JsonViews.answer(seen.value().get().agedBy(ms), field);
-            field.add("token", seen.token());
-        }));
+    /** This is the hottest reply, so its fields are written with no map between. */
+    private static HttpReply answer(Seen<Answer> seen) {
+        return seen.isBehind()
+                ? HttpReply.of(seen, JsonViews::answer)
+                : HttpReply.written(
+                        seen,
+                        aged -> Json.streamed(field -> {
+                            JsonViews.answer(aged.value(), field);
+                            field.add("token", aged.token());
+                        }));
+    }
+
+    /** A read that finds nothing has no envelope, so a query that finds nothing is asked for one. */
+    private CompletableFuture<HttpReply> noSuchAccount(HttpCall call, String account) {
+        return askAbout(call, new Query.Terms(List.of()))
+                .thenApply(seen -> seen.isBehind()
+                        ? HttpFailure.busy("this node knows of no account " + account
+                                + ", but it is out of touch with its shard's leader")
+                        : new HttpFailure(HttpResponseStatus.NOT_FOUND, "there is no account " + account))
+                .thenApply(HttpFailure::reply);
     }
 
     private CompletableFuture<HttpReply> detail(HttpCall call) {
@@ -105,13 +114,11 @@ final class ReadEndpoints {
                 search(call),
                 call.whole("offset", 0, ShortfallPage.MAX_OFFSET_OR_LIMIT),
                 call.whole("limit", DEFAULT_LIMIT, MAX_LIMIT));
-        return askAbout(call, query)
-                .thenApply(seen -> HttpReply.aging(ms -> {
-                    JsonObject fields =
-                            JsonViews.answer(seen.value().answer().agedBy(ms)).withAll(Json.fieldsOf(seen.value()));
-                    fields.remove("answer");
-                    return fields.with("token", seen.token());
-                }));
+        return askAbout(call, query).thenApply(replying(detail -> {
+            JsonObject fields = JsonViews.answer(detail.answer()).withAll(Json.fieldsOf(detail));
+            fields.remove("answer");
+            return fields;
+        }));
     }
 
     private CompletableFuture<HttpReply> why(HttpCall call) {
@@ -133,8 +140,7 @@ final class ReadEndpoints {
     private CompletableFuture<HttpReply> whatIf(HttpCall call) {
         String account = call.named("account");
         Supposition supposition = SuppositionBody.read(call);
-        Function<Seen<Forecast>, HttpReply> reply = seen ->
-                HttpReply.aging(ms -> Json.fieldsOf(seen.value().agedBy(ms)).with("token", seen.token()));
+        Function<Seen<Forecast>, HttpReply> reply = replying(JsonViews::forecast);
         return call.parameter("at") == null
                 ? askAbout(call, new Query.WhatIf(account, null, supposition)).thenApply(reply)
                 : costly(() -> client.past(call.consistency())
@@ -154,41 +160,42 @@ final class ReadEndpoints {
                         prices,
                         call.whole("limit", DEFAULT_LIMIT, MAX_FIRM_LIMIT),
                         call.consistency())
-                .thenApply(seen -> HttpReply.aging(ms -> FirmViews.stress(seen, ms)));
+                .thenApply(replying(FirmViews::stress));
     }
 
     private CompletableFuture<HttpReply> exposure(HttpCall call) {
         String instrument = call.named("instrument");
         return client.exposure(instrument, call.whole("limit", DEFAULT_LIMIT, MAX_FIRM_LIMIT), call.consistency())
-                .thenApply(seen -> HttpReply.aging(ms -> FirmViews.exposure(instrument, seen, ms)));
+                .thenApply(replying(exposure -> FirmViews.exposure(instrument, exposure)));
     }
 
     private CompletableFuture<HttpReply> suspense(HttpCall call) {
-        Query.Suspense query = new Query.Suspense(call.whole("limit", DEFAULT_LIMIT, MAX_LIMIT));
-        return client.queryEveryShard(query, call.consistency()).thenApply(seen -> {
-            List<Map<String, Object>> items = new ArrayList<>();
-            for (int shard = 1; shard <= seen.value().size(); shard++) {
-                for (SuspenseList.Item item : seen.value().get(shard - 1).items()) {
-                    items.add(Json.object("shard", shard)
-                            .with("position", item.position())
-                            .with("waits_for", item.waitsFor())
-                            .with("type", Json.typeOf(item.input()))
-                            .with("input", item.input()));
-                }
-            }
-            return HttpReply.ok(Json.object("items", items).with("token", seen.token()));
-        });
+        return client.suspense(call.whole("limit", DEFAULT_LIMIT, MAX_LIMIT), call.consistency())
+                .thenApply(replying(shards -> {
+                    List<Map<String, Object>> items = new ArrayList<>();
+                    for (int shard = 1; shard <= shards.size(); shard++) {
+                        for (SuspenseList.Item item : shards.get(shard - 1).items()) {
+                            items.add(Json.object("shard", shard)
+                                    .with("position", item.position())
+                                    .with("waits_for", item.waitsFor())
+                                    .with("type", Json.typeOf(item.input()))
+                                    .with("input", item.input()));
+                        }
+                    }
+                    return Json.object("items", items);
+                }));
     }
 
     private CompletableFuture<HttpReply> shortfalls(HttpCall call) {
         int offset = call.whole("offset", 0, ShortfallPage.MAX_OFFSET_OR_LIMIT);
         return client.shortfallsWithin(
                         call.share("within"), offset, call.whole("limit", DEFAULT_LIMIT, MAX_LIMIT), call.consistency())
-                .thenApply(seen -> HttpReply.aging(ms -> {
-                    int next = offset + seen.value().accounts().size();
-                    return JsonViews.shortfalls(seen.value(), ms)
-                            .with("next_offset", next < seen.value().total() ? next : null)
-                            .with("token", seen.token());
+                .thenApply(replying(page -> {
+                    // Both lists are cut at the same offset.
+                    int next = offset
+                            + Math.max(page.accounts().size(), page.doubtful().size());
+                    return JsonViews.shortfalls(page)
+                            .with("next_offset", next < Math.max(page.total(), page.doubtfulTotal()) ? next : null);
                 }));
     }
 
@@ -196,18 +203,18 @@ final class ReadEndpoints {
         return (call.parameter("at") == null
                         ? client.export(call.consistency())
                         : client.past(call.consistency()).export(call.moment("at")))
-                .thenApply(seen -> HttpReply.aging(ms ->
-                        JsonViews.list(ShortfallPage.joining(seen.value()), ms).with("token", seen.token())));
+                .thenApply(replying(shards -> JsonViews.list(ShortfallPage.joining(shards))));
     }
 
     private CompletableFuture<HttpReply> doubts(HttpCall call) {
+        int limit = call.whole("limit", DEFAULT_LIMIT, MAX_LIMIT);
         int holders = call.whole("holders", DEFAULT_LIMIT, MAX_LIMIT);
-        return client.doubts(call.whole("limit", DEFAULT_LIMIT, MAX_LIMIT), holders, call.consistency())
-                .thenApply(replying(shards -> JsonViews.doubts(FirmDoubts.merge(shards, holders))));
+        return client.doubts(limit, holders, call.consistency())
+                .thenApply(replying(shards -> JsonViews.doubts(FirmDoubts.merge(shards, limit, holders))));
     }
 
     private CompletableFuture<HttpReply> actions(HttpCall call) {
-        return client.queryEveryShard(new Query.Actions(), call.consistency()).thenApply(replying(ActionViews::of));
+        return client.actions(call.consistency()).thenApply(replying(ActionViews::of));
     }
 
     private CompletableFuture<HttpReply> instruments(HttpCall call) {
@@ -222,12 +229,19 @@ final class ReadEndpoints {
     /** Calls that may return a long page wait their turn, each on its own thread, so that only a few take memory at once. */
     private HttpRoute.Endpoint paged(HttpRoute.Endpoint endpoint) {
         return call -> {
-            if (Math.max(call.whole("limit", 0, MAX_LIMIT), call.whole("holders", 0, MAX_LIMIT)) <= SHORT_PAGE) {
+            if (!isLong(call)) {
                 return endpoint.answer(call);
             }
             longPages.acquireUninterruptibly();
             return untilEncoded(longPages, () -> endpoint.answer(call));
         };
+    }
+
+    /** Every shard gives all the rows before a page too, as any of them may have the whole of it. */
+    static boolean isLong(HttpCall call) {
+        long rows =
+                (long) call.whole("offset", 0, ShortfallPage.MAX_OFFSET_OR_LIMIT) + call.whole("limit", 0, MAX_LIMIT);
+        return Math.max(rows, call.whole("holders", 0, MAX_LIMIT)) > SHORT_PAGE;
     }
 
     /** These read the whole book or the disk. Each keeps its turn until its reply is encoded. */
@@ -247,6 +261,6 @@ final class ReadEndpoints {
     }
 
     private static <T> Function<Seen<T>, HttpReply> replying(Function<T, JsonObject> view) {
-        return seen -> HttpReply.ok(view.apply(seen.value()).with("token", seen.token()));
+        return seen -> HttpReply.of(seen, view);
     }
 }

@@ -31,6 +31,9 @@ record StatementEndpoints(
     /** An export of up to this many packed bytes is a few megabytes of JSON, and is sent whole. */
     static final int SHORT_EXPORT_BYTES = 256 << 10;
 
+    /** A break takes about 500 bytes until it is sent, so the four statements that may run at once take an eighth of the heap. */
+    private static final long MOST_BREAKS = Runtime.getRuntime().maxMemory() >> 14;
+
     private static final List<String> FIELDS =
             List.of("positions", "cash", "as_of", "positions_only", "operator", "reason");
 
@@ -61,16 +64,10 @@ record StatementEndpoints(
                 call -> reads.costly(() -> ownSite.queryEveryShard(Query.Holdings.ALL, call.consistency())
                         .thenApply(seen -> {
                             // There may be millions, so each row is made only as it is encoded.
-                            Iterable<Object> objects = () -> StatementViews.accounts(seen.value())
+                            Object objects = Json.array(() -> StatementViews.accounts(seen.value())
                                     .flatMap(rows)
-                                    .map(cells -> object(fields, cells))
-                                    .iterator();
-                            List<?> tags = seen.value().stream()
-                                    .map(shard -> shard.tag())
-                                    .toList();
-                            Object export = Json.object(name, objects)
-                                    .with("tags", tags)
-                                    .with("token", seen.token());
+                                    .map(cells -> object(fields, cells)));
+                            Object export = JsonViews.enveloped(seen, _ -> Json.object(name, objects));
                             long packedBytes = seen.value().stream()
                                     .flatMap(shard -> shard.accounts().stream())
                                     .mapToLong(account -> account.bytes().length)
@@ -82,7 +79,7 @@ record StatementEndpoints(
     private CompletableFuture<HttpReply> compare(HttpCall call) {
         Sent sent = read(call);
         return reads.costly(() -> CompletableFuture.supplyAsync(
-                () -> reply(call, sent, new Reconciler(ownSite).compare(sent.statement, sent.cutOff)),
+                () -> reply(call, sent, new Reconciler(ownSite, MOST_BREAKS).compare(sent.statement, sent.cutOff)),
                 Gateway.WORKERS));
     }
 
@@ -98,7 +95,10 @@ record StatementEndpoints(
             sent.statement.positionsOnly();
         }
         return reads.costly(() -> CompletableFuture.supplyAsync(
-                () -> reply(call, sent, new Reconciler(anySite).apply(sent.statement, sent.cutOff, operator, reason)),
+                () -> reply(
+                        call,
+                        sent,
+                        new Reconciler(anySite, MOST_BREAKS).apply(sent.statement, sent.cutOff, operator, reason)),
                 Gateway.WORKERS));
     }
 

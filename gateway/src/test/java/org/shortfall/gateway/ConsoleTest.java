@@ -390,7 +390,7 @@ class ConsoleTest {
         browser.find(ROWS).click();
         post("overrides", "{'instrument':'ODD','price':'8','operator':'kim','reason':'bad print'}");
         browser.sees("#account-outcome", "400.00");
-        browser.sees(".flag.overridden", "OVERRIDDEN: 1 LISTED", "OVERRIDDEN", "OVERRIDDEN");
+        browser.sees(".flag.overridden", "OVERRIDDEN: 1 PRICE", "OVERRIDDEN", "OVERRIDDEN");
         post("overrides", "{'instrument':'DESK','price':'50','operator':'kim','reason':'not held here'}");
         browser.sees(
                 "#account-reasons li",

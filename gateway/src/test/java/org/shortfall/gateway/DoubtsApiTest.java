@@ -20,6 +20,7 @@ import org.shortfall.client.ShortfallClient;
 import org.shortfall.client.StreamEvent;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Dismissal;
+import org.shortfall.model.Outcome;
 import org.shortfall.model.Reason;
 import org.shortfall.model.UnbookedReport;
 
@@ -180,8 +181,14 @@ class DoubtsApiTest {
 
             var _ = client.subscribe(events::add);
             assertThat(nextNews(events).margin()).isEqualTo(acked.margin());
-            client.submit(new Dismissal("WATCHED", acked.tag().position(), "ann", "a test"))
-                    .join();
+            // An answer may be of a later position than its input, as when that was sent twice.
+            long position = named(get("doubts").get("doubts"), "WATCHED")
+                    .get("position")
+                    .asLong();
+            assertThat(client.submit(new Dismissal("WATCHED", position, "ann", "a test"))
+                            .join()
+                            .outcome())
+                    .isEqualTo(Outcome.SAVED);
             assertThat(nextNews(events).margin().incomplete()).isFalse();
         }
     }

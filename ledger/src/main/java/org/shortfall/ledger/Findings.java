@@ -37,6 +37,7 @@ final class Findings extends AbstractList<TaggedValuation> implements RandomAcce
         int size;
         int inShortfall;
         List<Reason> staleMarksInUse = List.of();
+        long feedsInUse;
     }
 
     private final Names names;
@@ -79,12 +80,21 @@ final class Findings extends AbstractList<TaggedValuation> implements RandomAcce
             public void staleMarksInUse(List<Reason> reasons) {
                 part.staleMarksInUse = Reason.join(part.staleMarksInUse, reasons);
             }
+
+            @Override
+            public void feedsInUse(long feeds) {
+                part.feedsInUse |= feeds;
+            }
         };
     }
 
     /** The accounts that were found only because of their flags. */
     Findings flagged() {
         return new Findings(names, tag, order, flaggedParts, flaggedParts);
+    }
+
+    long feedsInUse() {
+        return Arrays.stream(parts).mapToLong(part -> part.feedsInUse).reduce(0, (some, more) -> some | more);
     }
 
     List<Reason> staleMarksInUse() {

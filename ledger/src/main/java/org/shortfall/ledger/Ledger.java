@@ -196,6 +196,16 @@ public final class Ledger {
         });
     }
 
+    /** Calls back with the position reached by the calls before this one, without waiting for the workers. */
+    public void reached(Consumer<Tag> done) {
+        applyThread.execute(() -> done.accept(reached()));
+    }
+
+    /** The same, but only from a callback that runs on the apply thread, where it is the tag of what that was given. */
+    public Tag reached() {
+        return workers.reached();
+    }
+
     /** How many of the bodies given to {@link #apply} every worker has finished, with their answers. Asking wakes no thread. */
     public long finishedBodies() {
         return workers.finishedBodies();
@@ -423,7 +433,8 @@ public final class Ledger {
     private void list(BiFunction<Book, Book.Listener, Pass> start, Findings.Order order, Consumer<Census> done) {
         applyThread.execute(() -> {
             Tag tag = workers.reached();
-            Consumer<Findings> listed = accounts -> done.accept(new Census(tag, accounts, accounts.flagged()));
+            Consumer<Findings> listed =
+                    accounts -> done.accept(new Census(tag, accounts, accounts.flagged(), accounts.feedsInUse()));
             workers.collect(names().accounts(), tag, start, order, listed);
         });
     }

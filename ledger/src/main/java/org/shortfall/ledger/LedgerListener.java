@@ -45,6 +45,6 @@ public interface LedgerListener {
     /** Epochs went by without valuation, so every subscriber must take the list again. */
     default void streamBroken() {}
 
-    /** Comes just before {@link #swept}: some of the doubts about the age of marks that an account uses. */
-    default void staleMarksInUse(List<Reason> reasons) {}
+    /** Comes just before {@link #swept}: a bit for each feed that an account depends on, and some of the doubts about the age of the marks in use. */
+    default void marksInUse(long feeds, List<Reason> stale) {}
 }

@@ -8,6 +8,7 @@ import org.shortfall.model.Margin;
 record NearShortfalls(BigDecimal share, Book.Listener found) implements Book.Listener {
     @Override
     public void valued(int account, org.shortfall.margin.rules.Valuation value) {
+        found.feedsInUse(value.feedMask());
         Margin margin = value.margin();
         if (margin.excess().compareTo(share.multiply(margin.requirement())) < 0) {
             found.valued(account, value);

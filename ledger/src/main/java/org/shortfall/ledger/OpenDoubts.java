@@ -32,6 +32,9 @@ import org.shortfall.protocol.service.Query;
  * lists them.
  */
 public final class OpenDoubts {
+    /** When a feed has named none of its instruments, each is a doubt with many holders. Their counts are always given. */
+    private static final int MOST_NAMES_PAST_LIMIT = 100_000;
+
     private final Query.Doubts query;
     private final Tag tag;
     private final Names accounts;
@@ -175,13 +178,22 @@ public final class OpenDoubts {
         if (query.account() == null) {
             ofNode.forEach(reason -> items.add(new DoubtList.Item(reason, 0, null, List.of(), accountCount)));
         }
-        return new DoubtList(
-                tag,
-                items.stream()
-                        .sorted(DoubtList.LARGEST_FIRST)
-                        .limit(query.limit())
-                        .toList(),
-                items.size() + leftOut);
+        return new DoubtList(tag, largestAndShared(items), items.size() + leftOut);
+    }
+
+    /** A doubt that other shards share is added up from all their copies, so the limit cuts none of those. */
+    private List<DoubtList.Item> largestAndShared(List<DoubtList.Item> items) {
+        items.sort(DoubtList.LARGEST_FIRST);
+        int within = Math.min(query.limit(), items.size());
+        List<DoubtList.Item> kept = new ArrayList<>(items.subList(0, within));
+        int names = 0;
+        for (DoubtList.Item item : items.subList(within, items.size())) {
+            if (item.isShared() && query.limit() > 0) {
+                names += item.holders().size();
+                kept.add(names <= MOST_NAMES_PAST_LIMIT ? item : item.withoutNames());
+            }
+        }
+        return kept;
     }
 
     private DoubtList.Item ofGap(GapDoubts.Open gap) {

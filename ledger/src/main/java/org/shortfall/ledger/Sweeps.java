@@ -87,8 +87,8 @@ final class Sweeps {
         if (!awaitingEpoch.isEmpty()) {
             List<Consumer<Census>> waiting = awaitingEpoch;
             awaitingEpoch = new ArrayList<>();
-            Consumer<Findings> listed =
-                    inTurn(list -> waiting.forEach(done -> done.accept(new Census(tag, list, list.flagged()))));
+            Consumer<Findings> listed = inTurn(list ->
+                    waiting.forEach(done -> done.accept(new Census(tag, list, list.flagged(), list.feedsInUse()))));
             workers.collect(accounts, tag, Book::valueShortfalls, Findings.Order.WORST_FIRST, listed);
         }
     }
@@ -147,7 +147,7 @@ final class Sweeps {
             remember(crossings);
         }
         staleMarksInUse = crossed.staleMarksInUse();
-        listener.staleMarksInUse(staleMarksInUse);
+        listener.marksInUse(crossed.feedsInUse(), staleMarksInUse);
         listener.swept(crossings);
         long workNs = epochWork.takeNs();
         for (Worker worker : workers.all()) {

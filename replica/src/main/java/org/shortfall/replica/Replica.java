@@ -246,7 +246,7 @@ public final class Replica {
                 stages,
                 agreed,
                 progress,
-                new RepeatFilter(submissions, gates, index, stages.sequencer(), clock),
+                new RepeatFilter(submissions, progress, gates, index, stages.sequencer(), clock),
                 comparer,
                 gates,
                 new FreshReplies(answers, desk, clock),

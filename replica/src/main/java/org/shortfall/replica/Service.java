@@ -116,7 +116,7 @@ record Service(
                 reply, latest -> replies.acknowledge(latest, whole, withAnswers, askedAtNs, reply))));
         Submissions.Call call = new Submissions.Call(
                 encoded, connection, Priority.of(body, clock.wallNs()), batch, withAnswers, applied);
-        vetting.vet(body, connection, ledger, reply, () -> stages.sequencer().execute(() -> repeats.add(call, ledger)));
+        vetting.vet(body, connection, ledger, reply, () -> stages.sequencer().execute(() -> repeats.add(call)));
     }
 
     private Body withTime(Body body) {

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.simulator.Timeline.MS;
 
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.shortfall.ledger.Inputs;
+import org.shortfall.model.CloseSource;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Timing;
+import org.shortfall.protocol.Body;
 import org.shortfall.protocol.NameSpace;
 import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Records;
@@ -42,11 +45,33 @@ class RepeatTokenTest {
         });
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 2, 0", "0, 2, 3", "1, 2, 0", "1, 0, 3"})
+    void aRepeatIsRefusedOnceItsSourceHasBeenClosedAtAnotherSite(int closesAt, int repeatsAt, long inputCostMs) {
+        Scenario.play(1, s -> {
+            s.simulation.traders.forEach(trader -> trader.trading = false);
+            s.simulation.submit(new Records(100, List.of(Inputs.account("caller", 0))));
+            Machine closing = s.simulation.machines.get(closesAt);
+            Machine repeating = s.simulation.machines.get(repeatsAt);
+            submit(s, closing, 0);
+            s.run(Timing.BACKLOG_AGE_NS / MS);
+            repeating.inputCostNs = inputCostMs * MS;
+
+            submit(s, closing, _ -> new Records(101, List.of(new CloseSource("resender"))));
+
+            assertThat(submit(s, repeating, 0).outcomes()).containsExactly(Outcome.REFUSED);
+        });
+    }
+
     private static Receipt submit(Scenario s, Machine machine, long sequence) {
         long timeNs = Timeline.START_WALL_NS + (sequence == 0 ? 0 : s.simulation.timeline.nowNs());
+        return submit(s, machine, names -> fill(sequence, timeNs, names));
+    }
+
+    private static Receipt submit(Scenario s, Machine machine, Function<NameIds, Body> body) {
         Receipt[] receipt = new Receipt[1];
-        machine.call(service -> service.submit(
-                fill(sequence, timeNs, service.names()), false, Reply.of(given -> receipt[0] = given, _ -> {})));
+        machine.call(service ->
+                service.submit(body.apply(service.names()), false, Reply.of(given -> receipt[0] = given, _ -> {})));
         // The next call must follow at once, before the other sites have caught up.
         for (int step = 0; step < 10_000 && receipt[0] == null; step++) {
             s.simulation.run(MS / 5);

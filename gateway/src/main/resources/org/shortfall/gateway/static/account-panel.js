@@ -7,7 +7,7 @@ import { byId, element, fill, setText } from "./dom.js";
 import { asShown, showFlags } from "./flags.js";
 import { zonedTime } from "./moment.js";
 import { askActivity, askAsOf, askWhy } from "./past-questions.js";
-import { afterCostlyCall, every, Poll } from "./poll.js";
+import { every, Poll } from "./poll.js";
 import { Question } from "./question.js";
 import { Tabs } from "./tabs.js";
 import { duration } from "./time.js";
@@ -28,13 +28,11 @@ export class AccountPanel {
   #tabs;
   #questions;
 
-  constructor(api, watchlist, selection, redraw) {
+  constructor(api, watchlist, selection, overrides, redraw) {
     this.#api = api;
     this.#watchlist = watchlist;
     this.#breakdown = new Breakdown(api);
-    this.#overrides = new Poll(afterCostlyCall, async () =>
-      this.#entry?.answer?.overridden ? (await api.read("v1/actions")).overrides : [],
-    );
+    this.#overrides = overrides;
     this.#tabs = new Tabs(byId("account-tabs"), () => {
       this.#breakdown.firstPage();
       redraw();
@@ -94,9 +92,9 @@ function describeReasons({ reasons, incomplete }, detail) {
 }
 
 /** The breakdown knows which overrides the account uses, and the list of actions knows the market's prices. */
-function describeOverrides({ overridden, shard }, detail, { value: standing, error }) {
+function describeOverrides({ overridden, shard }, detail, overrides) {
   return ((overridden && detail?.overridden_marks) || []).map((name) => {
-    const override = !error && standing?.find((each) => each.shard === shard && each.instrument === name);
+    const override = overrides.find(shard, name);
     return override ? adviseOnOverride(override) : `${name} is overridden.`;
   });
 }

@@ -40,7 +40,19 @@ const DISMISS_ONLY_IF = {
   conflict: "Once the booked copy is right",
 };
 
-export function adviseOnDoubt({ reason, flag, instrument = "", input = "", account, position }) {
+export function adviseOnDoubt(doubt) {
+  return withNamesLast(advise(doubt));
+}
+
+/** A name that starts with a hyphen would be read as an option, unless it comes after `--`. */
+function withNamesLast(advice) {
+  return advice.replace(
+    /(shortfall (?:confirm|override|release|dismiss)) ('-.*?) (--(?:position|reason) .*TEXT)/g,
+    "$1 $3 -- $2",
+  );
+}
+
+function advise({ reason, flag, instrument = "", input = "", account, position }) {
   if (input.startsWith("gap ")) {
     return (
       "Get the session caught up at any node. If it can't resend, load the source's trades (shortfall load executions).\n" +
@@ -62,13 +74,13 @@ export function adviseOnDoubt({ reason, flag, instrument = "", input = "", accou
 }
 
 export function adviseOnOverride({ instrument, price: mark, market_price: market, operator, reason }) {
-  return (
+  return withNamesLast(
     `${instrument} is overridden at ${price(mark)}, and the market's price is ${price(market)} (${operator}: ${reason}). ` +
-    `To end it: shortfall release ${quoted(instrument)} --reason TEXT`
+      `To end it: shortfall release ${quoted(instrument)} --reason TEXT`,
   );
 }
 
 /** The command may be pasted into a shell. */
 function quoted(name) {
-  return /^[\w.-]+$/.test(name) ? name : `'${name.replaceAll("'", "'\\''")}'`;
+  return /^[\w.][\w.-]*$/.test(name) ? name : `'${name.replaceAll("'", "'\\''")}'`;
 }

@@ -7,6 +7,8 @@ import { showFlags } from "./flags.js";
 import { every, Poll } from "./poll.js";
 
 const REREAD_MS = 1000;
+/** A node gives up on the others after 2 s. */
+const HELD_UP_MS = 5000;
 
 export class ClusterPanel {
   #status;
@@ -21,9 +23,14 @@ export class ClusterPanel {
     return this.#status.value?.nodes ?? [];
   }
 
-  /** The node that served this page, if the page reached it by the address in the cluster's configuration. */
+  /** The node that served this page, if the page reached it by its address in the cluster's configuration, or as localhost. */
   get ownNode() {
-    return this.nodes.find(({ url }) => new URL(url).origin === location.origin);
+    const origin = location.origin.replace("//localhost:", "//127.0.0.1:");
+    return this.nodes.find(({ url }) => [origin, location.origin].includes(new URL(url).origin));
+  }
+
+  get areReadsHeldUp() {
+    return this.#status.unansweredMs > HELD_UP_MS;
   }
 
   get isCutOff() {

@@ -20,7 +20,7 @@ export function diagnose(stream, cluster) {
     holderReasons: reasons.filter(({ reason }) => HOLDERS_ONLY.includes(reason)),
     missingShards: shards.filter((shard) => !stream.hasListed(shard)),
     downShards,
-    ...(lost(stream, cluster) ?? (isAdrift ? adrift(cluster, downShards) : inTouch(stream))),
+    ...(lost(stream, cluster) ?? heldUp(cluster) ?? (isAdrift ? adrift(cluster, downShards) : inTouch(stream))),
   };
 }
 
@@ -31,7 +31,19 @@ export function nameShards(shards) {
 
 function lost(stream, cluster) {
   const { trouble } = stream;
-  return trouble && { ...trouble, offers: trouble.word === "No connection" ? cluster.nodesElsewhere : [] };
+  return (
+    trouble && {
+      ...trouble,
+      offers: trouble.word === "Paused" || trouble.state !== "lost" ? [] : cluster.nodesElsewhere,
+    }
+  );
+}
+
+/** The stream has its connection, so it goes on while no other call can get one. */
+function heldUp(cluster) {
+  const reason =
+    "A browser makes six connections to a node, and each window keeps one. Close a window, or use another node.";
+  return cluster.areReadsHeldUp ? { ...stale("reads held up", reason), offers: cluster.nodesElsewhere } : null;
 }
 
 function adrift(cluster, downShards) {

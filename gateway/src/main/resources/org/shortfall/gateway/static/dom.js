@@ -1,17 +1,27 @@
 // Everything reaches the page as text. Nodes are changed in place, so focus and selections survive an update.
 
+const LETTERS = "[\\u0590-\\u08ff\\ufb1d-\\ufdff\\ufe70-\\ufefc\\u{10800}-\\u{10fff}\\u{1e800}-\\u{1efff}]+";
+const RIGHT_TO_LEFT = new RegExp(`(${LETTERS}(?:[ \\u200c\\u200d]+${LETTERS})*)`, "u");
+
 export function byId(id) {
   return document.getElementById(id);
 }
 
 export function element(tag, properties = {}, ...children) {
   const node = Object.assign(document.createElement(tag), properties);
-  node.append(...children);
+  node.append(...children.flatMap((child) => (typeof child === "string" ? isolated(child) : child)));
   return node;
 }
 
 export function setText(node, text) {
-  if (node.textContent !== text) node.textContent = text;
+  if (node.textContent !== text) node.replaceChildren(...isolated(String(text)));
+}
+
+/** Figures after a name in a right-to-left script would join it, and change places. */
+function isolated(text) {
+  const parts = text.split(RIGHT_TO_LEFT);
+  const isolate = (words) => Object.assign(document.createElement("bdi"), { textContent: words });
+  return parts.map((part, index) => (index % 2 === 1 ? isolate(part) : part)).filter(Boolean);
 }
 
 /** Gives a parent exactly one child for each item. */

@@ -6,10 +6,8 @@ import { grouped, money, parseRows, price } from "./decimal.js";
 import { gaps } from "./flags.js";
 import { zonedTime } from "./moment.js";
 
-const MOST_DOUBTS = 50;
-
-export function readDoubts(api, holders) {
-  return api.read("v1/doubts", { limit: MOST_DOUBTS, holders });
+export function readDoubts(api, limit, holders) {
+  return api.read("v1/doubts", { limit, holders });
 }
 
 /** A doubt on an instrument stays the same one while its price, and so its message, changes. */
@@ -17,26 +15,23 @@ export function keyOf({ reason, instrument, feed, input, account, position }) {
   return JSON.stringify([reason, instrument, feed, input, account, account === undefined ? 0 : position]);
 }
 
-/** Why the amounts and counts of a list of doubts may be too small, after a space. Empty if they are whole. */
-export function lacks({ doubts, total, tags }) {
-  const cut = total > doubts.length && tags.length > 1;
-  return gaps({ reasons: doubts }) || (cut ? ` Partial: each shard gives only its ${MOST_DOUBTS} largest doubts.` : "");
-}
-
 /** A doubt on an instrument or a feed is added up over the shards. One on an account is whole. */
 export function isPartial(doubt, list) {
-  return doubt.account === undefined && lacks(list) !== "";
+  return doubt.account === undefined && gaps(list) !== "";
 }
 
-/** Until one is chosen, it shows the largest. */
-export async function askDoubt(api, { key, rows }) {
-  const list = await readDoubts(api, parseRows(rows));
+/** It looks among the `limit` largest. Until one is chosen, it shows the first. */
+export async function askDoubt(api, { key, rows }, limit) {
+  const list = await readDoubts(api, limit, parseRows(rows));
   const { doubts, tags } = list;
   const doubt = key ? doubts.find((each) => keyOf(each) === key) : doubts[0];
-  const flags = { stale: doubts.some(({ reason }) => reason === "out_of_touch") };
+  const flags = { stale: list.stale, reasons: list.reasons };
   if (!doubt) {
-    const gone = key ? `That doubt has ended, or is not among the ${MOST_DOUBTS} largest.` : "No doubt is open.";
-    return { summary: gone + gaps({ reasons: doubts }), flags };
+    const ended =
+      list.total > doubts.length
+        ? `That doubt has ended, or is not among the ${limit} largest.`
+        : "That doubt has ended.";
+    return { summary: (key ? ended : "No doubt is open.") + gaps(list), flags, ofPresent: true };
   }
   const partial = isPartial(doubt, list) && doubt.reason !== "shard_silent";
   const { holders, holder_count: count, short_if_trusted: short = [], short_if_trusted_count: shortCount } = doubt;
@@ -44,8 +39,10 @@ export async function askDoubt(api, { key, rows }) {
   const some = (shown, all) =>
     `${shown.length < all ? `the first ${shown.length} of ` : ""}${partial ? "at least " : ""}${grouped(all)}`;
   return {
-    summary: `${doubt.message}.${partial ? lacks(list) : ""}`,
+    summary: `${doubt.message}.${partial ? gaps(list) : ""}`,
     flags,
+    ofPresent: true,
+    content: JSON.stringify([doubt, gaps(list)]),
     note: `As of ${zonedTime(tags[0].time)}.`,
     paragraphs: [
       ...(doubt.trusted_price

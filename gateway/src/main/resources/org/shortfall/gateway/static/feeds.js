@@ -8,6 +8,8 @@ export function drawFeeds(nodes, stale) {
   const sites = [...new Set(nodes.map((node) => node.site))];
   const reports = nodes
     .flatMap((node) => node.shards)
+    // To a node that is not serving every feed looks late.
+    .filter(({ serving }) => serving)
     .flatMap(({ site, feeds }) => feeds.map((report) => ({ ...report, site })));
   const feeds = [...new Set(reports.map((report) => report.feed))].sort();
   const row = (feed) => {
@@ -17,7 +19,7 @@ export function drawFeeds(nodes, stale) {
   fillHeadings(byId("feeds"), [["Feed", "name"], ...sites.map((site) => [`Site ${site}`, "number"])]);
   fillTable(byId("feeds"), feeds.map(row));
   byId("feeds").classList.toggle("is-stale", stale);
-  byId("feeds-empty").hidden = stale || feeds.length > 0;
+  byId("feeds-empty").hidden = stale || feeds.length > 0 || !nodes.every((node) => node.shards[0]?.serving);
 }
 
 /** A site has a node for each shard, and is as late as the latest. The other sites cover for a feed that misses one. */

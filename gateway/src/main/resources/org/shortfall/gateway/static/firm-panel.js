@@ -9,14 +9,14 @@ import { Tabs } from "./tabs.js";
 export class FirmPanel {
   #near;
 
-  constructor(api, watchlist, redraw) {
+  constructor(api, redraw) {
     new Tabs(byId("firm-tabs"), redraw);
     new Question(byId("stress"), api, askStress);
     new Question(byId("exposure"), api, askExposure);
-    this.#near = new NearShortfall(api, watchlist);
+    this.#near = new NearShortfall(api);
   }
 
-  draw(health) {
-    this.#near.draw(health);
+  draw(health, isOverridden) {
+    this.#near.draw(health, isOverridden);
   }
 }

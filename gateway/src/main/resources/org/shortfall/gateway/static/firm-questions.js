@@ -8,7 +8,10 @@ import { parseMove, parsePrices } from "./shock.js";
 
 export async function askStress(api, { move, prices, rows }) {
   const shock = { stock_move: parseMove(move), prices: parsePrices(prices) };
-  const stress = await api.read("v1/stress", { limit: parseRows(rows) }, shock);
+  const [stress, { overrides }] = await Promise.all([
+    api.read("v1/stress", { limit: parseRows(rows) }, shock),
+    api.read("v1/actions"),
+  ]);
   const short = stress.accounts.slice(0, stress.in_shortfall);
   const count = `${grouped(stress.in_shortfall)} of ${grouped(stress.total)} accounts`;
   const row = (answer) => [
@@ -19,14 +22,21 @@ export async function askStress(api, { move, prices, rows }) {
   return {
     summary: `${count} would be short, by ${money(stress.total_shortfall)} in all.${gaps(stress)}`,
     tables: [{ words: ["Account"], figures: ["Stressed shortfall", "Shortfall now"], rows: short.map(row) }],
-    flags: stress,
+    flags: { ...stress, overridden: overrides.length > 0 },
+    ofPresent: true,
     note: describe(stress, short.length, stress.in_shortfall),
   };
 }
 
 export async function askExposure(api, { instrument, rows }) {
   const path = `v1/instruments/${encodeURIComponent(instrument.trim())}/exposure`;
-  const exposure = await api.read(path, { limit: parseRows(rows) });
+  const [exposure, { overrides }] = await Promise.all([
+    api.read(path, { limit: parseRows(rows) }),
+    api.read("v1/actions"),
+  ]);
+  const isOverridden =
+    overrides.some((each) => each.instrument === exposure.instrument) ||
+    exposure.accounts.some((holder) => holder.overridden);
   const holders = exposure.total === 1 ? "1 account holds" : `${grouped(exposure.total)} accounts hold`;
   const side = (label, { quantity, value }) => [label, grouped(quantity), money(value)];
   const row = (holder) => [accountCell(holder), grouped(holder.quantity), money(holder.value), options(holder.options)];
@@ -40,7 +50,8 @@ export async function askExposure(api, { instrument, rows }) {
       },
       { words: ["Account"], figures: ["Quantity", "Value, USD", "Options' value"], rows: exposure.accounts.map(row) },
     ],
-    flags: exposure,
+    flags: { ...exposure, overridden: isOverridden },
+    ofPresent: true,
     note: describe(exposure, exposure.accounts.length, exposure.total),
   };
 }

@@ -36,10 +36,13 @@ export function asShown(answer, connected) {
   return outdated ? { ...answer, stale: true, price_age_ms: answer.price_age_ms + shownMs } : answer;
 }
 
-/** A sentence, with a space before it, for each shard that a list lacks. */
-export function gaps({ reasons }) {
-  const missing = reasons.filter(({ reason }) => reason === "shard_silent");
-  return missing.map(({ message }) => ` Partial: ${message}.`).join("");
+/** A sentence, with a space before it, for each shard that a reply lacks, or has only as it last was. */
+export function gaps({ partial_shards: partial = [], tags = [] }) {
+  const describe = (shard) =>
+    tags.some((tag) => tag.shard === shard)
+      ? `shard ${shard} is out of touch with its leader, so its figures are as they last were`
+      : `every account of shard ${shard} is left out`;
+  return partial.map((shard) => ` Partial: ${describe(shard)}.`).join("");
 }
 
 /** Shows a badge for each flag that is set. A flag that is a string gives its badge's words. */

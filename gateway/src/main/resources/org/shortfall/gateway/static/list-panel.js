@@ -12,6 +12,7 @@ import { secondsSince } from "./time.js";
 const SPARE_ROWS = 10;
 /** Far down a long list, neighbours differ by cents: each fresh figure would send its row out of view. */
 const HELD_BELOW_ROW = 50;
+const MOST_NAMED = 3;
 const DOUBTS_HIDE = "A doubt can hide a shortfall. Those in doubt are listed last, least excess first.";
 
 export class ListPanel {
@@ -41,10 +42,13 @@ export class ListPanel {
     document.addEventListener("keydown", (event) => this.#shortcut(event));
   }
 
-  draw({ state, missingShards, downShards }) {
+  draw({ state, missingShards, downShards }, overridden) {
     const connected = state !== "lost";
     const held = this.#rows.first > HELD_BELOW_ROW;
     if (!held) this.#sort();
+    // A filtered list has rows from anywhere in the whole.
+    const lastInView = this.#search.text ? this.#watchlist.size : this.#rows.first + this.#rows.pageSize;
+    this.#reader.rankDownTo(this.#entries.length > this.#rows.pageSize ? lastInView : 0, () => this.#sort());
     if (this.#selection.account === null && this.#entries.length > 0) {
       this.#selection.open(this.#entries[0].answer.account);
     }
@@ -60,6 +64,7 @@ export class ListPanel {
     setText(byId("doubtful-count"), doubtfulCount > 0 ? `, ${grouped(doubtfulCount)} more in doubt` : "");
     setText(byId("list-gaps"), gaps);
     setText(byId("list-doubts"), doubtfulCount > 0 ? DOUBTS_HIDE : "");
+    setText(byId("list-overrides"), describeOverrides(overridden));
     setText(byId("list-empty"), this.#entries.length > 0 ? "" : this.#whyEmpty(connected && !gaps));
     setText(byId("list-order"), this.#rankProblem || this.#describeOrder(held));
   }
@@ -124,4 +129,10 @@ export class ListPanel {
 function describeGaps(missing, down) {
   if (missing.length > 0) return `Partial list: it lacks every account of ${nameShards(missing)}.`;
   return down.length > 0 ? `Partial list: it lacks any account of ${nameShards(down)} that has just fallen short.` : "";
+}
+
+function describeOverrides(names) {
+  const more = names.length > MOST_NAMED ? ` and ${grouped(names.length - MOST_NAMED)} more` : "";
+  const some = `${names.slice(0, MOST_NAMED).join(", ")}${more}`;
+  return names.length === 0 ? "" : `An operator's price stands for ${some}, and may keep accounts off this list.`;
 }

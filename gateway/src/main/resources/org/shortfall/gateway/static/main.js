@@ -8,6 +8,7 @@ import { byId } from "./dom.js";
 import { DoubtsPanel } from "./doubts-panel.js";
 import { FirmPanel } from "./firm-panel.js";
 import { ListPanel } from "./list-panel.js";
+import { Overrides } from "./overrides.js";
 import { Selection } from "./selection.js";
 import { handedOverWork, signIn, signOut } from "./session.js";
 import { Stream } from "./stream.js";
@@ -24,18 +25,19 @@ byId("desk").hidden = false;
 
 const watchlist = new Watchlist();
 const selection = new Selection();
+const overrides = new Overrides(api);
 const stream = new Stream(api, watchlist);
 const list = new ListPanel(api, watchlist, selection, draw);
-const firm = new FirmPanel(api, watchlist, draw);
-const account = new AccountPanel(api, watchlist, selection, draw);
+const firm = new FirmPanel(api, draw);
+const account = new AccountPanel(api, watchlist, selection, overrides, draw);
 const cluster = new ClusterPanel(api);
 const doubts = new DoubtsPanel(api);
 
 function draw() {
   const health = diagnose(stream, cluster);
-  drawTopBar(health, cluster, watchlist, doubts.count);
-  list.draw(health);
-  firm.draw(health);
+  drawTopBar(health, cluster, watchlist, doubts.count, overrides.badge);
+  list.draw(health, overrides.names);
+  firm.draw(health, overrides.names.length > 0);
   for (const panel of [account, cluster, doubts]) panel.draw(health.state !== "lost");
 }
 

@@ -2,26 +2,25 @@
 
 import { accountCell } from "./account-cell.js";
 import { grouped, money, parsePercent, parseRows, percentOf } from "./decimal.js";
-import { byId, fillTable, setText } from "./dom.js";
+import { byId, setText } from "./dom.js";
 import { ageBadge, gaps, showFlags } from "./flags.js";
 import { zonedTime } from "./moment.js";
+import { PagedTable } from "./paged-table.js";
 import { afterCostlyCall, afterSweep, Poll } from "./poll.js";
 import { now } from "./time.js";
 import { isShort } from "./watchlist.js";
 
-/** How far the node's count of accounts in shortfall may be from the stream's, as they are of different moments. */
+/** How far the count of accounts in shortfall may move between two calls. */
 const SLACK = 200;
 
 export class NearShortfall {
   #api;
-  #watchlist;
   #poll;
   #drawn;
-  #downShards = [];
+  #table = new PagedTable(byId("near-accounts"));
 
-  constructor(api, watchlist) {
+  constructor(api) {
     this.#api = api;
-    this.#watchlist = watchlist;
     // Out of view it gives only a count.
     this.#poll = new Poll(
       (...times) => (byId("near").hidden ? afterSweep : afterCostlyCall)(...times),
@@ -35,8 +34,7 @@ export class NearShortfall {
     });
   }
 
-  draw({ state, downShards }) {
-    this.#downShards = downShards;
+  draw({ state }, isOverridden) {
     const { value: near, error } = this.#poll;
     const failed = state === "lost" || Boolean(error);
     const old = near && ageBadge(near);
@@ -48,10 +46,11 @@ export class NearShortfall {
     showFlags(byId("near-flags"), {
       stale: near && (old || failed || near.stale),
       incomplete: near?.incomplete,
+      overridden: near && isOverridden,
       reasons: near?.reasons,
     });
     byId("near-accounts").classList.toggle("is-stale", failed);
-    if (near !== this.#drawn) fillTable(byId("near-accounts"), near?.accounts.map(row) ?? []);
+    if (near !== this.#drawn) this.#table.show(near?.accounts.map(row) ?? []);
     this.#drawn = near;
   }
 
@@ -60,12 +59,13 @@ export class NearShortfall {
     const fields = byId("near").elements;
     const within = parsePercent("The share", fields.within.value, 0);
     const rows = parseRows(fields.rows.value);
-    const offset = Math.max(0, this.#watchlist.shortCountWithout(this.#downShards) - SLACK);
+    const { total: shortCount } = await this.#api.read("v1/shortfalls", { limit: 0 });
+    const offset = Math.max(0, shortCount - SLACK);
     const askedAt = now();
     const page = await this.#api.read("v1/shortfalls", { within, offset, limit: 2 * SLACK + rows });
     const near = page.accounts.filter((answer) => !isShort(answer));
     const short = page.accounts.length - near.length;
-    if ((short === 0 && offset > 0) || (near.length === 0 && page.next_offset)) {
+    if ((short === 0 && offset > 0) || (near.length === 0 && offset + short < page.total)) {
       throw new Error("Many accounts are crossing. Reading again.");
     }
     return { ...page, accounts: near.slice(0, rows), count: page.total - offset - short, askedAt };

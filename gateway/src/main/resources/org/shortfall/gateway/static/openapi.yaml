@@ -234,10 +234,10 @@ paths:
             application/json:
               schema:
                 type: object
+                allOf: [{$ref: "#/components/schemas/Envelope"}]
                 required: [names, total, token]
                 properties:
                   names: {type: array, items: {$ref: "#/components/schemas/Name"}}
-                  reasons: {type: array, items: {$ref: "#/components/schemas/Reason"}, description: "With stale=ok, one for each shard that was left out"}
                   total: {type: integer, format: int64}
                   token: {type: string}
         default: {$ref: "#/components/responses/Error"}
@@ -1069,6 +1069,7 @@ components:
         reason: {$ref: "#/components/schemas/Name"}
     Actions:
       type: object
+      allOf: [{$ref: "#/components/schemas/Envelope"}]
       additionalProperties: false
       required: [splits, expiries, overrides, dividends, aliases, token]
       properties:
@@ -1184,6 +1185,7 @@ components:
         currency: {type: string, default: USD}
     PositionList:
       type: object
+      allOf: [{$ref: "#/components/schemas/Envelope"}]
       required: [positions, tags, token]
       properties:
         positions: {type: array, items: {$ref: "#/components/schemas/Position"}}
@@ -1191,6 +1193,7 @@ components:
         token: {type: string}
     BalanceList:
       type: object
+      allOf: [{$ref: "#/components/schemas/Envelope"}]
       required: [cash, tags, token]
       properties:
         cash: {type: array, items: {$ref: "#/components/schemas/Balance"}}
@@ -1313,6 +1316,15 @@ components:
         shard: {type: integer, format: int64}
         position: {type: integer, format: int64}
         epoch: {type: integer, format: int64}
+    Envelope:
+      type: object
+      required: [tags, stale, reasons, token]
+      properties:
+        tags: {type: array, items: {$ref: "#/components/schemas/Tag"}, description: How far each shard that answered had come}
+        stale: {type: boolean}
+        reasons: {type: array, items: {$ref: "#/components/schemas/Reason"}}
+        partial_shards: {type: array, items: {type: integer}, description: "Shards that are left out, or spoke through a node that is out of touch. Absent if there are none."}
+        token: {type: string}
     Margin:
       type: object
       required: [equity, requirement, excess, shortfall]
@@ -1339,6 +1351,7 @@ components:
         message: {type: string, description: All of it in one line. The wording may change.}
     Doubts:
       type: object
+      allOf: [{$ref: "#/components/schemas/Envelope"}]
       required: [doubts, total, tags, token]
       properties:
         doubts:
@@ -1389,6 +1402,7 @@ components:
         token: {type: string}
     AnswerList:
       type: object
+      allOf: [{$ref: "#/components/schemas/Envelope"}]
       required: [accounts, total, tags, price_age_ms, stale, incomplete, reasons, token, time]
       properties:
         time: {$ref: "#/components/schemas/Time"}
@@ -1491,6 +1505,7 @@ components:
         requirement: {$ref: "#/components/schemas/Decimal"}
     Movement:
       type: object
+      allOf: [{$ref: "#/components/schemas/Envelope"}]
       required: [account, from, to, before, after, prices, terms, cash, trades, token]
       properties:
         account: {$ref: "#/components/schemas/Name"}
@@ -1519,6 +1534,7 @@ components:
         mark_after: {type: [string, "null"]}
     Activity:
       type: object
+      allOf: [{$ref: "#/components/schemas/Envelope"}]
       required: [account, from, to, time, total, items, cash_before, cash_after, token]
       properties:
         account: {$ref: "#/components/schemas/Name"}
@@ -1575,6 +1591,7 @@ components:
               currency: {$ref: "#/components/schemas/Name"}
     Forecast:
       type: object
+      allOf: [{$ref: "#/components/schemas/Envelope"}]
       required: [actual, supposed, token]
       properties:
         actual: {$ref: "#/components/schemas/Answer"}
@@ -1617,6 +1634,7 @@ components:
             net: {$ref: "#/components/schemas/Held"}
     Suspense:
       type: object
+      allOf: [{$ref: "#/components/schemas/Envelope"}]
       required: [items, token]
       properties:
         items:
@@ -1633,6 +1651,7 @@ components:
         token: {type: string}
     Catalogue:
       type: object
+      allOf: [{$ref: "#/components/schemas/Envelope"}]
       required: [instruments, token]
       properties:
         instruments: {type: array, items: {$ref: "#/components/schemas/Instrument"}}

@@ -9,14 +9,20 @@ const CAUSES = { prices: "Prices", terms: "Terms", cash: "Cash", trades: "Trades
 const FIGURES = { equity: "Equity", requirement: "Requirement", excess: "Excess", shortfall: "Shortfall" };
 const MOST_ITEMS = 500;
 
-/** Every answer from the past is marked stale, which here would only be noise. */
+/** Every answer from the past is marked stale, which here would only be noise. The present one beside it has its own marks. */
 export async function askAsOf(api, account, { at }) {
   const then = await api.read(accountPath(account), { at: parseMoment(at) });
   const present = await api.answer(account);
   const rows = Object.entries(FIGURES).map(([field, label]) => [label, money(then[field]), money(present[field])]);
   return {
     tables: [{ words: [""], figures: ["Then", "Now"], rows }],
-    flags: { ...then, stale: false },
+    flags: {
+      stale: present.stale,
+      incomplete: then.incomplete || present.incomplete,
+      overridden: then.overridden || present.overridden,
+      reasons: [...then.reasons.filter(({ flag }) => flag !== "stale"), ...present.reasons],
+    },
+    ofPresent: true,
     note: `As of ${describeMoment(then)}, beside ${describeMoment(present)}.`,
   };
 }
@@ -35,7 +41,11 @@ export async function askWhy(api, account, fields) {
       table("By cause", [level("Before", movement.before), ...causes, level("After", movement.after)]),
       table("By instrument", [...instruments, ...(other ? [change("Everything else", movement.other)] : [])]),
     ],
-    flags: { incomplete: movement.before.incomplete || movement.after.incomplete },
+    flags: {
+      stale: movement.stale,
+      reasons: movement.reasons,
+      incomplete: movement.before.incomplete || movement.after.incomplete,
+    },
     note: describeSpan(movement),
   };
 }
@@ -55,6 +65,7 @@ export async function askActivity(api, account, fields) {
       { words: ["Cash"], figures: ["Before", "After"], rows: currencies.map(balance) },
       { words: ["Time", "What", "Instrument"], figures: ["Quantity", "Price", "Cash"], rows: items.map(activityRow) },
     ],
+    flags: { stale: activity.stale, reasons: activity.reasons },
     note: describeSpan(activity),
   };
 }

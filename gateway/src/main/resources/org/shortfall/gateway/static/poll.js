@@ -26,6 +26,7 @@ export class Poll {
   #timer;
   #turn = 0;
   #lastTookMs = 0;
+  #unansweredSince = null;
 
   /** `restMs` turns the time that a call took, and the lesser of that and the last call's, into the wait before the next. */
   constructor(restMs, call) {
@@ -48,15 +49,24 @@ export class Poll {
     this.#lastTookMs = tookMs;
   }
 
+  /** How long its calls have gone with no reply of any kind. */
+  get unansweredMs() {
+    return this.#unansweredSince ? msSince(this.#unansweredSince) : 0;
+  }
+
   stop() {
     clearTimeout(this.#timer);
     this.#turn++;
   }
 
   async #attempt() {
+    this.#unansweredSince ??= now();
     try {
-      return { value: await this.#call(), error: null };
+      const value = await this.#call();
+      this.#unansweredSince = null;
+      return { value, error: null };
     } catch (error) {
+      if (error.status) this.#unansweredSince = null;
       return { error };
     }
   }

@@ -1,28 +1,55 @@
 // A form that asks the node a question, and shows the reply as tables.
 
-import { element, fillHeadings, fillTable } from "./dom.js";
-import { showFlags } from "./flags.js";
+import { element, fillHeadings, setText } from "./dom.js";
+import { ageBadge, showFlags } from "./flags.js";
+import { PagedTable } from "./paged-table.js";
+import { now } from "./time.js";
+
+const AGE_INTERVAL_MS = 250;
 
 export class Question {
   #form;
+  #ask;
   #result = element("div", { className: "result", ariaLive: "polite" });
+  #badges = element("span", { className: "flags", ariaLive: "off" });
+  #note = element("span", { className: "note", ariaLive: "off" });
   #asking = new AbortController();
+  #shown = {};
 
-  /** `ask` takes the API and the form's fields, and resolves with {summary, paragraphs, tables, flags, note}. */
+  /**
+   * `ask` takes the API and the form's fields, and resolves with {summary, paragraphs, tables, flags, note}. A result
+   * that is `ofPresent` turns stale as it stays on screen. One with the `content` of that shown leaves the page as it is.
+   */
   constructor(form, api, ask) {
     this.#form = form;
+    this.#ask = (signal) => ask(api.until(signal), Object.fromEntries(new FormData(form)));
     form.append(this.#result);
     form.addEventListener("input", () => this.clear());
-    form.addEventListener("submit", async (event) => {
+    form.addEventListener("submit", (event) => {
       event.preventDefault();
       this.clear();
-      const { signal } = this.#asking;
       form.dataset.asked = "";
       this.#show({ note: "Working…" });
-      const fields = Object.fromEntries(new FormData(form));
-      const result = await ask(api.until(signal), fields).catch((error) => ({ error: error.message }));
-      if (!signal.aborted) this.#show(result);
+      this.#read();
     });
+    setInterval(() => this.#drawFlags(), AGE_INTERVAL_MS);
+  }
+
+  /** Asks again if a reply is in view, which stays until the next has come. */
+  async refresh() {
+    if (this.#shown.askedAt && !this.#form.hidden) await this.#read();
+  }
+
+  async #read() {
+    const { signal } = this.#asking;
+    const askedAt = now();
+    const result = await this.#ask(signal).catch((error) => ({ error: error.message }));
+    if (!signal.aborted) this.#show({ ...result, askedAt });
+  }
+
+  #drawFlags() {
+    const { flags = {}, ofPresent } = this.#shown;
+    showFlags(this.#badges, { ...flags, stale: (ofPresent && ageBadge(this.#shown)) || flags.stale });
   }
 
   /** A reply never stands beside another account, or other fields, than it was for. */
@@ -33,18 +60,18 @@ export class Question {
     this.#show({});
   }
 
-  #show({ summary = "", paragraphs = [], tables = [], flags = {}, note = "", error = "" }) {
-    const badges = element("span", { className: "flags" });
-    showFlags(badges, flags);
-    const about = [
-      element("span", { className: "strong" }, summary),
-      badges,
-      element("span", { className: "note" }, note),
-    ];
+  #show(result) {
+    const { summary = "", paragraphs = [], tables = [], flags = {}, note = "", error = "", content } = result;
+    const isSame = content !== undefined && content === this.#shown.content;
+    this.#shown = result;
+    this.#drawFlags();
+    setText(this.#note, note);
+    if (isSame) return;
+    const about = [element("span", { className: "strong" }, summary), this.#badges, this.#note];
     // A table of accounts marks each of its rows itself.
     const stale = Boolean(flags.stale) && !flags.accounts;
     this.#result.replaceChildren(
-      element("p", { className: "error", textContent: error }),
+      element("p", { className: "error" }, error),
       element("p", { className: "about" }, ...about.flatMap((part) => [part, " "])),
       ...paragraphs.map((text) => element("p", { className: "about prose" }, text)),
       ...tables.filter(({ rows }) => rows.length > 0).map((table) => createTable(table, stale)),
@@ -59,6 +86,6 @@ function createTable({ words, figures, rows }, stale) {
     ...words.map((text, column) => [text, column === words.length - 1 ? "name" : ""]),
     ...figures.map((text) => [text, "number"]),
   ]);
-  fillTable(table, rows);
+  new PagedTable(table).show(rows);
   return table;
 }

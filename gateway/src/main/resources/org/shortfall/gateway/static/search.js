@@ -23,7 +23,7 @@ export class Search {
     byId("search").addEventListener("submit", async (event) => {
       event.preventDefault();
       const text = this.text;
-      const account = text ? choose(text, (await this.#find(text)).names, listed()) : listed()[0];
+      const account = text ? choose(text, await this.#find(text), listed()) : listed()[0];
       if (account && text === this.text) selection.open(account);
     });
     byId("found-names").addEventListener("click", ({ target }) => {
@@ -56,11 +56,12 @@ export class Search {
   }
 }
 
-/** If the search failed, a longer name in the list may not be the one that was meant, so the text is taken as it is. */
+/** If the search failed or lacks a shard, a longer name may not be the one that was meant, so the text is taken as it is. */
 function choose(text, found, listed) {
-  const names = [...(found ?? []), ...listed];
+  const names = [...(found.names ?? []), ...listed];
   const named = names.includes(text) ? text : names.find((name) => name.toLowerCase() === text.toLowerCase());
-  return named ?? (found && (listed[0] ?? found[0])) ?? text;
+  const isWhole = found.names && !gaps(found);
+  return named ?? ((isWhole && (listed[0] ?? found.names[0])) || text);
 }
 
 function drawFound(found) {
@@ -71,9 +72,10 @@ function drawFound(found) {
   if (found) setText(byId("found-count"), describe(found));
 }
 
-function describe({ names, total, problem, reasons }) {
+function describe(found) {
+  const { names, total, problem } = found;
   if (!names) return `Could not search all accounts: ${problem}.`;
-  if (reasons.length > 0) return `${gaps({ reasons })} ${total === 0 ? "No other account matches." : "Of the others:"}`;
+  if (gaps(found)) return `${gaps(found)} ${total === 0 ? "No other account matches." : "Of the others:"}`;
   if (total === 0) return "No account's name has this in it.";
   return total > names.length ? `Of all accounts, ${names.length} of ${grouped(total)}:` : "Of all accounts:";
 }

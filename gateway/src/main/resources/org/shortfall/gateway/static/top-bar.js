@@ -5,7 +5,7 @@ import { byId, element, fill, setText } from "./dom.js";
 import { showFlags } from "./flags.js";
 import { openSignedIn } from "./session.js";
 
-export function drawTopBar(health, { nodes, ownNode: own }, watchlist, doubtCount) {
+export function drawTopBar(health, { nodes, ownNode: own }, watchlist, doubtCount, overridden) {
   const live = health.state === "live";
   byId("desk").dataset.health = health.state;
   setText(byId("health"), health.word);
@@ -17,12 +17,12 @@ export function drawTopBar(health, { nodes, ownNode: own }, watchlist, doubtCoun
   const ailing = nodes.filter(({ shards: [replica] }) => !replica?.serving).length;
   setText(byId("node-trouble"), live && ailing ? `▲ ${ailing} of ${nodes.length} nodes not serving` : "");
   drawOtherNodes(health.offers);
-  const overridden = watchlist.count("overridden");
+
   showFlags(byId("page-flags"), {
     stale: live && health.holderReasons.length > 0 && "Some accounts stale",
     reasons: health.holderReasons,
     incomplete: doubtCount,
-    overridden: overridden && `Overridden: ${grouped(overridden)} listed`,
+    overridden,
   });
 }
 

@@ -8,12 +8,15 @@ class Entry {
   answer = null;
   /** Its shortfall, or minus its excess. It is less if a later ranking has shown that it must be less by now. */
   rankCents = 0n;
+  /** The same as last read, which orders those that a ranking has lowered alike. */
+  lastCents = 0n;
 
   /** Ignores an answer older than the one it has. */
   update(answer) {
     if (this.answer && answer.position < this.answer.position) return;
     this.answer = answer;
-    this.rankCents = toCents(answer.shortfall) || -toCents(answer.excess);
+    this.lastCents = toCents(answer.shortfall) || -toCents(answer.excess);
+    this.rankCents = this.lastCents;
   }
 }
 
@@ -30,10 +33,6 @@ export class Watchlist {
 
   get shortCount() {
     return this.#short.size;
-  }
-
-  shortCountWithout(shards) {
-    return [...this.#short].filter((account) => !shards.includes(this.#entries.get(account).answer.shard)).length;
   }
 
   /** The accounts that are not in shortfall by their figures, which are in doubt. */
@@ -92,12 +91,6 @@ export class Watchlist {
     return (wanted ? all.filter(({ answer }) => answer.account.toLowerCase().includes(wanted)) : all).sort(worstFirst);
   }
 
-  count(flag) {
-    let count = 0;
-    for (const { answer } of this.#entries.values()) if (answer[flag]) count++;
-    return count;
-  }
-
   #remove(account) {
     this.#entries.delete(account);
     this.#short.delete(account);
@@ -111,5 +104,6 @@ export function isShort({ shortfall }) {
 
 function worstFirst(one, other) {
   if (one.rankCents !== other.rankCents) return one.rankCents > other.rankCents ? -1 : 1;
+  if (one.lastCents !== other.lastCents) return one.lastCents > other.lastCents ? -1 : 1;
   return one.answer.account < other.answer.account ? -1 : 1;
 }

@@ -31,6 +31,7 @@ export async function askWhatIf(api, account, fields) {
       incomplete: actual.incomplete || supposed.incomplete,
       reasons: [...new Map([...actual.reasons, ...supposed.reasons].map((it) => [it.message, it])).values()],
     },
+    ofPresent: true,
     note: `As of ${describeMoment(actual)}.`,
   };
 }

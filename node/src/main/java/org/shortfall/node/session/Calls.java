@@ -6,12 +6,14 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedOutcome;
 import org.shortfall.protocol.Smile;
 import org.shortfall.protocol.service.AccountRefs;
+import org.shortfall.protocol.service.Envelope;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.Listing;
 import org.shortfall.protocol.service.Query;
@@ -247,15 +249,20 @@ final class Calls {
             succeed(result, startedNs);
         }
 
-        /** A long result is encoded on a thread of its own, which holds up neither the replica nor the loop. */
         @Override
         public void succeed(R result, long agedAtNs) {
+            succeed(result, agedAtNs, null);
+        }
+
+        /** A long result is encoded on a thread of its own, which holds up neither the replica nor the loop. */
+        @Override
+        public void succeed(R result, long agedAtNs, @Nullable Envelope envelope) {
             Thread.startVirtualThread(() -> {
                 try {
                     outbox.sendLong(
                             result instanceof Listing listing
-                                    ? new Response.Listed(id, listing, agedAtNs)
-                                    : new Response.Result(id, Smile.encode(result), agedAtNs));
+                                    ? new Response.Listed(id, listing, agedAtNs, envelope)
+                                    : new Response.Result(id, Smile.encode(result), agedAtNs, envelope));
                 } catch (RuntimeException e) {
                     outbox.send(new Response.Failed(id, Failure.invalid("the result can't be encoded: " + e)));
                 } finally {

@@ -128,6 +128,7 @@ final class Subscriber implements StreamSink {
             Listing news = isUpdate ? ageless(listing.tag(), updates.due(listing.answers()), List.of()) : listing;
             if (wantsShortfalls()) {
                 updates.noteTold(news.answers());
+                updates.noteTold(news.doubtful());
                 countMemory();
             }
             if (!isUpdate || !news.answers().isEmpty()) {

@@ -6,23 +6,33 @@ import static org.shortfall.node.session.FakeCluster.assertFails;
 import static org.shortfall.node.session.FakeCluster.await;
 import static org.shortfall.node.session.FakeCluster.fill;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.shortfall.client.Ack;
+import org.shortfall.client.Consistency;
 import org.shortfall.client.Handler;
 import org.shortfall.client.LoadNotices;
+import org.shortfall.client.Seen;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.client.ShortfallException;
+import org.shortfall.client.StreamCursor;
+import org.shortfall.client.StreamEvent;
+import org.shortfall.model.Answer;
 import org.shortfall.model.CloseSource;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.LoadNotice;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Outcome;
+import org.shortfall.model.Tag;
 import org.shortfall.protocol.Records;
+import org.shortfall.protocol.service.Listing;
+import org.shortfall.protocol.service.StreamSink;
 
 /** A caller's inputs keep their order and their flags, whatever else the client is doing. */
 class CallOrderTest extends WithCluster {
@@ -116,6 +126,44 @@ class CallOrderTest extends WithCluster {
         assertFails(
                 client.submit(fill(1, first, 1)), ShortfallException.Reason.UNAVAILABLE, "another copy may be saved");
         assertThat(client.submit(fill(1, first, 1)).join().outcome()).isEqualTo(Outcome.REFUSED);
+    }
+
+    @Test
+    void anExportsEarlyPartAgesWhileAnotherShardIsAwaited() throws Exception {
+        ShortfallClient client = cluster.pinned();
+        client.submit(fill(1, first, 1)).join();
+        cluster.node("a2").holding = true;
+        cluster.node("a2").agesOnRelease = true;
+
+        CompletableFuture<Seen<List<Listing>>> export = client.export(Consistency.SESSION);
+        Runnable late = cluster.node("a2").heldReplies.take();
+        Thread.sleep(400);
+        late.run();
+
+        assertThat(export.join().value().getFirst().answers().getFirst().stale())
+                .isTrue();
+    }
+
+    @Test
+    void anUpdateIsDueByTheFigureOfAFlagEventToo() throws Exception {
+        ShortfallClient client = cluster.pinned();
+        CompletableFuture<List<Answer>> updated = new CompletableFuture<>();
+        var _ = client.subscribe(
+                StreamCursor.start(client.cluster()), Consistency.SESSION, new BigDecimal("0.1"), event -> {
+                    if (event instanceof StreamEvent.Changed changed
+                            && !changed.updated().isEmpty()) {
+                        updated.complete(changed.updated());
+                    }
+                });
+        StreamSink sink = cluster.node("a1").followers.take().sink();
+        IntFunction<Tag> at = epoch -> new Tag(1, epoch, epoch);
+
+        sink.onList(at.apply(1), List.of(FakeShard.answer(first, -10_000, at.apply(1))), List.of(), System.nanoTime());
+        sink.onChanges(
+                at.apply(2), List.of(), List.of(FakeShard.answer(first, -10_900, at.apply(2))), System.nanoTime());
+        sink.onShortfalls(at.apply(3), List.of(FakeShard.answer(first, -9_100, at.apply(3))), System.nanoTime());
+
+        assertThat(updated.join().getFirst().margin().shortfall()).isEqualTo("9100.00");
     }
 
     @Test

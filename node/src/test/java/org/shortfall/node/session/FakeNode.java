@@ -22,6 +22,7 @@ import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedOutcome;
 import org.shortfall.protocol.service.AccountRefs;
 import org.shortfall.protocol.service.AnswerRows;
+import org.shortfall.protocol.service.Envelope;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.Gate;
 import org.shortfall.protocol.service.Listing;
@@ -195,7 +196,10 @@ class FakeNode implements ShardService {
         if (result == null) {
             reply.fail(Failure.notFound("there is no such thing"));
         } else {
-            answer(reply, query.resultType().cast(result));
+            Envelope envelope = new Envelope(state.tag(), false);
+            long madeAtNs = System.nanoTime();
+            hold(() -> reply.succeed(
+                    query.resultType().cast(result), agesOnRelease ? System.nanoTime() : madeAtNs, envelope));
         }
     }
 
@@ -221,6 +225,14 @@ class FakeNode implements ShardService {
                 Map.of("leader_changes", 1L),
                 Map.of(),
                 "9.8.7");
+    }
+
+    private void hold(Runnable reply) {
+        if (holding) {
+            heldReplies.add(reply);
+        } else {
+            reply.run();
+        }
     }
 
     private <T> void answer(Reply<T> reply, T result) {

@@ -31,7 +31,7 @@ class ReadTest extends WithCluster {
     void theFirstReadConfirmsAndLaterOnesFollowTheToken() {
         cluster.pinned().submit(fill(1, first, 1)).join();
         ShortfallClient client = cluster.pinned();
-        client.query(1, new Query.AsOf(List.of()), Consistency.SESSION).join();
+        client.query(1, new Query.AsOf(List.of()), Consistency.STALE_OK).join();
         client.read(first, Consistency.STALE_OK).join();
         client.read(first).join();
         client.read(first).join();

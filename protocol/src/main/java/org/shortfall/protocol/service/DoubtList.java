@@ -11,7 +11,8 @@ import org.shortfall.model.Tag;
 /**
  * One shard's open doubts as one node sees them, the largest first.
  *
- * @param total how many there are, which a limit may have cut
+ * @param items as many as the limit asked for, and after them every other that is {@linkplain Item#isShared shared}
+ * @param total how many there are
  */
 public record DoubtList(Tag tag, List<Item> items, int total) {
     /**
@@ -50,6 +51,19 @@ public record DoubtList(Tag tag, List<Item> items, int total) {
             @Nullable Stake stake) {
         public Item(Reason reason, long position, @Nullable String account, List<String> holders, int holderCount) {
             this(reason, position, account, holders, holderCount, null);
+        }
+
+        /** Whether each shard has its own copy of it. */
+        public boolean isShared() {
+            boolean isGap = reason.cause() == Reason.Cause.REJECTED_REPORT;
+            return account == null
+                    && (isGap
+                            || !reason.instrument().isEmpty()
+                            || !reason.feed().isEmpty());
+        }
+
+        public Item withoutNames() {
+            return new Item(reason, position, account, List.of(), holderCount, stake);
         }
     }
 

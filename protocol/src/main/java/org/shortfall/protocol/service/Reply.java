@@ -15,6 +15,11 @@ public interface Reply<T> {
         succeed(result);
     }
 
+    /** For a query that read replicated state. */
+    default void succeed(T result, long agedAtNs, Envelope envelope) {
+        succeed(result, agedAtNs);
+    }
+
     void fail(Failure failure);
 
     static <T> Reply<T> of(Consumer<T> onResult, Consumer<Failure> onFailure) {
@@ -43,6 +48,11 @@ public interface Reply<T> {
             @Override
             public void succeed(U result, long agedAtNs) {
                 target.succeed(convert.apply(result), agedAtNs);
+            }
+
+            @Override
+            public void succeed(U result, long agedAtNs, Envelope envelope) {
+                target.succeed(convert.apply(result), agedAtNs, envelope);
             }
 
             @Override

@@ -1,7 +1,9 @@
 package org.shortfall.protocol.wire;
 
+import org.jspecify.annotations.Nullable;
 import org.shortfall.protocol.FeedOutcome;
 import org.shortfall.protocol.service.AnswerRows;
+import org.shortfall.protocol.service.Envelope;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.Listing;
 import org.shortfall.protocol.service.Receipt;
@@ -34,11 +36,16 @@ public sealed interface Response {
 
     record Published(long id, FeedOutcome outcome) implements Response {}
 
-    /** A query's result, as Smile. */
-    record Result(long id, byte[] smile, long agedAtNs) implements Response {}
+    /** A query's result, as Smile. It has no envelope if the query read no replicated state. */
+    record Result(
+            long id, byte[] smile, long agedAtNs, @Nullable Envelope envelope) implements Response {}
 
     /** A query's result that is a listing, which can be long enough to need a faster coding. */
-    record Listed(long id, Listing listing, long agedAtNs) implements Response {}
+    record Listed(
+            long id,
+            Listing listing,
+            long agedAtNs,
+            @Nullable Envelope envelope) implements Response {}
 
     /** A subscription's list, changes or heartbeat. Only a heartbeat's listing has an age of its own. */
     record Streamed(long id, Event event, Listing listing, long agedAtNs) implements Response {}

@@ -4,12 +4,15 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Outcome;
+import org.shortfall.model.Tag;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
 import org.shortfall.protocol.FeedOutcome;
 import org.shortfall.protocol.Postings;
+import org.shortfall.protocol.service.Envelope;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.Receipt;
 
@@ -56,10 +59,12 @@ public final class ResponseCodec {
             }
             case Response.Published(long _, FeedOutcome outcome) ->
                 out.u8(PUBLISHED).u8(outcome.status().ordinal()).string(outcome.cause());
-            case Response.Result result -> out.u8(RESULT).bytes(result.smile()).i64(result.agedAtNs());
+            case Response.Result result ->
+                writeEnvelope(
+                        result.envelope(), out.u8(RESULT).bytes(result.smile()).i64(result.agedAtNs()));
             case Response.Listed listed -> {
                 AnswersCodec.writeListing(listed.listing(), out.u8(LISTED));
-                out.i64(listed.agedAtNs());
+                writeEnvelope(listed.envelope(), out.i64(listed.agedAtNs()));
             }
             case Response.Streamed streamed -> {
                 AnswersCodec.writeListing(
@@ -83,8 +88,9 @@ public final class ResponseCodec {
             case ANSWERED -> new Response.Answered(id, AnswersCodec.readUnnamed(shard, in), in.i64());
             case PUBLISHED ->
                 new Response.Published(id, new FeedOutcome(in.choice("a feed's status", STATUSES), in.string()));
-            case RESULT -> new Response.Result(id, in.bytes(), in.i64());
-            case LISTED -> new Response.Listed(id, AnswersCodec.readListing(shard, in), in.i64());
+            case RESULT -> new Response.Result(id, in.bytes(), in.i64(), readEnvelope(shard, in));
+            case LISTED ->
+                new Response.Listed(id, AnswersCodec.readListing(shard, in), in.i64(), readEnvelope(shard, in));
             case STREAMED ->
                 new Response.Streamed(id, in.choice("an event", EVENTS), AnswersCodec.readListing(shard, in), in.i64());
             case STREAM_GAP -> new Response.StreamGap(id, in.string());
@@ -92,6 +98,18 @@ public final class ResponseCodec {
         };
         in.expectEnd();
         return response;
+    }
+
+    private static void writeEnvelope(@Nullable Envelope envelope, ByteWriter out) {
+        out.bool(envelope != null);
+        if (envelope != null) {
+            Tag tag = envelope.tag();
+            out.varint(tag.position()).varint(tag.epoch()).i64(tag.timeNs()).bool(envelope.isOutOfTouch());
+        }
+    }
+
+    private static @Nullable Envelope readEnvelope(int shard, ByteReader in) {
+        return in.bool() ? new Envelope(new Tag(shard, in.varint(), in.varint(), in.i64()), in.bool()) : null;
     }
 
     private static int rowsOf(Response response) {

@@ -16,6 +16,7 @@ import org.shortfall.protocol.FeedOutcome;
 import org.shortfall.protocol.NameSpace;
 import org.shortfall.protocol.service.AccountRefs;
 import org.shortfall.protocol.service.AnswerRows;
+import org.shortfall.protocol.service.Envelope;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.Gate;
 import org.shortfall.protocol.service.Listing;
@@ -54,7 +55,7 @@ class WireTest {
                 new Response.Pong(-1, 2, true, 3),
                 new Response.Failed(1, Failure.notFound("no such account")),
                 new Response.Published(2, FeedOutcome.gap("send an image")),
-                new Response.Listed(3, listing, -7),
+                new Response.Listed(3, listing, -7, new Envelope(listing.tag(), true)),
                 new Response.Streamed(4, Response.Event.CHANGES, listing, -7),
                 new Response.StreamGap(4, "too old"))) {
             assertThat(roundTrip(response)).isEqualTo(response);

@@ -94,13 +94,16 @@ public final class Answers {
 
         /** A list also speaks for the accounts that are not on it, so it has their age and their reasons. */
         public Listing listing(Census census, int limit) {
+            long[] feeds = {census.otherFeeds()};
             List<Reason> reasons = Reason.summary(Stream.concat(census.accounts().stream(), census.doubtful().stream())
                     .mapMulti((value, each) -> {
+                        feeds[0] |= value.feeds();
                         value.margin().reasons().forEach(each);
                         value.staleReasons().forEach(each);
                     }));
             Listing age = heartbeat(
                     census.tag(),
+                    feeds[0],
                     reasons.stream()
                             .filter(reason -> reason.flag() == Reason.Flag.STALE)
                             .toList());
@@ -134,14 +137,13 @@ public final class Answers {
                     || !answer(value).reasons().isEmpty();
         }
 
-        /** No accounts, with the age of the oldest feed in use and these doubts about marks in use. */
-        Listing heartbeat(Tag tag, List<Reason> doubts) {
-            long feeds = freshness.namedFeeds();
+        /** No accounts, with the age of the oldest of the feeds that accounts depend on, and these doubts about their marks. */
+        Listing heartbeat(Tag tag, long feeds, List<Reason> doubts) {
             int ageMs = ageMs(tag.epoch(), feeds, doubts);
             return Listing.of(tag, List.of(), 0, ageMs, staleReasons(ageMs, feeds, doubts));
         }
 
-        /** A bit for each feed in use that is late at this epoch. */
+        /** A bit for each feed that an instrument names and that is late at this epoch. */
         public long lateFeeds(long ofEpoch) {
             long feeds = freshness.namedFeeds();
             return ageMs(ofEpoch, feeds, List.of()) > Limits.FRESH_MS ? lateAmong(feeds) : 0;
@@ -215,7 +217,8 @@ public final class Answers {
                 return ofNode;
             }
             List<Reason> late = reasonsByLateFeeds.computeIfAbsent(lateAmong(feeds), this::lateFeedReasons);
-            List<Reason> ofFeeds = Reason.join(ofNode, late);
+            // To a node that is out of touch every feed looks late.
+            List<Reason> ofFeeds = ofNode.isEmpty() ? late : ofNode;
             awaitsLateTick =
                     awaitsLateTick || (ofNode.isEmpty() && ageMs < Answer.UNKNOWN_AGE && freshness.areLive(feeds));
             if (doubts.isEmpty()) {
@@ -243,6 +246,11 @@ public final class Answers {
                             .withFeed(Objects.requireNonNullElse(feedNames.get(feed), "")))
                     .toList();
         }
+    }
+
+    /** Whether this node may lack what its shard has saved, for a read that did or did not give up its order. */
+    public boolean isOutOfTouch(boolean unordered) {
+        return unordered || !progress.isInTouch(clock.monotonicNs());
     }
 
     public Aging now(boolean markStale) {

@@ -41,6 +41,7 @@ public final class ShortfallStream {
     private final List<Subscription> following = new ArrayList<>();
     private @Nullable Tag lastSwept;
     private @Nullable RepeatedLists repeated;
+    private long feedsInUse;
     private List<Reason> staleMarksInUse = List.of();
 
     public ShortfallStream(Answers answers, Executor applyThread) {
@@ -107,8 +108,9 @@ public final class ShortfallStream {
         }
     }
 
-    public void onStaleMarksInUse(List<Reason> reasons) {
-        staleMarksInUse = reasons;
+    public void onMarksInUse(long feeds, List<Reason> stale) {
+        feedsInUse = feeds;
+        staleMarksInUse = stale;
     }
 
     public void onSwept(Crossings crossings) {
@@ -149,7 +151,7 @@ public final class ShortfallStream {
             repeated.onHeartbeat(lastSwept);
         }
         Answers.Aging aging = answers.now(false);
-        Listing age = aging.heartbeat(lastSwept, staleMarksInUse);
+        Listing age = aging.heartbeat(lastSwept, feedsInUse, staleMarksInUse);
         for (Subscription subscription : following) {
             // A subscriber that came from a site further ahead must not see an older tag.
             if (age.tag().epoch() >= subscription.afterEpoch) {

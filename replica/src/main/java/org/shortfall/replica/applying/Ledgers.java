@@ -138,9 +138,9 @@ public final class Ledgers {
         }
 
         @Override
-        public void staleMarksInUse(List<Reason> reasons) {
+        public void marksInUse(long feeds, List<Reason> stale) {
             if (equals(newest)) {
-                stream.onStaleMarksInUse(reasons);
+                stream.onMarksInUse(feeds, stale);
             }
         }
 

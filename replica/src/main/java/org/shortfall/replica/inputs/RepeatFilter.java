@@ -7,13 +7,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.Applied;
 import org.shortfall.ledger.Ledger;
 import org.shortfall.model.Clock;
-import org.shortfall.model.Tag;
 import org.shortfall.protocol.Original;
 import org.shortfall.protocol.service.Gate;
+import org.shortfall.replica.ReplicaState;
 import org.shortfall.replica.answers.ReadGates;
 import org.shortfall.replica.index.FillIndex;
 import org.shortfall.replica.inputs.Submissions.Call;
@@ -25,9 +26,11 @@ import org.shortfall.replica.inputs.Submissions.Call;
 public final class RepeatFilter {
     private static final long MOST_CHECKING_BYTES = 32 << 10;
 
-    private record Held(Call call, Ledger ledger) {}
+    /** A batch that has been {@code judged} all repeats is checked again once this replica is known to be current. */
+    private record Held(Call call, @Nullable Applied judged) {}
 
     private final Submissions submissions;
+    private final ReplicaState progress;
     private final ReadGates gates;
     private final FillIndex index;
     private final Executor sequencerThread;
@@ -39,8 +42,14 @@ public final class RepeatFilter {
     private long checkingBytes;
 
     public RepeatFilter(
-            Submissions submissions, ReadGates gates, FillIndex index, Executor sequencerThread, Clock clock) {
+            Submissions submissions,
+            ReplicaState progress,
+            ReadGates gates,
+            FillIndex index,
+            Executor sequencerThread,
+            Clock clock) {
         this.submissions = submissions;
+        this.progress = progress;
         this.gates = gates;
         this.index = index;
         this.sequencerThread = sequencerThread;
@@ -48,13 +57,13 @@ public final class RepeatFilter {
     }
 
     /** A live batch is held only if it would otherwise pass an earlier one of its connection. */
-    public void add(Call call, Ledger ledger) {
+    public void add(Call call) {
         if (call.priority() == Priority.LIVE && !heldByConnection.containsKey(call.connection())) {
             submissions.add(call, clock.monotonicNs());
             return;
         }
         heldByConnection.merge(call.connection(), 1, Integer::sum);
-        waiting.add(new Held(call, ledger));
+        waiting.add(new Held(call, null));
         check();
     }
 
@@ -62,16 +71,38 @@ public final class RepeatFilter {
         while (!waiting.isEmpty() && checkingBytes < MOST_CHECKING_BYTES) {
             Held next = waiting.remove();
             checkingBytes += next.call.body().length;
-            next.ledger.checkRepeats(
-                    ByteBuffer.wrap(next.call.body()),
-                    next.call.batchId(),
-                    repeated -> sequencerThread.execute(() -> onChecked(next.call, repeated)));
+            // A snapshot may have replaced the ledger while the batch waited, and closed the old one's files.
+            Ledger ledger = progress.readable();
+            Consumer<Ledger.@Nullable Repeated> checked =
+                    repeated -> sequencerThread.execute(() -> onChecked(next, repeated));
+            if (ledger == null) {
+                checked.accept(null);
+            } else {
+                ledger.checkRepeats(ByteBuffer.wrap(next.call.body()), next.call.batchId(), checked);
+            }
         }
     }
 
+    private void onChecked(Held held, Ledger.@Nullable Repeated repeated) {
+        checkingBytes -= held.call.body().length;
+        if (held.judged == null) {
+            onFirstCheck(held.call, repeated);
+        } else if (repeated == null) {
+            submissions.add(held.call, clock.monotonicNs());
+        } else {
+            progress.withLatest(
+                    held.call.reply(),
+                    ledger -> held.judged.moveTo(
+                            repeated.receipt().tag(),
+                            held.judged.heldDeliveries(),
+                            ledger,
+                            held.call.reply()::succeed));
+        }
+        check();
+    }
+
     /** Only the journal can give an answer that is no older than any that its client has seen at another site. */
-    private void onChecked(Call call, Ledger.@Nullable Repeated repeated) {
-        checkingBytes -= call.body().length;
+    private void onFirstCheck(Call call, Ledger.@Nullable Repeated repeated) {
         heldByConnection.computeIfPresent(call.connection(), (_, held) -> held == 1 ? null : held - 1);
         if (repeated == null || call.withAnswers()) {
             submissions.add(call, clock.monotonicNs());
@@ -82,7 +113,6 @@ public final class RepeatFilter {
                     repeated.batch().lookups(),
                     call.reply().after(found -> sequencerThread.execute(() -> settle(call, repeated, found))));
         }
-        check();
     }
 
     /** A batch that differs from its originals books nothing, so it does no harm that later ones have passed it. */
@@ -96,14 +126,13 @@ public final class RepeatFilter {
     }
 
     /**
-     * The ledger that judged the batch may have been behind. Only a tag that is taken after the confirmation covers what
-     * the caller has saved or seen at other sites.
+     * The ledger that judged the batch may have been behind. Only a verdict that is given after the confirmation covers what
+     * the caller has saved or seen at other sites, such as the closing of the source.
      */
-    private static void acknowledge(Call call, Applied judged, ReadGates.Opening opening) {
-        Ledger ledger = opening.ledger();
-        Tag confirmed = ledger.applied();
-        if (confirmed.position() > judged.tag().position()) {
-            judged.moveTo(confirmed, judged.heldDeliveries(), ledger, call.reply()::succeed);
+    private void acknowledge(Call call, Applied judged, ReadGates.Opening opening) {
+        if (opening.ledger().applied().position() > judged.tag().position()) {
+            waiting.add(new Held(call, judged));
+            check();
         } else {
             call.reply().succeed(judged);
         }

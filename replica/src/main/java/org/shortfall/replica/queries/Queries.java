@@ -29,12 +29,16 @@ import org.shortfall.model.Decimals;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Tag;
 import org.shortfall.model.Times;
 import org.shortfall.prices.PriceDesk;
 import org.shortfall.protocol.service.Catalogue;
+import org.shortfall.protocol.service.DoubtList;
+import org.shortfall.protocol.service.Envelope;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.Gate;
 import org.shortfall.protocol.service.HolderList;
+import org.shortfall.protocol.service.Inventory;
 import org.shortfall.protocol.service.Listing;
 import org.shortfall.protocol.service.NameSearch;
 import org.shortfall.protocol.service.Objections;
@@ -114,10 +118,10 @@ public final class Queries {
         Ledger ledger = call.ledger;
         switch (query) {
             case Query.Propagation(long after) ->
-                ledger.propagationStatus(
-                        call.then(status -> status.awaiting(ledger.propagation().instrumentsAfter(after))));
+                ledger.propagationStatus(call.fromApplyThread(
+                        status -> status.awaiting(ledger.propagation().instrumentsAfter(after))));
             case Query.Revoked(String hash) -> call.finish(() -> ledger.isRevoked(hash));
-            case Query.Tokens _ -> ledger.apiTokens(call.then(TokenList::new));
+            case Query.Tokens _ -> ledger.apiTokens(call.fromApplyThread(TokenList::new));
             case Query.Export _ ->
                 call.afterLateTicks(() -> ledger.census(all -> call.finish(() -> {
                     requireHeap(HeapCosts.ofRows(all.accounts().size()));
@@ -138,7 +142,9 @@ public final class Queries {
                 });
             case Query.Holdings held ->
                 ledger.frozenHoldings(
-                        held.accounts(), held.cutOffNs(), call.then(taken -> taken.inventory(past::gather)));
+                        held.accounts(),
+                        held.cutOffNs(),
+                        call.then(taken -> call.at(taken.inventory(past::gather), Inventory::tag)));
             case Query.WhatIf whatIf -> whatIf(whatIf, call);
             case Query.Shock shock ->
                 call.afterLateTicks(() -> ledger.copyEveryone(call.then(copies -> stress(shock, copies, call))));
@@ -147,22 +153,25 @@ public final class Queries {
                     int instrument = NamedMarket.idOf(holders.instrument(), ledger.names());
                     ledger.copyHolders(instrument, call.then(copies -> holders(holders, instrument, copies, call)));
                 });
-            case Query.Actions _ -> ledger.actions(call.then(list -> list));
-            case Query.SessionCopies(String session) -> ledger.sessionCopies(session, call.then(SessionCopyList::new));
-            case Query.Reported reported -> ledger.sightings(reported.ids(), call.then(SightingList::new));
+            case Query.Actions _ -> ledger.actions(call.fromApplyThread(list -> list));
+            case Query.Reported reported -> ledger.sightings(reported.ids(), call.fromApplyThread(SightingList::new));
+            case Query.SessionCopies(String session) ->
+                ledger.sessionCopies(session, call.fromApplyThread(SessionCopyList::new));
             case Query.ReportedForAnyone any ->
-                ledger.sightings(any.source(), any.tradeDate(), any.execIds(), call.then(SightingList::new));
-            case Query.Instruments _ -> ledger.market(call.then(market -> catalogue(market, ledger)));
+                ledger.sightings(any.source(), any.tradeDate(), any.execIds(), call.fromApplyThread(SightingList::new));
+            case Query.Instruments _ -> ledger.market(call.fromApplyThread(market -> catalogue(market, ledger)));
             case Query.Vet(List<Input> inputs) -> ledger.objections(inputs, call.then(Objections::new));
             case Query.Terms(List<String> instruments) -> call.finish(() -> terms(instruments, ledger));
-            case Query.TermsSince(long copiedAt) -> ledger.termsNews(copiedAt, call.then(news -> news));
-            case Query.Suspense(int limit) -> ledger.suspense(Math.max(0, limit), call.then(Queries::suspense));
+            case Query.TermsSince(long copiedAt) -> ledger.termsNews(copiedAt, call.fromApplyThread(news -> news));
+            case Query.Suspense(int limit) ->
+                ledger.suspense(Math.max(0, limit), call.fromApplyThread(Queries::suspense));
             case Query.Doubts doubts -> {
                 Answers.Aging aging = answers.now(call.unordered);
-                ledger.doubts(
-                        doubts,
-                        aging.lateFeeds(ledger.applied().epoch()),
-                        call.then(open -> open.list(aging.ofNode())));
+                // To a node that is out of touch every feed looks late.
+                long lateFeeds = aging.ofNode().isEmpty()
+                        ? aging.lateFeeds(ledger.applied().epoch())
+                        : 0;
+                ledger.doubts(doubts, lateFeeds, call.then(open -> call.at(open.list(aging.ofNode()), DoubtList::tag)));
             }
             case Query.AsOf asOf -> call.finish(() -> past.asOf(asOf, ledger.applied()));
             case Query.PositionAt(long timeNs) ->
@@ -274,7 +283,11 @@ public final class Queries {
     }
 
     private void start(Query<?> query, ReadGates.Opening opening, Reply<Object> reply) {
-        if (forks.passesToParent(query, opening.ledger(), reply)) {
+        Reply<Object> fromParent = reply.after(result -> reply.succeed(
+                result,
+                clock.monotonicNs(),
+                new Envelope(opening.ledger().applied(), answers.isOutOfTouch(opening.unordered()))));
+        if (forks.passesToParent(query, opening.ledger(), fromParent)) {
             return;
         }
         // Each batch of a drop copy asks this, so the usual answer waits for no thread.
@@ -327,6 +340,7 @@ public final class Queries {
     private final class Call {
         final Ledger ledger;
         private final boolean unordered;
+        private final boolean wasOutOfTouch;
         private final Reply<Object> reply;
         private final Executor executor;
         private final Runnable onEnded;
@@ -334,9 +348,13 @@ public final class Queries {
         private long valuedSinceNs = askedAtNs;
         private Answers.@Nullable Aging firstAging;
 
+        /** That of the state which the result was made from, if the call knows it. */
+        private @Nullable Tag readAt;
+
         Call(ReadGates.Opening opening, Reply<Object> reply, Executor executor, Runnable onEnded) {
             ledger = opening.ledger();
             unordered = opening.unordered();
+            wasOutOfTouch = answers.isOutOfTouch(unordered);
             this.reply = reply;
             this.executor = executor;
             this.onEnded = onEnded;
@@ -357,10 +375,12 @@ public final class Queries {
         }
 
         Answer answer(TaggedValuation value) {
+            readAt = value.tag();
             return aging().answer(value);
         }
 
         Listing listing(Census census, int limit) {
+            readAt = census.tag();
             return aging().listing(census, limit);
         }
 
@@ -368,14 +388,45 @@ public final class Queries {
             return found -> finish(() -> work.apply(found));
         }
 
+        /** The same, for what the ledger gives on its apply thread. */
+        <T> Consumer<T> fromApplyThread(Function<T, Object> work) {
+            return found -> {
+                readAt = ledger.reached();
+                finish(() -> work.apply(found));
+            };
+        }
+
+        <T> T at(T result, Function<T, Tag> tagOf) {
+            readAt = tagOf.apply(result);
+            return result;
+        }
+
+        /** A result with no tag of its own gets the ledger's present one, which covers whatever it was made from. */
+        private void succeed(Object result) {
+            long agedAtNs = firstAging == null ? askedAtNs : firstAging.agedAtNs;
+            Consumer<Tag> send = tag -> reply.succeed(
+                    result, agedAtNs, new Envelope(tag, wasOutOfTouch || answers.isOutOfTouch(unordered)));
+            if (readAt == null) {
+                ledger.reached(send);
+            } else {
+                send.accept(readAt);
+            }
+        }
+
         void finish(Supplier<Object> work) {
             executor.execute(() -> {
                 try {
                     Object result = work.get();
                     requireHeap(HeapCosts.ofSending(result));
-                    reply.succeed(result, firstAging == null ? askedAtNs : firstAging.agedAtNs);
+                    succeed(result);
                 } catch (QueryException e) {
-                    reply.fail(e.failure());
+                    // What a node lacks while it is out of touch may exist all the same.
+                    reply.fail(
+                            wasOutOfTouch && e.failure().cause() == Failure.Cause.NOT_FOUND
+                                    ? Failure.unavailable(
+                                            e.failure().message()
+                                                    + ", as far as this node knows, but it is out of touch with its shard's leader")
+                                    : e.failure());
                 } catch (InvalidInputException e) {
                     reply.fail(Failure.invalid(String.valueOf(e.getMessage())));
                 } catch (RuntimeException | StackOverflowError | InternalError e) {

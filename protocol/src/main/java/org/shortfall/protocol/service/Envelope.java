@@ -1,0 +1,11 @@
+package org.shortfall.protocol.service;
+
+import org.shortfall.model.Tag;
+
+/**
+ * What a node says of the state that it read for a query, whatever the query and its result.
+ *
+ * @param tag covers all that the result shows. For a question about the past it is still the node's present
+ * @param isOutOfTouch the node may lack inputs that the rest of its shard has saved
+ */
+public record Envelope(Tag tag, boolean isOutOfTouch) {}
