@@ -193,7 +193,7 @@ public final class Definitions {
     /** A vector that a split has replaced is known by its gains, and its underlying's price is from before that split too. */
     private @Nullable Long priceInPresentShares(int id, Scenarios sent) {
         Long stated = sent.underlyingPrice();
-        if (stated == null || !state.versions.has(RuleChange.CONSISTENT_TERMS) || !state.adjustments.has(id)) {
+        if (stated == null || !state.versions.has(RuleChange.CONSISTENT_TERMS) || !instruments.isOption(id)) {
             return stated;
         }
         long price = stated;
