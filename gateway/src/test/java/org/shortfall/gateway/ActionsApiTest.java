@@ -115,6 +115,7 @@ class ActionsApiTest {
         post("fills", "{'source':'oil','sequence':1,'account':'OIL','instrument':'CL','quantity':1,'price':'10'}");
         assertThat(answer("OIL").get("stale").asBoolean()).isTrue();
 
+        post("marks", "{'instrument':'CL','price':'-35'}");
         post("expiries", "{'instrument':'CL','price':'-37.63'}");
 
         assertFigures("OIL", "-37630.00", "0.00");
