@@ -1,14 +1,15 @@
 package org.shortfall.audit;
 
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -16,13 +17,16 @@ import org.shortfall.audit.Stops.Stop;
 import org.shortfall.ledger.AccountCopy;
 import org.shortfall.ledger.Census;
 import org.shortfall.ledger.TaggedValuation;
-import org.shortfall.ledger.backoffice.statements.LaterPostings;
+import org.shortfall.ledger.backoffice.statements.PostingSink;
+import org.shortfall.ledger.identity.OriginalSink;
+import org.shortfall.ledger.state.ShardState;
 import org.shortfall.margin.rules.Holdings;
 import org.shortfall.model.Activity;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Movement;
 import org.shortfall.model.Tag;
 import org.shortfall.protocol.service.AccountAt;
+import org.shortfall.protocol.service.Query;
 import org.shortfall.storage.FileDisk;
 import org.shortfall.storage.History;
 import org.shortfall.storage.Replay;
@@ -43,7 +47,21 @@ public final class Audit {
     private final Recording recording;
 
     public Audit(History history) {
-        this(history, () -> {});
+        this(history.ofThePresent(snapshot -> recoveriesOf(history, snapshot)), () -> {});
+    }
+
+    /** They come before the names. */
+    private static List<Long> recoveriesOf(History history, InputStream snapshot) {
+        try (ReplayStores stores = new ReplayStores(history)) {
+            ShardState state = new Reconstruction(history, _ -> false, stores.open()).state();
+            Recording.restoreWhile(
+                    snapshot,
+                    state,
+                    _ -> state.names().accounts().size()
+                                    + state.names().instruments().size()
+                            == 0);
+            return state.sections.recoveries.ids();
+        }
     }
 
     private Audit(History history, Runnable checkpoint) {
@@ -71,6 +89,27 @@ public final class Audit {
             Reconstruction reconstruction = new Reconstruction(history, _ -> true, stores.open());
             play(reconstruction, Long.MAX_VALUE, Long.MAX_VALUE);
             return reconstruction.census(lentThreads);
+        }
+    }
+
+    /**
+     * Replays the files as a start would, and returns where they end.
+     *
+     * @param originals hears which originals a node that starts from them needs
+     * @throws StorageException if they are those of a node that has yet to catch up
+     */
+    public Tag requireComplete(OriginalSink originals) {
+        try (ReplayStores stores = new ReplayStores(history);
+                Replay replay = history.from(Long.MAX_VALUE)) {
+            ShardState state = new Reconstruction(history, _ -> false, stores.open()).state();
+            recording.restore(replay, state);
+            state.sections.identities.passOriginalsTo(originals);
+            if (recording.playWhile(replay, state, _ -> true) || state.tag().position() == 0) {
+                throw new StorageException(
+                        history.identity().node()
+                                + " has no inputs yet, or is still getting them back from its peers: wait for its /readyz, or use another node");
+            }
+            return state.tag();
         }
     }
 
@@ -166,11 +205,20 @@ public final class Audit {
         return result.isEmpty() ? null : result.getFirst();
     }
 
-    /** Fills one of the empty gatherings with what was dated after its cut-off, as of a position between bodies. */
-    public LaterPostings gather(Supplier<LaterPostings> empty, long position) {
+    /** Gives the sink what was dated after its cut-off, as of a position between bodies, and returns it. */
+    public <T extends PostingSink> T gather(T later, long position, @Nullable Parent parent) {
         try (ReplayStores stores = new ReplayStores(history)) {
-            return new Lookback(history, stores, recording).gather(empty, position);
+            new Lookback(history, stores, recording, parent).gather(later, position);
+            return later;
         }
+    }
+
+    public byte[] gatherForChild(Query.PostingsAfter query, @Nullable Parent parent) {
+        return gather(
+                        new InheritedPostings(query.cutOffNs(), BitSet.valueOf(query.accounts())),
+                        query.position(),
+                        parent)
+                .encode();
     }
 
     /** The journal has a gap wherever the node caught up from a peer's snapshot, and a new pass starts beyond it. */

@@ -1,8 +1,5 @@
 package org.shortfall.audit;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -14,7 +11,6 @@ import org.shortfall.ledger.state.ShardState;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Tag;
 import org.shortfall.model.Times;
-import org.shortfall.protocol.SnapshotChunks;
 import org.shortfall.storage.History;
 import org.shortfall.storage.Replay;
 import org.shortfall.storage.SnapshotId;
@@ -125,7 +121,7 @@ record JournalTimes(History history, ReplayStores stores, Recording recording) {
         ShardState state = empty().state();
         try (Replay replay = history.from(0)) {
             recording.restore(replay, state);
-            recording.playWhile(replay, state, tag -> tag.timeNs() == 0);
+            var _ = recording.playWhile(replay, state, tag -> tag.timeNs() == 0);
             return state.tag().timeNs();
         }
     }
@@ -133,16 +129,8 @@ record JournalTimes(History history, ReplayStores stores, Recording recording) {
     /** It is in the first chunk, or under version 1 just after the instruments. */
     private long timeOf(SnapshotId snapshot) {
         ShardState state = empty().state();
-        try (InputStream file = history.read(snapshot)) {
-            for (byte[] chunk = SnapshotChunks.read(file);
-                    chunk != null && state.tag().timeNs() == 0;
-                    chunk = SnapshotChunks.read(file)) {
-                state.restore(chunk);
-            }
-            return state.tag().timeNs();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        Recording.restoreWhile(history.read(snapshot), state, _ -> state.tag().timeNs() == 0);
+        return state.tag().timeNs();
     }
 
     private Reconstruction empty() {

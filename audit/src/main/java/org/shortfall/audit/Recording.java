@@ -24,25 +24,40 @@ record Recording(Runnable checkpoint) {
 
     /** The same, for a state that has been {@linkplain #restore restored}. */
     void playOn(Replay replay, ShardState state, long lastPosition) {
-        playWhile(replay, state, tag -> tag.position() < lastPosition);
+        var _ = playWhile(replay, state, tag -> tag.position() < lastPosition);
     }
 
-    void playWhile(Replay replay, ShardState state, Predicate<Tag> goesOn) {
+    /** Returns whether the log, as far as it was read, is marked as damaged. */
+    boolean playWhile(Replay replay, ShardState state, Predicate<Tag> goesOn) {
         SnapshotId snapshot = replay.snapshot();
-        LogFold fold = new LogFold(
-                snapshot == null ? 0 : snapshot.index(),
-                snapshot == null ? 0 : snapshot.term(),
-                entry -> InputBatch.unpack(entry.payload()).forEach(batch -> state.apply(batch.body())));
+        LogFold fold =
+                new LogFold(snapshot == null ? 0 : snapshot.index(), snapshot == null ? 0 : snapshot.term(), entry -> {
+                    if (replay.admits(entry.index())) {
+                        InputBatch.unpack(entry.payload()).forEach(batch -> state.apply(batch.body()));
+                    }
+                });
         while (goesOn.test(state.tag())) {
             checkpoint.run();
             JournalRecord record = replay.next();
             if (record == null) {
-                return;
+                break;
             }
             // A gap is storage's own note. The log has a record of its own beside it.
             if (record.type() != JournalRecord.Type.GAP) {
                 fold.accept(record.bytes());
             }
+        }
+        return fold.damaged();
+    }
+
+    /** Restores only the first chunks of a snapshot, and closes it. */
+    static void restoreWhile(InputStream snapshot, ShardState state, Predicate<ShardState> goesOn) {
+        try (snapshot) {
+            for (byte[] chunk; goesOn.test(state) && (chunk = SnapshotChunks.read(snapshot)) != null; ) {
+                state.restore(chunk);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

@@ -6,6 +6,7 @@ import static org.shortfall.model.Decimals.ONE;
 
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -51,7 +52,7 @@ class LookbackTest {
             FrozenHoldings taken = frozenHoldings();
             commit(files, fills(9, CUT_OFF_NS + 3));
 
-            Inventory inventory = taken.inventory(Audit.of(data, null)::gather);
+            Inventory inventory = taken.inventory(fromFiles(data, null));
             AccountStatement account = inventory.open(inventory.accounts().getFirst());
             assertThat(account.positions().getFirst().quantity()).isEqualByComparingTo("7");
             assertThat(account.cash().get("USD")).isEqualByComparingTo("-7");
@@ -61,9 +62,42 @@ class LookbackTest {
             live.apply(missed);
             files.catchUpFromPeer();
             commit(files, fills(1, CUT_OFF_NS + 5));
-            assertThatThrownBy(() -> frozenHoldings().inventory(Audit.of(data, null)::gather))
+            assertThatThrownBy(() -> frozenHoldings().inventory(fromFiles(data, null)))
                     .hasMessageContaining("does not reach back to the cut-off");
         }
+    }
+
+    @Test
+    void aForkedShardAsksItsParentForWhatCameBeforeTheFork(@TempDir Path childData) {
+        try (NodeFiles parent = new NodeFiles(data, StorageOptions.DEFAULTS);
+                NodeFiles child = new NodeFiles(childData, StorageOptions.DEFAULTS)) {
+            List<Body> shared = new ArrayList<>(List.of(
+                    new Records(1, List.of(Inputs.account("A", 0), Inputs.stock("X", 1))),
+                    fills(3, CUT_OFF_NS),
+                    Epoch.of(2 * CUT_OFF_NS, new Marks.Builder(0).build()),
+                    new Records(2, List.of(new CashMovement("bank", 1, "A", BigDecimal.TEN, "USD")))));
+            for (int sent = 0; sent <= RecentFills.KEPT + BATCH; sent += BATCH) {
+                shared.add(fills(BATCH, CUT_OFF_NS + 2));
+            }
+            long fork = 0;
+            for (Body body : shared) {
+                commit(parent, body);
+                fork = child.miss(body);
+            }
+            child.catchUpFromPeer();
+            parent.commit(fills(100, CUT_OFF_NS + 3));
+            commit(child, fills(5, CUT_OFF_NS + 3));
+
+            Parent toParent = new Parent(fork, query -> Audit.of(data, null).gatherForChild(query, null));
+            Inventory inventory = frozenHoldings().inventory(fromFiles(childData, toParent));
+            AccountStatement account = inventory.open(inventory.accounts().getFirst());
+            assertThat(account.positions().getFirst().quantity()).isEqualByComparingTo("3");
+            assertThat(account.cash().get("USD")).isEqualByComparingTo("-3");
+        }
+    }
+
+    private static FrozenHoldings.Files fromFiles(Path folder, Parent parent) {
+        return (empty, position) -> Audit.of(folder, null).gather(empty.get(), position, parent);
     }
 
     private FrozenHoldings frozenHoldings() {

@@ -11,6 +11,7 @@ import org.shortfall.protocol.Body;
 import org.shortfall.protocol.InputBatch;
 import org.shortfall.protocol.SnapshotChunks;
 import org.shortfall.storage.DataFolder;
+import org.shortfall.storage.Disk;
 import org.shortfall.storage.FileDisk;
 import org.shortfall.storage.FolderIdentity;
 import org.shortfall.storage.Journal;
@@ -23,6 +24,7 @@ final class NodeFiles implements AutoCloseable {
     private static final FolderIdentity IDENTITY = new FolderIdentity("cluster", 1, "a1");
 
     private final Rig rig;
+    private final Disk disk;
     private final DataFolder folder;
     private final Journal journal;
     private long index;
@@ -34,8 +36,9 @@ final class NodeFiles implements AutoCloseable {
 
     NodeFiles(Path path, StorageOptions options, Version version) {
         rig = new Rig(2, 1, version);
-        DataFolder.initialise(FileDisk.open(path), IDENTITY);
-        folder = DataFolder.open(FileDisk.open(path), IDENTITY, options.withSegmentBytes(64 * 1024), _ -> {});
+        disk = FileDisk.open(path);
+        DataFolder.initialise(disk, IDENTITY);
+        folder = DataFolder.open(disk, IDENTITY, options.withSegmentBytes(64 * 1024), _ -> {});
         journal = folder.recoverJournal(0, Runnable::run, _ -> {}).journal();
         commit(new Activation(version));
     }
@@ -63,6 +66,12 @@ final class NodeFiles implements AutoCloseable {
 
     void catchUpFromPeer() {
         snapshot();
+        // A received snapshot is the same file, under a name that says so.
+        String name = disk.list().stream()
+                .filter(each -> each.startsWith("snapshot-" + index + "-"))
+                .findFirst()
+                .orElseThrow();
+        disk.rename(name, name + "-received");
         journal.markGap(index);
         journal.appendNote(LogRecords.reset(index));
         journal.sync();

@@ -48,7 +48,7 @@ class SkipTest {
 
         Files.createFile(data.resolve(marker));
         assertEquity(data, "105");
-        Backup.copy(data, backup);
+        Backup.copy(data, backup, copy -> copy);
         assertEquity(backup, "105");
     }
 

@@ -8,7 +8,9 @@ import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.commands.ClusterOption;
 import org.shortfall.commands.Subcommand;
 import org.shortfall.model.InvalidInputException;
-import org.shortfall.storage.Backup;
+import org.shortfall.model.Times;
+import org.shortfall.replica.index.CheckedBackup;
+import org.shortfall.storage.StorageException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -37,7 +39,17 @@ final class BackupCommand extends Subcommand {
                 }
             }
         }
-        Backup.copy(data, target);
-        out().printf("Copied %s's data to %s. Check it with: shortfall recompute %2$s%n", node, target);
+        CheckedBackup backup = CheckedBackup.take(data, target);
+        out().printf(
+                        "Copied %s's data to %s and checked it. It ends at position %d, at %s%n",
+                        node,
+                        target,
+                        backup.end().position(),
+                        Times.format(backup.end().timeNs()));
+        if (backup.missingOriginals() > 0) {
+            throw new StorageException(
+                    "The copy opens, but %s lacks the originals of %d fills, so their repeats could not be compared: wait for its /readyz, or use another node"
+                            .formatted(node, backup.missingOriginals()));
+        }
     }
 }

@@ -40,7 +40,7 @@ final class DismissCommand extends Subcommand {
     @Option(names = "--scenarios", paramLabel = "INSTRUMENT", description = "Instead, an option's scenarios that wait.")
     private @Nullable String scenarios;
 
-    @Option(names = "--gap", paramLabel = "NAME", description = "Instead, a drop copy's gap, for all its accounts.")
+    @Option(names = "--gap", paramLabel = "NAME", description = "Instead, a drop copy's gap, or 'recovery'.")
     private @Nullable String gap;
 
     @Mixin

@@ -47,11 +47,22 @@ class DisasterIT {
             int all = acknowledged.get();
             cluster.output("get", "A", "--site", "c");
 
+            cluster.output("token", "issue", "desk", "--roles", "read");
+            assertThat(cluster.output("get", "A", "--site", "c")).doesNotContain("recovered");
             cluster.kill("a1");
             cluster.kill("b1");
             lose(cluster, "a1", "b1");
             recoverFromC(cluster);
             assertThat(equity(cluster, "a")).isEqualTo(all);
+            for (String site : List.of("a", "b", "c")) {
+                assertThat(cluster.json("get", "A", "--site", site)
+                                .get("reasons")
+                                .toString())
+                        .contains("recovered");
+            }
+            assertThat(cluster.output("token", "list")).containsPattern("desk .*revoked");
+            cluster.output("dismiss", "--gap", "recovery", "--reason", "all was sent again");
+            assertThat(cluster.output("get", "A", "--site", "c")).doesNotContain("recovered");
 
             cluster.close();
             lose(cluster, "a1", "b1", "c1");

@@ -92,7 +92,8 @@ public final class LogFold {
         return term;
     }
 
-    boolean damaged() {
+    /** Whether the node has lost something that it has yet to get back from its peers. */
+    public boolean damaged() {
         return damaged || hasGap();
     }
 

@@ -239,6 +239,11 @@ public final class Sequencer {
         advance();
     }
 
+    /** Whether this voter is known to have lost something that it has not got back. */
+    public boolean isDamaged() {
+        return voter.standing().trust() == Trust.DAMAGED;
+    }
+
     /** Whether {@link #attest} would change anything. */
     public boolean canBeAttested() {
         return !voter.standing().verified() || voter.partnership().missingPartner() != NOBODY;

@@ -18,6 +18,7 @@ import org.shortfall.ledger.backoffice.bookings.Suspended;
 import org.shortfall.ledger.backoffice.definitions.PastMeanings;
 import org.shortfall.ledger.backoffice.firm.Ownership;
 import org.shortfall.ledger.backoffice.firm.Propagation;
+import org.shortfall.ledger.backoffice.firm.Recoveries;
 import org.shortfall.ledger.core.Verdicts;
 import org.shortfall.ledger.identity.OriginalSink;
 import org.shortfall.ledger.instruments.FrozenMarket;
@@ -257,6 +258,10 @@ public final class Ledger {
      */
     public Predicate<String> revocations() {
         return state.sections.tokens::isRevoked;
+    }
+
+    public Recoveries recoveries() {
+        return state.sections.recoveries;
     }
 
     public Propagation propagation() {

@@ -2,11 +2,12 @@ package org.shortfall.model;
 
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.Comparator;
 import java.util.Locale;
 
 /** A text identity. An ExecID alone is not one: it repeats across days, and the two sides of a cross share it. */
 public record ExecutionId(String source, LocalDate tradeDate, String execId, String account, Side side)
-        implements ReportId {
+        implements ReportId, Comparable<ExecutionId> {
     /** A shard keeps this many trade dates, the newest that it has seen. */
     public static final int KEPT_TRADE_DATES = 7;
 
@@ -17,6 +18,12 @@ public record ExecutionId(String source, LocalDate tradeDate, String execId, Str
     public static final int MOST_DAYS_AHEAD = 4;
 
     private static final long LAST_DAY = LocalDate.of(2199, 12, 31).toEpochDay();
+
+    private static final Comparator<ExecutionId> BY_FIELDS = Comparator.comparing(ExecutionId::execId)
+            .thenComparing(ExecutionId::account)
+            .thenComparing(ExecutionId::source)
+            .thenComparing(ExecutionId::tradeDate)
+            .thenComparing(ExecutionId::side);
 
     public ExecutionId {
         Limits.name("source", source);
@@ -61,5 +68,10 @@ public record ExecutionId(String source, LocalDate tradeDate, String execId, Str
     public String toString() {
         return "execution %s of source %s (%s, %s)"
                 .formatted(execId, source, side.name().toLowerCase(Locale.ROOT), tradeDate);
+    }
+
+    @Override
+    public int compareTo(ExecutionId other) {
+        return BY_FIELDS.compare(this, other);
     }
 }

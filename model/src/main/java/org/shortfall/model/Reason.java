@@ -89,7 +89,11 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
         LAGGING_OPTION(
                 Flag.INCOMPLETE, false, "the option has not been quoted since its index moved far past its mark"),
         UNQUOTED_OPTION(
-                Flag.INCOMPLETE, false, "the short option has not been quoted through a large move of its underlying");
+                Flag.INCOMPLETE, false, "the short option has not been quoted through a large move of its underlying"),
+        RECOVERED(
+                Flag.STALE,
+                false,
+                "the shard was recovered from a loss, and may lack saved inputs until the gap 'recovery' is dismissed");
 
         private final Flag flag;
         private final boolean dismissible;

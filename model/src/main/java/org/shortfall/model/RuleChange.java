@@ -21,7 +21,8 @@ public enum RuleChange {
             V5, "A dropped trade date is never opened again, and one that is still ahead drops none."),
 
     // Copies and limits.
-    RECOVERIES_ARE_JOURNALED(V5, "A recovery from a copy is journaled, and flags what it may have lost."),
+    RECOVERIES_ARE_JOURNALED(
+            V5, "A recovery that may have lost inputs is journaled, ends all tokens and marks every answer."),
 
     // Replication.
     STATE_IN_ONE_ORDER(V5, "Replicated collections keep the order that a restore gives them."),

@@ -15,6 +15,7 @@ public sealed interface Body
                 StampRequest,
                 Postings,
                 Records,
+                Restoration,
                 Timed,
                 Translated,
                 Epoch {
@@ -39,6 +40,7 @@ public sealed interface Body
     int DELIVERED = 13;
     int FORK = 14;
     int ENTRY_TIME = 15;
+    int RESTORATION = 50;
 
     /** Added to the code of postings whose quantities are in millionths, as one of them is not whole. */
     int FRACTIONAL = 64;
@@ -143,6 +145,7 @@ public sealed interface Body
             case CARRIED -> Carried.read(in);
             case FORK -> Fork.read(in);
             case ENTRY_TIME -> new EntryTime(in.i64());
+            case RESTORATION -> new Restoration(in.i64());
             case DELIVERED -> new Delivered(in.varint());
             default -> throw new UnknownFormatException("a body has the unknown code " + code);
         };

@@ -45,6 +45,7 @@ import org.shortfall.replica.files.Checkpoints;
 import org.shortfall.replica.files.Forks;
 import org.shortfall.replica.files.JournalWriter;
 import org.shortfall.replica.files.Recovered;
+import org.shortfall.replica.files.Restorations;
 import org.shortfall.replica.files.SequencerHost;
 import org.shortfall.replica.files.SnapshotTaker;
 import org.shortfall.replica.files.SnapshotTransfers;
@@ -116,6 +117,7 @@ public final class Replica {
     private final WarmUp warmUp;
     private final Vetting vetting;
     private final Forks forks;
+    private final Restorations restorations;
     private final SnapshotTaker taker;
     private final ShardRoom room;
     private final ShardService service;
@@ -227,6 +229,8 @@ public final class Replica {
         unreadable = new UnreadableMessages(settings.members(), report, environment, clock.monotonicNs());
         gates = new ReadGates(sequencer, progress, stages.sequencer(), clock, report::explanation);
         forks = new Forks(progress, submissions, folder.forkFiles(), stages, clock.monotonicNs());
+        restorations =
+                new Restorations(folder.recoveryMarkers(), progress, submissions, stages, boot, clock.monotonicNs());
         Queries queries = new Queries(
                 gates,
                 answers,
@@ -235,7 +239,7 @@ public final class Replica {
                 new PastQueries(files, room),
                 room.heap(),
                 report,
-                new Commands(sequencer, report, environment),
+                new Commands(sequencer, report, environment, restorations),
                 forks,
                 stages,
                 environment::log);
@@ -329,6 +333,7 @@ public final class Replica {
         warmUp.review(nowNs);
         forks.review(nowNs, sequencer.lastIndex(), taker.isWritingFork());
         sequencer.setAwaitsFirstState(forks.awaitsFirstState());
+        restorations.review(nowNs);
         sequencer.setReadyToLead(progress.isServing(nowNs));
         sequencer.setReplaying(progress.readable() == null);
         if (sequencer.commitIndex() != lastCommitIndex || applier.appliedIndex() < lastCommitIndex) {

@@ -80,6 +80,12 @@ public final class ReplicaState {
         return new Grant(roles, undecided || isCutOff(nowNs) ? Grant.Knowledge.BEHIND : Grant.Knowledge.CURRENT);
     }
 
+    /** Whether the shard may still lack inputs that a recovery lost. */
+    public boolean isRecovering() {
+        Ledger ledger = latest;
+        return ledger != null && ledger.recoveries().isOpen();
+    }
+
     public boolean isCurrent(long nowNs) {
         return readable() != null && isInTouch(nowNs);
     }

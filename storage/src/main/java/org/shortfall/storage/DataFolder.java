@@ -96,6 +96,10 @@ public final class DataFolder implements AutoCloseable {
         return SkipMarkers.in(disk);
     }
 
+    public RecoveryMarkers recoveryMarkers() {
+        return new RecoveryMarkers(disk);
+    }
+
     public ForkFiles forkFiles() {
         return new ForkFiles(disk, fillIndex());
     }
@@ -118,7 +122,8 @@ public final class DataFolder implements AutoCloseable {
     public Recovery recoverJournal(long snapshotIndex, Executor background, Consumer<JournalRecord> consumer) {
         boolean received = SnapshotFile.list(disk).stream()
                 .anyMatch(file -> file.received() && file.id().index() == snapshotIndex);
-        return new JournalRecovery(disk, supply, background, consumer).recover(snapshotIndex, received);
+        return BackupMarker.applyTo(
+                new JournalRecovery(disk, supply, background, consumer).recover(snapshotIndex, received), disk);
     }
 
     /**

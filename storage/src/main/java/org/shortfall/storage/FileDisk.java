@@ -209,13 +209,7 @@ public final class FileDisk implements Disk {
 
         @Override
         public void read(long offset, ByteBuffer into) {
-            long origin = offset - into.position();
-            run("read", path, () -> {
-                int count = 0;
-                while (into.hasRemaining() && count >= 0) {
-                    count = channel.read(into, origin + into.position());
-                }
-            });
+            run("read", path, () -> BadSectors.read(channel::read, this::size, offset, into));
         }
 
         @Override

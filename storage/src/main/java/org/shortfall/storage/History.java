@@ -1,8 +1,11 @@
 package org.shortfall.storage;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,12 +17,16 @@ public final class History {
     /** Oldest first. */
     private final List<Stretch> stretches;
 
-    /** Segments that follow one another, and the snapshots taken along them. */
-    private record Stretch(List<Segment> segments, List<SnapshotFile> snapshots) {
+    /**
+     * Segments that follow one another, and the snapshots taken along them.
+     *
+     * @param lastIndex later entries are left to a newer stretch
+     */
+    private record Stretch(List<Segment> segments, List<SnapshotFile> snapshots, long lastIndex) {
         static Stretch of(Disk disk) {
             // Snapshots first, so that the segments listed reach at least as far.
             List<SnapshotFile> snapshots = SnapshotFile.list(disk);
-            return new Stretch(Segment.list(disk), snapshots);
+            return new Stretch(Segment.list(disk), snapshots, Long.MAX_VALUE);
         }
 
         Stretch followedBy(Stretch next) {
@@ -27,15 +34,36 @@ public final class History {
             return new Stretch(
                     Stream.concat(segments.stream(), next.segments.stream().filter(s -> s.number() > last))
                             .toList(),
-                    Stream.concat(snapshots.stream(), next.snapshots.stream()).toList());
+                    Stream.concat(snapshots.stream(), next.snapshots.stream()).toList(),
+                    next.lastIndex);
+        }
+
+        Stretch before(SnapshotId next) {
+            return new Stretch(
+                    segments,
+                    snapshots.stream()
+                            .filter(each -> each.id().index() < next.index())
+                            .toList(),
+                    next.index());
+        }
+
+        boolean hasFirstEntry() {
+            return !Segment.holdingAllAfter(0, segments.stream().limit(1).toList())
+                    .isEmpty();
+        }
+
+        /** A rebuilt folder has a first segment too, but goes on from a peer's snapshot. */
+        boolean lacksNothingEarlier() {
+            return hasFirstEntry()
+                    && (snapshots.isEmpty() || !snapshots.getFirst().received());
         }
     }
 
     private record Start(SnapshotFile snapshot, Stretch stretch) {}
 
-    private History(Disk folder, @Nullable Disk archive, FolderIdentity identity, List<Stretch> stretches) {
-        folders = archive == null ? List.of(folder) : List.of(folder, archive);
-        skipMarkers = SkipMarkers.in(folder);
+    private History(List<Disk> folders, FolderIdentity identity, List<Stretch> stretches) {
+        this.folders = folders;
+        skipMarkers = SkipMarkers.in(folders.getFirst());
         this.identity = identity;
         this.stretches = stretches;
     }
@@ -50,8 +78,7 @@ public final class History {
         IdentityFile found = IdentityFile.read(requireIdentity(folder));
         if (found.origin() == Origin.ARCHIVE) {
             return new History(
-                    folder,
-                    null,
+                    List.of(folder),
                     found.identity(),
                     ArchiveRun.list(folder).stream().map(Stretch::of).toList());
         }
@@ -68,7 +95,47 @@ public final class History {
             }
         }
         stretches.add(own);
-        return new History(folder, archive, found.identity(), stretches);
+        return new History(archive == null ? List.of(folder) : List.of(folder, archive), found.identity(), stretches);
+    }
+
+    /** Of a backup that has no identity file yet. */
+    static History ofCopy(Disk folder, FolderIdentity identity) {
+        return new History(List.of(folder), identity, List.of(Stretch.of(folder)));
+    }
+
+    /**
+     * Leaves out what the newest journal does not descend from. An archive's older run can hold a history that was lost, under the same
+     * positions. So it speaks only for the time before a newer run's first snapshot, and only if no recovery lies between the two.
+     *
+     * @param recoveries reads from a snapshot the recoveries that it has been through
+     */
+    public History ofThePresent(Function<SnapshotReader, List<Long>> recoveries) {
+        Deque<Stretch> kept = new ArrayDeque<>();
+        SnapshotFile next = null;
+        for (Stretch stretch : stretches.reversed()) {
+            if (next != null && !leadsTo(stretch, next, recoveries)) {
+                continue;
+            }
+            kept.addFirst(next == null ? stretch : stretch.before(next.id()));
+            if (kept.getFirst().lacksNothingEarlier()) {
+                break;
+            }
+            next = kept.getFirst().snapshots.isEmpty()
+                    ? next
+                    : kept.getFirst().snapshots.getFirst();
+        }
+        return new History(folders, identity, List.copyOf(kept));
+    }
+
+    private static boolean leadsTo(Stretch older, SnapshotFile next, Function<SnapshotReader, List<Long>> recoveries) {
+        try {
+            List<Long> ofOlder = older.snapshots.isEmpty()
+                    ? List.of()
+                    : recoveries.apply(older.snapshots.getLast().read());
+            return ofOlder.equals(recoveries.apply(next.read()));
+        } catch (DamagedFileException _) {
+            return false;
+        }
     }
 
     public List<String> skipMarkers() {
@@ -103,14 +170,14 @@ public final class History {
             if (id.position() <= position) {
                 List<Segment> segments = Segment.holdingAllAfter(id.index(), start.stretch.segments);
                 if (!segments.isEmpty() && start.snapshot.isIntact()) {
-                    return new Replay(start.snapshot, segments);
+                    return new Replay(start.snapshot, segments, start.stretch.lastIndex);
                 }
             }
         }
         for (Stretch stretch : stretches) {
             List<Segment> segments = Segment.holdingAllAfter(0, stretch.segments);
             if (!segments.isEmpty()) {
-                return new Replay(null, segments);
+                return new Replay(null, segments, stretch.lastIndex);
             }
         }
         List<SnapshotId> kept = snapshots();
@@ -123,10 +190,7 @@ public final class History {
 
     /** Whether the journal still goes back to its very first entry. */
     public boolean hasFirstEntry() {
-        return stretches.stream()
-                .anyMatch(stretch -> !Segment.holdingAllAfter(
-                                0, stretch.segments.stream().limit(1).toList())
-                        .isEmpty());
+        return stretches.stream().anyMatch(Stretch::hasFirstEntry);
     }
 
     /** Opens one of the {@link #snapshots}, and checks only as much of it as is read. */

@@ -22,6 +22,7 @@ public final class Journal implements AutoCloseable {
     private boolean hasUnsynced;
     private SegmentHeader summary;
     private @Nullable ByteBuffer state;
+    private @Nullable Runnable onStateSaved;
     private Segment segment;
     private DiskFile file;
     private long plannedBytes;
@@ -63,6 +64,17 @@ public final class Journal implements AutoCloseable {
     public void saveState(ByteBuffer bytes) {
         state = ByteBuffer.allocate(bytes.remaining()).put(bytes.duplicate()).flip();
         append(JournalRecord.Type.STATE, 0, bytes);
+        Runnable task = onStateSaved;
+        if (task != null) {
+            onStateSaved = null;
+            sync();
+            task.run();
+        }
+    }
+
+    /** The task runs when the next state is durable. */
+    void onceStateIsSaved(Runnable task) {
+        onStateSaved = task;
     }
 
     /** Records that a peer's snapshot at this index was published, and that the entries go on from there. */

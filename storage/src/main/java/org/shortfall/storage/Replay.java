@@ -13,9 +13,11 @@ import org.shortfall.storage.Recovery.Condition;
 public final class Replay implements AutoCloseable {
     private final @Nullable SnapshotFile snapshot;
     private final JournalReader reader;
+    private final long lastIndex;
     private boolean atGap;
 
-    Replay(@Nullable SnapshotFile snapshot, List<Segment> segments) {
+    Replay(@Nullable SnapshotFile snapshot, List<Segment> segments, long lastIndex) {
+        this.lastIndex = lastIndex;
         this.snapshot = snapshot;
         this.reader = new JournalReader(segments);
     }
@@ -47,6 +49,12 @@ public final class Replay implements AutoCloseable {
             throw new DamagedFileException(reader.end().detail());
         }
         return record;
+    }
+
+    /** Whether a committed entry is part of this history. At the first that is not, the replay ends as it does at a gap. */
+    public boolean admits(long index) {
+        atGap |= index > lastIndex;
+        return index <= lastIndex;
     }
 
     /** Whether it has ended at entries that this journal never had, and never will. */

@@ -92,7 +92,8 @@ class SetAsideTest {
             Disk evidence = disk.subfolder(harm.evidence);
             SnapshotFile newest = SnapshotFile.list(evidence).getLast();
             List<Segment> since = Segment.holdingAllAfter(newest.id().index(), Segment.list(evidence));
-            assertThat(TestNode.entriesOf(new Replay(newest, since))).endsWith(lastIndex);
+            assertThat(TestNode.entriesOf(new Replay(newest, since, Long.MAX_VALUE)))
+                    .endsWith(lastIndex);
         }
     }
 

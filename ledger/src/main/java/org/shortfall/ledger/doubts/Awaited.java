@@ -1,6 +1,7 @@
 package org.shortfall.ledger.doubts;
 
 import java.time.LocalDate;
+import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.NumberedId;
@@ -13,7 +14,16 @@ import org.shortfall.protocol.ByteWriter;
 public record Awaited(
         Name name, @Nullable LocalDate tradeDate, @Nullable Side side) {
     /** The part that is always known: an ExecID, or else a sequence. */
-    public record Name(String source, String execId, long sequence) {}
+    public record Name(String source, String execId, long sequence) implements Comparable<Name> {
+        private static final Comparator<Name> ORDER = Comparator.comparing(Name::execId)
+                .thenComparingLong(Name::sequence)
+                .thenComparing(Name::source);
+
+        @Override
+        public int compareTo(Name other) {
+            return ORDER.compare(this, other);
+        }
+    }
 
     public static Awaited of(ReportId id) {
         return switch (id) {

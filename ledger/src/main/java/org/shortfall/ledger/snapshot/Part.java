@@ -13,6 +13,7 @@ public enum Part {
     VERSION(13),
     OWNERSHIP(14),
     API_TOKENS(40),
+    RECOVERIES(56),
     ACCOUNT_NAMES(2),
     INSTRUMENT_NAMES(3),
     NAME_GENERATIONS(120),

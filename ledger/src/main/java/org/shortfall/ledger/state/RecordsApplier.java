@@ -284,7 +284,8 @@ public final class RecordsApplier {
                 case SourceGap gap -> gaps.open(gap);
                 case SessionReport report -> state.leases.take(report);
                 case SessionProgress report -> state.sessions.take(report);
-                case GapDismissal dismissal -> gaps.dismiss(dismissal);
+                case GapDismissal dismissal ->
+                    state.recoveries.dismiss(dismissal.gap()) ? Verdict.SAVED : gaps.dismiss(dismissal);
                 case UnbookedReport report -> unbooked.report(report);
                 case TermsDismissal dismissal -> unbooked.dismiss(dismissal);
                 case Dismissal dismissal -> unbooked.dismiss(dismissal);

@@ -13,6 +13,7 @@ import org.shortfall.ledger.backoffice.definitions.ExpiredInstruments;
 import org.shortfall.ledger.backoffice.firm.IssuedTokens;
 import org.shortfall.ledger.backoffice.firm.Ownership;
 import org.shortfall.ledger.backoffice.firm.Propagation;
+import org.shortfall.ledger.backoffice.firm.Recoveries;
 import org.shortfall.ledger.backoffice.firm.Stamps;
 import org.shortfall.ledger.backoffice.flags.Doubts;
 import org.shortfall.ledger.backoffice.flags.SessionLeases;
@@ -62,6 +63,7 @@ public final class Sections {
     public final IssuedTokens tokens = new IssuedTokens();
     public final TagCounter progress;
     public final Versions versions;
+    public final Recoveries recoveries;
     public final Accounts accounts;
     public final InstrumentTable instruments;
     public final Doubts doubts;
@@ -106,6 +108,7 @@ public final class Sections {
     Sections(int shard, Effects effects, IdentityStore store) {
         progress = new TagCounter(shard, effects);
         versions = new Versions(progress, effects);
+        recoveries = new Recoveries(versions, tokens);
         ownership = new Ownership(shard, this, effects);
         recentFills = new RecentFills(ownership::owns);
         identities = new Identities(() -> versions.has(RuleChange.KEPT_ORIGINALS));
@@ -139,6 +142,7 @@ public final class Sections {
         sections.put(Part.VERSION, versions);
         sections.put(Part.OWNERSHIP, ownership);
         sections.put(Part.API_TOKENS, tokens);
+        sections.put(Part.RECOVERIES, recoveries);
         sections.put(Part.ACCOUNT_NAMES, names.accounts().section());
         sections.put(Part.INSTRUMENT_NAMES, names.instruments().section());
         sections.put(Part.BOOK_NAMES, names.books().section());

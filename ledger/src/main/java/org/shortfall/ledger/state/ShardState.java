@@ -16,7 +16,7 @@ import org.shortfall.ledger.backoffice.payouts.Deliveries;
 import org.shortfall.ledger.backoffice.payouts.HoldingChecks;
 import org.shortfall.ledger.backoffice.prices.Ticks;
 import org.shortfall.ledger.backoffice.statements.DatedPostings.Posting;
-import org.shortfall.ledger.backoffice.statements.LaterPostings;
+import org.shortfall.ledger.backoffice.statements.PostingSink;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.core.Verdicts;
 import org.shortfall.ledger.effects.Effects;
@@ -45,6 +45,7 @@ import org.shortfall.protocol.Fork;
 import org.shortfall.protocol.HeldDeliveries;
 import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Records;
+import org.shortfall.protocol.Restoration;
 import org.shortfall.protocol.StampRequest;
 import org.shortfall.protocol.Timed;
 import org.shortfall.protocol.Translated;
@@ -121,18 +122,22 @@ public final class ShardState {
      * Gives {@code later} the postings after its cut-off: those so far, and from now on up to a position. Returns false,
      * having given none, if some are no longer kept.
      */
-    public boolean follow(LaterPostings later, long lastPosition) {
+    public boolean follow(PostingSink later, long lastPosition) {
         Consumer<Consumer<Posting>> soFar = sections.postings.after(later.cutOffNs());
         if (soFar != null) {
             InstrumentNames then = sections.names.instruments();
             soFar.accept(posting -> later.add(posting, then));
-            sections.postings.follow(posting -> {
-                if (sections.progress.position() <= lastPosition) {
-                    later.add(posting, then);
-                }
-            });
+            followFromNow(later, lastPosition);
         }
         return soFar != null;
+    }
+
+    public void followFromNow(PostingSink later, long lastPosition) {
+        sections.postings.follow(posting -> {
+            if (sections.progress.position() <= lastPosition) {
+                later.add(posting, sections.names.instruments());
+            }
+        });
     }
 
     /** See {@link Skips}. */
@@ -224,6 +229,7 @@ public final class ShardState {
             case Carried batch -> recordsApplier.take(batch, verdicts);
             case EntryTime(long timeNs) -> sections.progress.nextEntry(timeNs);
             case Fork fork -> sections.ownership.begin(fork);
+            case Restoration restoration -> sections.recoveries.take(restoration);
             case Delivered(long number) -> sections.propagation.delivered(number);
             case Comparisons comparisons -> recordsApplier.apply(comparisons, verdicts);
             case HeldDeliveries held -> deliveries.book(held, verdicts);

@@ -172,6 +172,14 @@ public sealed interface Query<R> {
     /** The operator vouches that this node's disk is current, so that it may vote before its peers have checked it. */
     record Attest(String operator, String reason) implements Command<NodeStatus> {}
 
+    /**
+     * For a forked shard: what its accounts had booked with a time after a cut-off, up to the position of its fork.
+     *
+     * @param accounts their ids, as the bytes of a bit set
+     */
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    record PostingsAfter(long cutOffNs, long position, byte[] accounts) implements Heavy<byte[]> {}
+
     /** What the node keeps for the shards that this version of the slot table forks from its own. */
     record ForkFiles(int version) implements Command<ForkFileList> {}
 

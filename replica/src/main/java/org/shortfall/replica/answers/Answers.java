@@ -26,6 +26,8 @@ import org.shortfall.replica.ReplicaState;
 public final class Answers {
     private static final List<Reason> OUT_OF_TOUCH = List.of(Reason.of(Reason.Cause.OUT_OF_TOUCH));
 
+    private static final List<Reason> RECOVERED = List.of(Reason.of(Reason.Cause.RECOVERED));
+
     private final Freshness freshness;
     private final ReplicaState progress;
     private final Clock clock;
@@ -47,6 +49,7 @@ public final class Answers {
     public final class Aging implements Valuations.Ages {
         public final long agedAtNs = clock.monotonicNs();
         private final boolean markStale;
+        private final List<Reason> ofShard = progress.isRecovering() ? RECOVERED : List.of();
         private final int[] feedAgesMs = new int[Limits.MAX_FEEDS];
         private final Map<Long, List<Reason>> reasonsByLateFeeds = new HashMap<>();
 
@@ -212,7 +215,7 @@ public final class Answers {
             boolean isOld = ageMs > Limits.FRESH_MS;
             boolean isOutOfTouch =
                     markStale || ((isOld || freshness.withoutManual(feeds) == 0) && !progress.isInTouch(agedAtNs));
-            List<Reason> ofNode = isOutOfTouch ? OUT_OF_TOUCH : List.of();
+            List<Reason> ofNode = isOutOfTouch ? Reason.join(OUT_OF_TOUCH, ofShard) : ofShard;
             if (!isOld) {
                 return ofNode;
             }

@@ -2,11 +2,13 @@ package org.shortfall.replica.files;
 
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.audit.Parent;
 import org.shortfall.ledger.Ledger;
 import org.shortfall.ledger.backoffice.firm.Ownership;
 import org.shortfall.model.Movement;
@@ -158,6 +160,26 @@ public final class Forks {
             }
         });
         return true;
+    }
+
+    /** Null for a shard that was not forked from another. */
+    public @Nullable Parent parentOf(Ledger ledger) {
+        Ownership.Origin origin = ledger.ownership().origin();
+        return origin == null
+                ? null
+                : new Parent(origin.position(), query -> {
+                    try {
+                        return ask(origin.parent(), query).join();
+                    } catch (CompletionException e) {
+                        throw new StorageException(
+                                "the cut-off is from before this shard was forked from shard %d, which says: %s"
+                                        .formatted(
+                                                origin.parent(),
+                                                Objects.requireNonNullElse(e.getCause(), e)
+                                                        .getMessage()),
+                                e);
+                    }
+                });
     }
 
     /** A span across the fork is asked in two halves. Null if the query is all about this shard's own history. */

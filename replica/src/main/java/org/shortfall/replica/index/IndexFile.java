@@ -35,6 +35,10 @@ final class IndexFile {
         return format.span();
     }
 
+    IndexFormat format() {
+        return format;
+    }
+
     long sizeBytes() {
         return sizeBytes;
     }

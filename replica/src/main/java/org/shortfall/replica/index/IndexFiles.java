@@ -58,7 +58,7 @@ final class IndexFiles {
             return Optional.of(reading.apply(file));
         } catch (StorageException e) {
             byFrom.remove(file.span().from());
-            discard(file.span(), e);
+            discard(file.format(), e);
             return Optional.empty();
         }
     }
@@ -67,35 +67,49 @@ final class IndexFiles {
         for (IndexFile file : newestFirst()) {
             if (unwanted.test(file.span())) {
                 byFrom.remove(file.span().from());
-                delete(file.span());
+                delete(file.format());
             }
         }
+    }
+
+    /** Gives up the originals from this ordinal on, and keeps those before it. */
+    void cutAt(long ordinal) {
+        deleteIf(span -> span.from() >= ordinal);
+        for (IndexFile file : newestFirst()) {
+            if (file.span().to() > ordinal) {
+                IndexFormat cut = file.format().cutAt(ordinal);
+                byFrom.remove(file.span().from());
+                disk.rename(file.format().name(), cut.name());
+                adopt(cut);
+            }
+        }
+        disk.syncFolder();
     }
 
     private void adopt(IndexFormat format) {
         Span span = format.span();
         if (oneContains(span)) {
-            delete(span);
+            delete(format);
             return;
         }
         IndexFile file;
         try {
             file = new IndexFile(disk, format);
         } catch (StorageException e) {
-            discard(span, e);
+            discard(format, e);
             return;
         }
         deleteIf(span::contains);
         byFrom.put(span.from(), file);
     }
 
-    private void discard(Span span, StorageException cause) {
+    private void discard(IndexFormat format, StorageException cause) {
         log.accept("drops a file of its fill index, and will fetch a peer's: " + cause.getMessage());
-        delete(span);
+        delete(format);
     }
 
-    private void delete(Span span) {
-        String name = new IndexFormat(span).name();
+    private void delete(IndexFormat format) {
+        String name = format.name();
         if (disk.exists(name)) {
             disk.delete(name);
         }

@@ -23,11 +23,14 @@ import org.shortfall.storage.PendingFile;
  * span and the part's number, so a wrong offset or a wrong name can't pass for a bucket that lacks a number.
  *
  * <p>The bytes follow from the span's originals alone, so they are the same at every node.
+ *
+ * @param writtenTo past the span if the file was cut, because its later originals were lost in a recovery. They can't be told
+ *     from the others, so they stay in the file
  */
-record IndexFormat(Span span) {
+record IndexFormat(Span span, long writtenTo) {
     static final int BOUNDS = 0;
 
-    private static final Pattern NAME = Pattern.compile("originals-(\\d{1,18})-(\\d{1,18})");
+    private static final Pattern NAME = Pattern.compile("originals-(\\d{1,18})-(\\d{1,18})(?:-of-(\\d{1,18}))?");
     private static final int ORIGINALS_PER_BUCKET = 128;
 
     /** Neighbouring numbers share a bucket, so that they pack well and a file that is loaded again reads few. */
@@ -35,19 +38,33 @@ record IndexFormat(Span span) {
 
     private static final int WRITE_BYTES = 256 << 10;
 
+    IndexFormat(Span span) {
+        this(span, span.to());
+    }
+
     static Optional<IndexFormat> ofName(String name) {
         Matcher parts = NAME.matcher(name);
-        return parts.matches()
-                ? Optional.of(new IndexFormat(new Span(Long.parseLong(parts.group(1)), Long.parseLong(parts.group(2)))))
-                : Optional.empty();
+        if (!parts.matches()) {
+            return Optional.empty();
+        }
+        Span span = new Span(Long.parseLong(parts.group(1)), Long.parseLong(parts.group(2)));
+        return Optional.of(new IndexFormat(span, parts.group(3) == null ? span.to() : Long.parseLong(parts.group(3))));
     }
 
     String name() {
-        return "originals-" + span.from() + "-" + span.to();
+        return "originals-" + span.from() + "-" + span.to() + (isCut() ? "-of-" + writtenTo : "");
+    }
+
+    boolean isCut() {
+        return writtenTo != span.to();
+    }
+
+    IndexFormat cutAt(long ordinal) {
+        return new IndexFormat(new Span(span.from(), ordinal), writtenTo);
     }
 
     int parts() {
-        return 1 + (int) (span.size() / ORIGINALS_PER_BUCKET);
+        return 1 + (int) ((writtenTo - span.from()) / ORIGINALS_PER_BUCKET);
     }
 
     int bucketOf(int source, long sequence) {
@@ -116,7 +133,7 @@ record IndexFormat(Span span) {
     private int checksum(int part, byte[] bytes, int offset, int length) {
         CRC32C checksum = new CRC32C();
         checksum.update(bytes, offset, length);
-        return (int) (checksum.getValue() ^ mix(mix(mix(0, span.from()), span.to()), part));
+        return (int) (checksum.getValue() ^ mix(mix(mix(0, span.from()), writtenTo), part));
     }
 
     private DamagedFileException damaged(int part) {

@@ -51,7 +51,7 @@ public final class LocalIndex implements OriginalSink {
             if (agreesWith(block)) {
                 return;
             }
-            files.deleteIf(file -> file.to() > block.span().from());
+            files.cutAt(block.span().from());
         }
         if (newest == null) {
             newest = OriginalTable.ofCopies(ORIGINALS_PER_FILE);
@@ -93,7 +93,8 @@ public final class LocalIndex implements OriginalSink {
             int found = files.read(order.get(next), file -> file.find(lookups, originals))
                     .orElse(0);
             missing -= found;
-            lastUseful = found > 0 ? order.get(next) : lastUseful;
+            // A file that was cut may have a lost original under a number that a newer file has too.
+            lastUseful = found > 0 && !order.get(next).format().isCut() ? order.get(next) : lastUseful;
         }
         List<Span> gaps = missing > 0 ? gapsIn(new Span(0, Long.MAX_VALUE)) : List.of();
         List<Original> result = new ArrayList<>(originals.length);

@@ -28,7 +28,7 @@ record OriginalFiles(LocalIndex local) implements FileKind {
         for (IndexFile file : overlapping(gap)) {
             Optional<String> checked = local.files.read(file, sound -> {
                 sound.verify();
-                return new IndexFormat(sound.span()).name();
+                return sound.format().name();
             });
             if (checked.isPresent()) {
                 return checked;

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.audit.Audit;
 import org.shortfall.audit.LentThreads;
 import org.shortfall.audit.NotRecordedException;
+import org.shortfall.audit.Parent;
 import org.shortfall.ledger.AccountCopy;
 import org.shortfall.ledger.Census;
 import org.shortfall.ledger.TaggedValuation;
@@ -97,16 +98,20 @@ public record PastQueries(Supplier<Audit> files, ShardRoom room) {
     }
 
     /** The position has only just been applied, so the files may show it as committed only on a second reading. */
-    LaterPostings gather(Supplier<LaterPostings> empty, long position) {
+    LaterPostings gather(Supplier<LaterPostings> empty, long position, @Nullable Parent parent) {
 
         try {
-            return replay(audit -> audit.gather(empty, position));
+            return replay(audit -> audit.gather(empty.get(), position, parent));
         } catch (QueryException e) {
             if (e.failure().cause() != Failure.Cause.UNAVAILABLE) {
                 throw e;
             }
-            return replay(audit -> audit.gather(empty, position));
+            return replay(audit -> audit.gather(empty.get(), position, parent));
         }
+    }
+
+    byte[] gatherForChild(Query.PostingsAfter query, @Nullable Parent parent) {
+        return replay(audit -> audit.gatherForChild(query, parent));
     }
 
     private static void requireReached(long position, Tag applied) {

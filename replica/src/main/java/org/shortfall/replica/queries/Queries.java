@@ -29,6 +29,7 @@ import org.shortfall.model.Decimals;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Reason;
 import org.shortfall.model.Tag;
 import org.shortfall.model.Times;
 import org.shortfall.prices.PriceDesk;
@@ -144,7 +145,10 @@ public final class Queries {
                 ledger.frozenHoldings(
                         held.accounts(),
                         held.cutOffNs(),
-                        call.then(taken -> call.at(taken.inventory(past::gather), Inventory::tag)));
+                        call.then(taken -> call.at(
+                                taken.inventory(
+                                        (empty, position) -> past.gather(empty, position, forks.parentOf(ledger))),
+                                Inventory::tag)));
             case Query.WhatIf whatIf -> whatIf(whatIf, call);
             case Query.Shock shock ->
                 call.afterLateTicks(() -> ledger.copyEveryone(call.then(copies -> stress(shock, copies, call))));
@@ -168,11 +172,12 @@ public final class Queries {
             case Query.Doubts doubts -> {
                 Answers.Aging aging = answers.now(call.unordered);
                 // To a node that is out of touch every feed looks late.
-                long lateFeeds = aging.ofNode().isEmpty()
+                long lateFeeds = !aging.ofNode().contains(Reason.of(Reason.Cause.OUT_OF_TOUCH))
                         ? aging.lateFeeds(ledger.applied().epoch())
                         : 0;
                 ledger.doubts(doubts, lateFeeds, call.then(open -> call.at(open.list(aging.ofNode()), DoubtList::tag)));
             }
+            case Query.PostingsAfter after -> call.finish(() -> past.gatherForChild(after, forks.parentOf(ledger)));
             case Query.AsOf asOf -> call.finish(() -> past.asOf(asOf, ledger.applied()));
             case Query.PositionAt(long timeNs) ->
                 call.finish(() -> past.positionAt(timeNs, clock.wallNs(), ledger.applied()));
@@ -320,6 +325,7 @@ public final class Queries {
                     Query.PositionAt _,
                     Query.ExportAt _,
                     Query.ActivityOf _,
+                    Query.PostingsAfter _,
                     Query.Holdings _,
                     Query.Shock _ -> true;
             case Query.WhatIf whatIf -> whatIf.position() != null;

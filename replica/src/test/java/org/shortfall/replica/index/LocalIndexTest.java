@@ -132,7 +132,11 @@ class LocalIndexTest {
         index = open();
         add(index, ROWS, 2 * ROWS);
         assertThat(find(index, new Span(0, 2 * ROWS), ROWS)).containsExactly(shard.original(ROWS));
-        assertThat(index.gaps()).containsExactly(new Span(0, ROWS));
+        assertThat(index.gaps()).isEmpty();
+        index.save();
+        shard = new MadeUpOriginals(Numbering.ONE_IN_TEN);
+        assertThat(find(open(), new Span(0, 2 * ROWS), 0, ROWS - 1))
+                .containsExactly(shard.original(0), shard.original(ROWS - 1));
     }
 
     @Test

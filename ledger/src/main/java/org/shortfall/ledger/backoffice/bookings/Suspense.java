@@ -50,7 +50,17 @@ public final class Suspense implements Section {
     public record Waiting(long position, Input input, Need need) {}
 
     /** What an input without an identity sets, or the trade that one stands for. Only one input waits for each. */
-    private record Subject(Class<?> kind, List<?> names) {}
+    private record Subject(String names, @Nullable ReportId id) implements Comparable<Subject> {
+        Subject(Class<?> kind, List<String> names) {
+            this(String.join("\0", names) + "\0" + kind.getSimpleName(), null);
+        }
+
+        @Override
+        public int compareTo(Subject other) {
+            int byNames = names.compareTo(other.names);
+            return byNames != 0 ? byNames : ReportId.ORDER.compare(id, other.id);
+        }
+    }
 
     private final NameTables names;
     private final Accounts accounts;
@@ -59,7 +69,7 @@ public final class Suspense implements Section {
     private final Map<Need, NavigableMap<Long, Waiting>> byNeed = new HashMap<>();
     private final Map<Subject, Waiting> bySubject = new HashMap<>();
     private final Map<Integer, NavigableMap<Long, Waiting>> byAccount = new HashMap<>();
-    private final Map<List<String>, Integer> tradesByHolding = new HashMap<>();
+    private final Map<String, Integer> tradesByHolding = new HashMap<>();
 
     private final Long2LongCounterMap awaitedSequences = new Long2LongCounterMap(0);
     final AwaitedExecIds awaitedExecIds = new AwaitedExecIds();
@@ -131,13 +141,18 @@ public final class Suspense implements Section {
     }
 
     public boolean holdsTradeIn(OpeningPosition holding) {
-        return tradesByHolding.containsKey(List.of(holding.account(), holding.book(), holding.instrument()));
+        return tradesByHolding.containsKey(holdingOf(holding, holding.book(), holding.instrument()));
+    }
+
+    /** One string, as a hash map keeps those in order when their hashes collide. */
+    private String holdingOf(Input.ForAccount input, String book, String instrument) {
+        return accountOf(input) + "\0" + book + "\0" + instrument;
     }
 
     private void countTrade(Waiting waiting, int change) {
         if (waiting.input instanceof Trade trade) {
             tradesByHolding.merge(
-                    List.of(trade.account(), trade.book(), trade.instrument()),
+                    holdingOf(trade, trade.book(), trade.instrument()),
                     change,
                     (count, _) -> count + change == 0 ? null : count + change);
         }
@@ -295,7 +310,7 @@ public final class Suspense implements Section {
             case OpeningPosition opening ->
                 Optional.of(new Subject(
                         OpeningPosition.class, List.of(opening.account(), opening.book(), opening.instrument())));
-            case Trade trade -> Optional.of(new Subject(Trade.class, List.of(trade.id())));
+            case Trade trade -> Optional.of(new Subject("", trade.id()));
             default -> Optional.empty();
         };
     }

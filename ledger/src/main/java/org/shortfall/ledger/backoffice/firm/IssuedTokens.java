@@ -69,6 +69,10 @@ public final class IssuedTokens implements Section {
         return put(new Entry(revoke.name(), known == null ? null : known.issue, true));
     }
 
+    void revokeAll() {
+        List.copyOf(byName.keySet()).forEach(name -> revoke(new RevokeToken(name)));
+    }
+
     public List<ApiToken> list() {
         return byName.values().stream()
                 .map(entry -> new ApiToken(

@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.RecentFills;
+import org.shortfall.ledger.names.Names;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.ledger.state.Sections;
@@ -96,6 +97,15 @@ public final class DatedPostings implements Section {
     public DatedPostings(Sections state) {
         this.state = state;
         state.versions.onActivation(RuleChange.DATED_POSTINGS, () -> forgottenUntilNs = state.calendar.nowNs());
+    }
+
+    /** {@link Names#UNKNOWN} for cash. */
+    public static int instrumentOf(Posting posting) {
+        return switch (posting) {
+            case Traded trade -> trade.instrument();
+            case Amended amended -> amended.trade().instrument();
+            case Paid _, PaidLate _ -> Names.UNKNOWN;
+        };
     }
 
     public long presentNs() {

@@ -36,7 +36,7 @@ import org.shortfall.protocol.service.Inventory;
  * All that some accounts have had since a cut-off, which it can take back out of copies of them. Trades are netted as
  * they come, so it grows with the holdings traded and not with the fills. It is for one thread at a time.
  */
-public final class LaterPostings {
+public final class LaterPostings implements PostingSink {
     private final long cutOffNs;
     private final IntPredicate chosen;
     private final FrozenMarket market;
@@ -70,17 +70,19 @@ public final class LaterPostings {
         this.settledNs = settledNs;
     }
 
+    @Override
     public long cutOffNs() {
         return cutOffNs;
     }
 
-    /** For a posting from a replay, in which its instrument's id may still have had an earlier owner. */
+    @Override
+    public boolean wants(int account) {
+        return chosen.test(account);
+    }
+
+    @Override
     public void add(Posting posting, InstrumentNames then) {
-        int instrument = switch (posting) {
-            case Traded trade -> trade.instrument();
-            case Amended amended -> amended.trade().instrument();
-            case Paid _, PaidLate _ -> Names.UNKNOWN;
-        };
+        int instrument = DatedPostings.instrumentOf(posting);
         if (instrument == Names.UNKNOWN || then.generationOf(instrument) == names.generationOf(instrument)) {
             add(posting);
         }

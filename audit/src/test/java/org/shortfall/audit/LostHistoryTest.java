@@ -1,0 +1,96 @@
+package org.shortfall.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.shortfall.ledger.Inputs.account;
+import static org.shortfall.ledger.Inputs.cash;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.shortfall.protocol.Body;
+import org.shortfall.protocol.Records;
+import org.shortfall.protocol.Restoration;
+import org.shortfall.storage.FileDisk;
+import org.shortfall.storage.StorageException;
+import org.shortfall.storage.StorageOptions;
+
+/** An archive has a run in which each input paid in 1. The node's present folder is a later one. */
+class LostHistoryTest {
+    private static final Body OPENING = new Records(0, List.of(account("A", 0)));
+    private static final int INPUTS = 100;
+
+    @TempDir
+    Path archive;
+
+    @TempDir
+    Path data;
+
+    @BeforeEach
+    void fillArchive(@TempDir Path old) {
+        try (NodeFiles files =
+                new NodeFiles(old, StorageOptions.DEFAULTS.withHistoryBytes(0).withArchive(FileDisk.open(archive)))) {
+            files.commit(OPENING);
+            for (int number = 1; number <= INPUTS; number++) {
+                files.commit(payment(number, 1));
+                if (number % 10 == 0) {
+                    files.snapshot();
+                }
+            }
+        }
+    }
+
+    @Test
+    void theNodesOwnFolderSpeaksForItsPositions() {
+        try (NodeFiles files = new NodeFiles(data, StorageOptions.DEFAULTS)) {
+            files.commit(OPENING);
+            for (int number = 1; number <= 30; number++) {
+                files.commit(payment(number, 2));
+            }
+        }
+        requireEquity(26, "50");
+    }
+
+    @Test
+    void aNodeThatWasRebuiltInARecoveryDoesNotAnswerFromItsOldRun() {
+        rebuild(true);
+        assertThatThrownBy(() -> requireEquity(26, "50"))
+                .isInstanceOf(StorageException.class)
+                .hasMessageContaining("ask another site");
+    }
+
+    @Test
+    void aNodeThatWasOnlyReplacedStillDoes() {
+        rebuild(false);
+        requireEquity(26, "25");
+    }
+
+    private void rebuild(boolean inRecovery) {
+        try (NodeFiles files = new NodeFiles(data, StorageOptions.DEFAULTS)) {
+            files.miss(OPENING);
+            if (inRecovery) {
+                files.miss(new Restoration(7));
+            }
+            for (int number = 1; number <= 50; number++) {
+                files.miss(payment(number, inRecovery ? 2 : 1));
+            }
+            files.catchUpFromPeer();
+        }
+    }
+
+    private void requireEquity(long position, String expected) {
+        assertThat(Audit.of(data, archive)
+                        .recompute(position)
+                        .accounts()
+                        .getFirst()
+                        .margin()
+                        .equity())
+                .isEqualByComparingTo(expected);
+    }
+
+    private static Body payment(int number, int amount) {
+        return new Records(number, List.of(cash(number, "A", amount, "USD")));
+    }
+}

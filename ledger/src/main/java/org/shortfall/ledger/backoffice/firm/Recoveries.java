@@ -1,0 +1,70 @@
+package org.shortfall.ledger.backoffice.firm;
+
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.shortfall.ledger.core.Versions;
+import org.shortfall.ledger.snapshot.Items;
+import org.shortfall.ledger.snapshot.Section;
+import org.shortfall.model.RuleChange;
+import org.shortfall.protocol.ByteReader;
+import org.shortfall.protocol.Restoration;
+
+/**
+ * The recoveries that this journal has been through. Nothing says what one lost, so it ends every API token, as a revocation may be
+ * among that, and every answer is marked until an operator has made the loss good. Any thread may read it.
+ */
+public final class Recoveries implements Section {
+    /** An operator dismisses what a recovery lost as a gap of this name. */
+    public static final String GAP = "recovery";
+
+    private final Versions versions;
+    private final IssuedTokens tokens;
+    private final List<Long> ids = new CopyOnWriteArrayList<>();
+    private volatile boolean open;
+
+    public Recoveries(Versions versions, IssuedTokens tokens) {
+        this.versions = versions;
+        this.tokens = tokens;
+    }
+
+    public void take(Restoration restoration) {
+        if (versions.has(RuleChange.RECOVERIES_ARE_JOURNALED) && !has(restoration.id())) {
+            tokens.revokeAll();
+            open = true;
+            ids.add(restoration.id());
+        }
+    }
+
+    public boolean has(long id) {
+        return ids.contains(id);
+    }
+
+    /** Two states are of one history only if these are the same, or if the earlier one's lead up to the later one's. */
+    public List<Long> ids() {
+        return List.copyOf(ids);
+    }
+
+    /** Whether inputs that were lost may still be missing. */
+    public boolean isOpen() {
+        return open;
+    }
+
+    /** Says whether that ended anything. */
+    public boolean dismiss(String gap) {
+        boolean ends = open && gap.equals(GAP);
+        open = open && !ends;
+        return ends;
+    }
+
+    @Override
+    public Items freeze() {
+        boolean isOpen = open;
+        return Items.of(ids(), (id, out) -> out.i64(id).bool(isOpen));
+    }
+
+    @Override
+    public void restore(ByteReader item) {
+        ids.add(item.i64());
+        open = item.bool();
+    }
+}
