@@ -54,6 +54,9 @@ final class ExportCommand extends Subcommand {
     private void write(List<String> columns, Function<AccountStatement, Stream<List<@Nullable Object>>> rows) {
         Query.Holdings query = new Query.Holdings(null, cutOffNs());
         Seen<List<Inventory>> seen = reads.ask((cluster, consistency) -> cluster.queryEveryShard(query, consistency));
+        seen.value()
+                .forEach(shard ->
+                        shard.accounts().forEach(account -> account.requireNoStatementAfter(query.cutOffNs())));
         // The table must stay one that reconcile reads.
         ReadOptions.printIfBehind(seen, err());
         try (TableWriter table = new TableWriter(out(), columns)) {

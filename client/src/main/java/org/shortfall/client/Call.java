@@ -55,6 +55,11 @@ abstract class Call {
         return inputCount() > 0;
     }
 
+    /** Whether it is one of the calls that go to one node together, in order, and that all wait while one is declined. */
+    boolean isInLine() {
+        return false;
+    }
+
     /** Whether the response says that an input was not taken, which another copy of the call could make untrue. */
     boolean isRefusedBy(Response response) {
         return false;

@@ -8,9 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.model.Input;
 import org.shortfall.model.InvalidInputException;
-import org.shortfall.model.OrderFill;
 import org.shortfall.model.Token;
-import org.shortfall.model.Validator;
 
 /**
  * Joins the ends of a list's inputs into the end of its call. The call fails as invalid or overloaded only if none of
@@ -31,31 +29,20 @@ final class ListAcks implements Handler<Ack> {
         this.emptyToken = emptyToken;
     }
 
-    /** Gives {@code submit} a handler for the inputs, unless one has a name that can't be sent. */
+    /** Gives {@code submit} a handler for the inputs, unless the list can't be sent. */
     static CompletableFuture<List<Ack>> of(
             ClusterConfig cluster, List<? extends Input> inputs, Consumer<Handler<Ack>> submit) {
         if (inputs.isEmpty()) {
             return CompletableFuture.completedFuture(List.of());
         }
         try {
-            if (!(inputs instanceof TradeColumns)) {
-                inputs.forEach(ListAcks::checkNames);
-            }
+            ListChecks.requireSendable(inputs);
         } catch (InvalidInputException e) {
             return CompletableFuture.failedFuture(ShortfallException.invalid(e));
         }
         ListAcks all = new ListAcks(inputs.size(), Token.empty(cluster.id().toString(), cluster.shardCount()));
         submit.accept(all);
         return all.future;
-    }
-
-    private static void checkNames(Input input) {
-        if (input instanceof OrderFill fill) {
-            Validator.name("order", fill.order());
-            Validator.names(fill.execution());
-        } else {
-            Validator.names(input);
-        }
     }
 
     @Override

@@ -158,9 +158,8 @@ public final class Reconciler {
             Inventory.Packed packed = defined.get(account);
             if (packed == null && toAdjust) {
                 throw new InvalidInputException("account " + account + " is not defined");
-            } else if (packed != null && packed.cutOffNs() > cutOffNs) {
-                throw new InvalidInputException("account %s has had a later statement, as of %s"
-                        .formatted(account, Times.toInstant(packed.cutOffNs())));
+            } else if (packed != null) {
+                packed.requireNoStatementAfter(cutOffNs);
             }
             AccountStatement booked =
                     packed == null ? new AccountStatement(account, List.of(), new TreeMap<>()) : inventory.open(packed);

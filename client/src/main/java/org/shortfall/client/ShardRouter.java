@@ -31,6 +31,7 @@ final class ShardRouter {
 
     private final Map<Long, Call> calls = new LinkedHashMap<>();
     private final InputQueue inputs = new InputQueue(System.nanoTime());
+    private final Line line = new Line();
     private long lastId;
     private @Nullable ShortfallException closedBy;
 
@@ -72,6 +73,11 @@ final class ShardRouter {
         return context.dictionary();
     }
 
+    /** The id of the oldest call in line, of which there must be one. */
+    long oldestInLine() {
+        return line.oldest().id;
+    }
+
     boolean isBusy() {
         return !calls.isEmpty() || !inputs.isEmpty();
     }
@@ -105,6 +111,7 @@ final class ShardRouter {
         call.id = ++lastId;
         call.begunNs = System.nanoTime();
         calls.put(call.id, call);
+        line.add(call);
         dispatch(call, call.begunNs);
     }
 
@@ -152,7 +159,8 @@ final class ShardRouter {
         long nowNs = System.nanoTime();
         choice.review(nowNs);
         backedUp = 0;
-        unsettled = false;
+        line.review(choice, nowNs);
+        unsettled = line.isDiverted();
         for (Call call : calls.values().toArray(Call[]::new)) {
             if (calls.containsKey(call.id)) {
                 dispatch(call, nowNs);
@@ -246,9 +254,14 @@ final class ShardRouter {
             return;
         }
         call.holders &= ~from.bit();
-        call.declined |= from.bit();
         call.declinedNs = System.nanoTime();
         call.declineReason = from.node().name() + " said: " + failure.message();
+        if (!call.isInLine()) {
+            call.declined |= from.bit();
+        } else if (line.onDeclined(from, call.declinedNs)) {
+            review();
+            return;
+        }
         dispatch(call, call.declinedNs);
     }
 
@@ -271,7 +284,8 @@ final class ShardRouter {
         if (call.declined != 0 && !isHeld(call, NodeLink::isWell) && choice.hasRested(nowNs - call.declinedNs)) {
             call.declined = 0;
         }
-        NodeLink link = call.only != null ? call.only : choice.avoiding(call.declined);
+        NodeLink link =
+                call.only != null ? call.only : call.isInLine() ? line.link(choice) : choice.avoiding(call.declined);
         if (link == null) {
             ShortfallException refusal = choice.refusal();
             if (refusal != null) {
@@ -346,6 +360,7 @@ final class ShardRouter {
         boolean wasOpen = calls.remove(call.id) != null;
         if (wasOpen) {
             inputs.onEnded(call);
+            line.remove(call);
         }
         return wasOpen;
     }

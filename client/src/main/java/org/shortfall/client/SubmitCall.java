@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Answer;
+import org.shortfall.model.FirmOrder;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Token;
 import org.shortfall.protocol.Body;
@@ -29,6 +30,7 @@ final class SubmitCall extends Call {
     private final Waiters<Ack> waiters;
 
     private final long batch = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+    private final boolean isInLine;
     private int copies;
 
     /** Whether the batch is all of one call, which may then be refused whole. */
@@ -55,6 +57,10 @@ final class SubmitCall extends Call {
         this.body = body;
         this.withAnswers = withAnswers;
         this.waiters = waiters;
+        // A firm-wide input is declined for as long as another shard is down, and fills must not wait for that.
+        isInLine = otherShards.isEmpty()
+                || !(body instanceof Records records
+                        && records.inputs().stream().anyMatch(FirmOrder::isOrdered));
     }
 
     @Override
@@ -65,7 +71,8 @@ final class SubmitCall extends Call {
             }
         }
         copies++;
-        link.send(new Request.Submit(id, batch, withAnswers, body));
+        link.send(new Request.Submit(
+                id, batch, isInLine ? router.oldestInLine() : Request.Submit.UNORDERED, withAnswers, body));
     }
 
     @Override
@@ -173,6 +180,11 @@ final class SubmitCall extends Call {
             return true;
         }
         return !receipt.reasons().isEmpty() && Arrays.asList(receipt.outcomes()).contains(Outcome.REFUSED);
+    }
+
+    @Override
+    boolean isInLine() {
+        return isInLine;
     }
 
     @Override

@@ -16,6 +16,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.client.Ack;
+import org.shortfall.client.ListChecks;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.client.ShortfallException;
 import org.shortfall.client.TradeColumns;
@@ -111,6 +112,7 @@ record InputEndpoints(
                 return submit(client, call, inputs);
             }
             // A row must never be booked without its flag, so the flags are saved first.
+            ListChecks.requireSendable(inputs);
             requireRoom(inputs);
             return reply(
                     call,
@@ -141,6 +143,7 @@ record InputEndpoints(
             if (cutOffs.isEmpty()) {
                 return submit(admin, call, inputs);
             }
+            ListChecks.requireSendable(inputs);
             requireRoom(inputs);
             List<CutOff> first = List.copyOf(cutOffs.values());
             return reply(

@@ -198,6 +198,17 @@ class OutcomesTest {
     }
 
     @Test
+    void twoRowsForOnePositionRefuseTheCallEvenIfTheyAreEqual() throws Exception {
+        String account = account(1);
+        for (String cutOff : List.of("", ",'as_of':'" + Instant.now() + "'")) {
+            String row = "{'account':'%s','instrument':'ELM','quantity':5%s}".formatted(account, cutOff);
+
+            cluster.post("a1", "/v1/positions", "[%s,%s]".formatted(row, row)).isError(400, "two rows for ELM");
+        }
+        assertThat(holding(account)).isZero();
+    }
+
+    @Test
     void aRefusedFeedMessageOfManyPartsChangesNoPriceAndUsesNoNumber() throws Exception {
         cluster.save("/v1/instruments", "[{'instrument':'FED','kind':'stock','price':'100','feed':'long'}]");
         String holder = account(2);

@@ -115,7 +115,13 @@ record Service(
         Reply<Applied> applied = comparer.before(reply.after(whole -> progress.withLatest(
                 reply, latest -> replies.acknowledge(latest, whole, withAnswers, askedAtNs, reply))));
         Submissions.Call call = new Submissions.Call(
-                encoded, connection, Priority.of(body, clock.wallNs()), batch, withAnswers, applied);
+                encoded,
+                connection,
+                Priority.of(body, clock.wallNs()),
+                batch,
+                withAnswers,
+                applied,
+                reply::isWithdrawn);
         vetting.vet(body, connection, ledger, reply, () -> stages.sequencer().execute(() -> repeats.add(call)));
     }
 

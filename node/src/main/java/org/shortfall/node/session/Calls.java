@@ -17,6 +17,7 @@ import org.shortfall.protocol.service.Envelope;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.Listing;
 import org.shortfall.protocol.service.Query;
+import org.shortfall.protocol.service.Receipt;
 import org.shortfall.protocol.service.Reply;
 import org.shortfall.protocol.service.ShardService;
 import org.shortfall.protocol.wire.Request;
@@ -50,6 +51,7 @@ final class Calls {
 
     private final AtomicInteger lightQueries = new AtomicInteger();
     private final AtomicInteger heavyQueries = new AtomicInteger();
+    private final InputOrder order = new InputOrder();
     private final Map<Long, Subscriber> subscribers = new HashMap<>();
 
     // These three are confined to the loop.
@@ -109,12 +111,13 @@ final class Calls {
     private void submit(Request.Submit submit, long bytes) {
         long id = submit.id();
         Body body = translator.translate(submit.body());
-        service.submit(
-                body,
-                number,
-                submit.batch(),
-                submit.withAnswers(),
-                new Counted<>(id, new InFlight(body.inputCount(), bytes), (it, _) -> new Response.Acked(id, it)));
+        Reply<Receipt> counted =
+                new Counted<>(id, new InFlight(body.inputCount(), bytes), (it, _) -> new Response.Acked(id, it));
+        Reply<Receipt> reply =
+                submit.oldest() == Request.Submit.UNORDERED ? counted : order.admit(id, submit.oldest(), counted);
+        if (!reply.isWithdrawn()) {
+            service.submit(body, number, submit.batch(), submit.withAnswers(), reply);
+        }
     }
 
     private void read(Request.Read read, long bytes) {

@@ -10,6 +10,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -24,6 +25,7 @@ import org.shortfall.client.StreamCursor;
 import org.shortfall.client.StreamEvent;
 import org.shortfall.model.Answer;
 import org.shortfall.model.CloseSource;
+import org.shortfall.model.Fill;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.LoadNotice;
@@ -164,6 +166,28 @@ class CallOrderTest extends WithCluster {
         sink.onShortfalls(at.apply(3), List.of(FakeShard.answer(first, -9_100, at.apply(3))), System.nanoTime());
 
         assertThat(updated.join().getFirst().margin().shortfall()).isEqualTo("9100.00");
+    }
+
+    @Test
+    void laterFillsDoNotPassOneThatANodeHasDeclined() {
+        FakeNode home = cluster.node("a1");
+        ShortfallClient client = cluster.pinned();
+        client.submit(fill(0, first, 1)).join();
+        home.declinesOnce = true;
+
+        List<CompletableFuture<Ack>> calls = new ArrayList<>();
+        for (int number = 1; number <= 50; number++) {
+            calls.add(client.submit(fill(number, first, 1)));
+            LockSupport.parkNanos(1_000_000);
+        }
+
+        calls.forEach(CompletableFuture::join);
+        assertThat(home.declines).hasValue(1);
+        assertThat(cluster.shard(1).saved())
+                .filteredOn(Fill.class::isInstance)
+                .containsExactlyElementsOf(IntStream.rangeClosed(0, 50)
+                        .mapToObj(number -> fill(number, first, 1))
+                        .toList());
     }
 
     @Test

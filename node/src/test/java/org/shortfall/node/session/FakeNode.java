@@ -54,6 +54,7 @@ class FakeNode implements ShardService {
     volatile long nextFeedSequence = -1;
     volatile boolean serving = true;
     volatile boolean declining;
+    volatile boolean declinesOnce;
     volatile boolean holding;
 
     /** A held reply is aged as it is released, like one that waited for a leader, and not as it was made. */
@@ -129,7 +130,8 @@ class FakeNode implements ShardService {
 
     @Override
     public void submit(Body body, long connection, long batch, boolean withAnswers, Reply<Receipt> reply) {
-        if (declining) {
+        if (declining || declinesOnce) {
+            declinesOnce = false;
             declines.incrementAndGet();
             reply.fail(Failure.unavailable("no leader"));
             return;

@@ -11,8 +11,10 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Accrual;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Instrument;
+import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Multiplier;
 import org.shortfall.model.Tag;
+import org.shortfall.model.Times;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
 
@@ -61,7 +63,15 @@ public record Inventory(
             boolean halfLoaded,
             List<Amendment> amendments,
             List<Accrued> dividends,
-            byte[] bytes) {}
+            byte[] bytes) {
+        /** A statement's cash has no date, so what the account held before its latest is no longer known. */
+        public void requireNoStatementAfter(long timeNs) {
+            if (cutOffNs > timeNs) {
+                throw new InvalidInputException(
+                        "account %s has had a later statement, as of %s".formatted(account, Times.toInstant(cutOffNs)));
+            }
+        }
+    }
 
     /** What a dividend added to an account's cash. */
     public record Accrued(Accrual accrual, String currency, BigDecimal amount) {}

@@ -22,6 +22,11 @@ public interface Reply<T> {
 
     void fail(Failure failure);
 
+    /** Whether the caller has been told to send the call again, so that this copy should go no further. */
+    default boolean isWithdrawn() {
+        return false;
+    }
+
     static <T> Reply<T> of(Consumer<T> onResult, Consumer<Failure> onFailure) {
         return new Reply<>() {
             @Override

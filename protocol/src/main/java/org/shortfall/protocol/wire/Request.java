@@ -24,8 +24,18 @@ public sealed interface Request {
     /** Adds to the connection's dictionary, to which the references in later frames point. */
     record Define(NameSpace space, List<Integer> refs, List<String> names) implements Request {}
 
-    /** Each copy of a body has the same {@link InputBatch#batchId}. */
-    record Submit(long id, long batch, boolean withAnswers, Body body) implements Request {
+    /**
+     * Each copy of a body has the same {@link InputBatch#batchId}.
+     *
+     * @param oldest the id of the client's oldest unanswered call that this one must not pass, or its own. {@link #UNORDERED} if it may pass any
+     */
+    record Submit(long id, long batch, long oldest, boolean withAnswers, Body body) implements Request {
+        public static final long UNORDERED = 0;
+
+        public Submit(long id, long batch, boolean withAnswers, Body body) {
+            this(id, batch, UNORDERED, withAnswers, body);
+        }
+
         public Submit(long id, boolean withAnswers, Body body) {
             this(id, InputBatch.NO_BATCH, withAnswers, body);
         }

@@ -50,7 +50,11 @@ public final class RequestCodec {
                 define.refs().forEach(out::varint);
             }
             case Request.Submit submit ->
-                submit.body().writeTo(out.u8(SUBMIT).varint(submit.batch()).bool(submit.withAnswers()));
+                submit.body()
+                        .writeTo(out.u8(SUBMIT)
+                                .varint(submit.batch())
+                                .varint(submit.oldest())
+                                .bool(submit.withAnswers()));
             case Request.Read read -> writeRead(read, out);
             case Request.Publish publish -> publish.message().writeTo(out.u8(PUBLISH));
             case Request.Ask ask -> writeGate(ask.gate(), out.u8(ASK)).bytes(Smile.encode(ask.query()));
@@ -79,7 +83,7 @@ public final class RequestCodec {
             case HELLO -> readHello(in);
             case PING -> new Request.Ping(in.i64());
             case DEFINE -> readDefine(in);
-            case SUBMIT -> new Request.Submit(id, in.varint(), in.bool(), Body.read(in, spareFills));
+            case SUBMIT -> new Request.Submit(id, in.varint(), in.varint(), in.bool(), Body.read(in, spareFills));
             case READ -> new Request.Read(id, readGate(in), readRefs(in));
             case PUBLISH -> new Request.Publish(id, FeedMessage.read(in));
             case ASK -> new Request.Ask(id, readGate(in), Smile.decode(in.bytes(), Query.class));

@@ -6,6 +6,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.consensus.Sequencer;
 import org.shortfall.ledger.Applied;
@@ -31,7 +32,13 @@ public final class Submissions {
     /** A client's body, with the reply that it waits for. */
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     public record Call(
-            byte[] body, long connection, Priority priority, long batchId, boolean withAnswers, Reply<Applied> reply) {}
+            byte[] body,
+            long connection,
+            Priority priority,
+            long batchId,
+            boolean withAnswers,
+            Reply<Applied> reply,
+            BooleanSupplier isWithdrawn) {}
 
     /** A call whose body has not been seen in the journal yet. */
     private record Pending(Call call, Submission submission, long deadlineNs) {
@@ -66,7 +73,16 @@ public final class Submissions {
 
     /** For a body of the node's own making. */
     public void add(byte[] body, Reply<Applied> reply, long nowNs) {
-        add(new Call(body, ShardService.NO_CONNECTION, Priority.LIVE, InputBatch.NO_BATCH, false, reply), nowNs);
+        add(
+                new Call(
+                        body,
+                        ShardService.NO_CONNECTION,
+                        Priority.LIVE,
+                        InputBatch.NO_BATCH,
+                        false,
+                        reply,
+                        () -> false),
+                nowNs);
     }
 
     void add(Call call, long nowNs) {
@@ -148,7 +164,9 @@ public final class Submissions {
     private void sendNow() {
         while (!unsent.isEmpty()) {
             Pending next = unsent.element();
-            if (pending.containsKey(next.request()) && !sendToLeader(next.submission)) {
+            if (next.call.isWithdrawn.getAsBoolean()) {
+                remove(next.request());
+            } else if (pending.containsKey(next.request()) && !sendToLeader(next.submission)) {
                 return;
             }
             unsent.remove();

@@ -79,6 +79,9 @@ public final class Queries {
     private final QueryTurns breakdowns = new QueryTurns();
     private final QueryTurns replays = new QueryTurns();
 
+    /** Whatever its limit, a list has the ledger collect every account in shortfall. */
+    private final QueryTurns lists = new QueryTurns();
+
     public Queries(
             ReadGates gates,
             Answers answers,
@@ -301,20 +304,26 @@ public final class Queries {
             reply.succeed(new TermsNews(copiedAt, List.of()));
             return;
         }
-        if (!(query instanceof Query.Heavy)) {
+        if (query instanceof Query.Shortfalls) {
+            inTurn(lists, stages.queries(), query, opening, reply);
+        } else if (!(query instanceof Query.Heavy)) {
             if (room.tryAcquire()) {
                 read(query, new Call(opening, reply, stages.queries(), room::release));
             } else {
                 reply.fail(Failure.unavailable("this node is already working on " + MOST_RUNNING + " queries"));
             }
-            return;
+        } else if (mayTakeSeconds(query)) {
+            inTurn(replays, stages.history(), query, opening, reply);
+        } else {
+            inTurn(breakdowns, stages.breakdowns(), query, opening, reply);
         }
-        QueryTurns turns = mayTakeSeconds(query) ? replays : breakdowns;
-        Call call =
-                new Call(opening, reply, mayTakeSeconds(query) ? stages.history() : stages.breakdowns(), turns::end);
+    }
+
+    private void inTurn(
+            QueryTurns turns, Executor executor, Query<?> query, ReadGates.Opening opening, Reply<Object> reply) {
+        Call call = new Call(opening, reply, executor, turns::end);
         if (!turns.ask(subjectOf(query), () -> read(query, call))) {
-            reply.fail(
-                    Failure.unavailable(QueryTurns.MOST_WAITING + " heavy queries are already waiting at this node"));
+            reply.fail(Failure.unavailable(QueryTurns.MOST_WAITING + " such queries are already waiting at this node"));
         }
     }
 
@@ -339,6 +348,8 @@ public final class Queries {
             case Query.Detail detail -> detail.account();
             case Query.WhatIf whatIf -> whatIf.account();
             case Query.Doubts doubts when doubts.account() != null -> doubts.account();
+            // One that values every account must not hold up the plain lists by more than its turn.
+            case Query.Shortfalls list when list.within() > 0 -> "near a shortfall";
             default -> query.getClass().getName();
         };
     }
