@@ -78,7 +78,7 @@ groups:
         expr: max_over_time(shortfall_heap_room_bytes[1h]) < 0.15 * shortfall_heap_limit_bytes
         labels: {severity: warning}
         annotations:
-          summary: "The heap of {{ $labels.instance }} is over 60% full. At 75% its shard refuses inputs."
+          summary: "The heap of {{ $labels.instance }} has room for under 15% more. A shard refuses inputs once fewer than two of its nodes have any."
       - alert: ShortfallDiskNearlyFull
         expr: shortfall_disk_room_bytes < 2^30 or predict_linear(shortfall_disk_room_bytes[1h], 4 * 3600) < 0
         for: 1m
@@ -98,10 +98,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lacks originals that no peer has supplied, so some repeats can't be compared."
       - alert: ShortfallArchiveStuck
-        expr: shortfall_longest_archive_task_seconds > 60
+        expr: shortfall_longest_archive_task_seconds > 60 or increase(shortfall_archive_failures_total[15m]) > 0
         labels: {severity: warning}
         annotations:
-          summary: "The archive of {{ $labels.instance }} does not answer. History stays on the node's disk until that is full."
+          summary: "The archive of {{ $labels.instance }} fails or does not answer. History stays on the node's disk until that is full."
       - alert: ShortfallCertificateExpiring
         expr: shortfall_certificate_expiry_timestamp_seconds - time() < 90 * 86400
         labels: {severity: warning}

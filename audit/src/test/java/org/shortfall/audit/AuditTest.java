@@ -120,7 +120,8 @@ class AuditTest {
 
     @Test
     void droppedHistoryIsReadFromTheArchive() {
-        PlainShard model = write(4, StorageOptions.DEFAULTS.withHistoryBytes(0).withArchive(FileDisk.open(archive)));
+        PlainShard model =
+                write(4, StorageOptions.DEFAULTS.withHistoryBytes(0).withArchive(() -> FileDisk.open(archive)));
 
         assertThatThrownBy(() -> Audit.of(data, null).recompute(40))
                 .isInstanceOf(StorageException.class)
@@ -132,8 +133,8 @@ class AuditTest {
     @Test
     void aTimeFindsTheLastPositionJournaledByThenFromWhicheverSnapshot() {
         long second = 1_000_000_000;
-        try (NodeFiles files =
-                new NodeFiles(data, StorageOptions.DEFAULTS.withHistoryBytes(0).withArchive(FileDisk.open(archive)))) {
+        try (NodeFiles files = new NodeFiles(
+                data, StorageOptions.DEFAULTS.withHistoryBytes(0).withArchive(() -> FileDisk.open(archive)))) {
             for (int i = 1; i <= 90; i++) {
                 // Position 62 comes from a new leader, whose clock is five seconds slow.
                 files.commit(new EntryTime((i == 62 ? 57 : i) * second));
@@ -178,8 +179,8 @@ class AuditTest {
     }
 
     private Audit journalDated(IntToLongFunction secondsAtPosition) {
-        try (NodeFiles files =
-                new NodeFiles(data, StorageOptions.DEFAULTS.withHistoryBytes(0).withArchive(FileDisk.open(archive)))) {
+        try (NodeFiles files = new NodeFiles(
+                data, StorageOptions.DEFAULTS.withHistoryBytes(0).withArchive(() -> FileDisk.open(archive)))) {
             for (int i = 1; i <= 90; i++) {
                 files.commit(new EntryTime(SECONDS.toNanos(secondsAtPosition.applyAsLong(i))));
                 files.commit(records(cash(i, "A", 1, "USD")));

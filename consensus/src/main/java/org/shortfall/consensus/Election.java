@@ -276,7 +276,7 @@ final class Election {
 
     private PreVote ownPreVote(boolean worksWithRecipient) {
         boolean able =
-                worksWithRecipient && standing.floorKnown() && !voter.disk().stalled();
+                worksWithRecipient && standing.floorKnown() && !voter.disk().stalled() && !standing.abstains();
         return new PreVote(
                 standing.firstFreeTerm(), voter.log().end(), standing.trust(), able, standing.willingToLead());
     }

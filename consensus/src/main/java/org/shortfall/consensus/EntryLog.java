@@ -27,11 +27,15 @@ final class EntryLog {
     private long handedOutIndex;
 
     EntryLog(StartState start, Settings settings) {
-        payloads = new PayloadStore(settings.batchBytes(), settings.maxLogBytes() / 2);
+        payloads = new PayloadStore(
+                settings.batchBytes(), Math.min(settings.maxLogBytes() / 2, settings.maxRetainedBytes()));
         base = new LogEnd(start.snapshot().term(), start.snapshot().index());
         lastIndex = base.index();
         handedOutIndex = base.index();
-        start.committed().forEach(this::append);
+        // Each is let go as it is copied, or a long journal would be in the heap twice.
+        while (!start.committed().isEmpty()) {
+            append(start.committed().remove());
+        }
         commitIndex = lastIndex;
         start.fold().uncommitted().forEach(this::append);
     }

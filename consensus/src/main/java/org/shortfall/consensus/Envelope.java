@@ -12,6 +12,7 @@ import org.shortfall.consensus.Message.Hello;
 import org.shortfall.consensus.Message.Notice;
 import org.shortfall.consensus.Message.PreVote;
 import org.shortfall.consensus.Message.SnapshotOffer;
+import org.shortfall.consensus.Message.SnapshotWanted;
 import org.shortfall.consensus.Message.Stage;
 import org.shortfall.consensus.Message.Vote;
 
@@ -59,6 +60,7 @@ record Envelope(long linkId, long term, Message message) {
                         .choice(m.stage())
                         .flag(m.wantsReply());
             case ChunkRequest m -> head(8).numbers(m.snapshotIndex(), m.offset(), m.length());
+            case SnapshotWanted m -> head(10).numbers(m.afterIndex());
             case Chunk m -> head(9).numbers(m.snapshotIndex(), m.offset()).bytes(m.bytes());
         };
         return out.parts();
@@ -117,6 +119,7 @@ record Envelope(long linkId, long term, Message message) {
                         in.flag());
             case 8 -> new ChunkRequest(in.number(), in.number(), in.number());
             case 9 -> new Chunk(in.number(), in.number(), in.bytes());
+            case 10 -> new SnapshotWanted(in.number());
             default -> throw in.malformed("unknown kind " + kind);
         };
     }

@@ -6,6 +6,7 @@ import org.shortfall.consensus.Message.FromLeader;
 import org.shortfall.consensus.Message.Heartbeat;
 import org.shortfall.consensus.Message.Notice;
 import org.shortfall.consensus.Message.SnapshotOffer;
+import org.shortfall.consensus.Message.SnapshotWanted;
 import org.shortfall.consensus.Message.Stage;
 
 /** Following one leader for one term: takes its entries, learns what is committed, and becomes verified. */
@@ -51,6 +52,9 @@ final class Following {
         if (message instanceof Heartbeat heartbeat) {
             leaderStamp = Math.max(leaderStamp, heartbeat.stamp());
             ackOwed = true;
+            if (fetch.wantsLater()) {
+                leader.send(new SnapshotWanted(log.handedOutIndex()));
+            }
         }
         if (!standing.floorKnown()) {
             // Until the peers' terms are known, this leader can't be followed: an earlier boot of this node may have
@@ -62,7 +66,7 @@ final class Following {
             case Notice notice -> onNotice(notice);
             case Heartbeat heartbeat -> onHeartbeat(heartbeat);
             case SnapshotOffer offer -> {
-                if (matchIndex < offer.baseIndex()) {
+                if (!standing.isPaused() && (matchIndex < offer.baseIndex() || fetch.wantsLater())) {
                     fetch.onOffer(leader, offer.snapshot());
                 }
             }
@@ -121,7 +125,9 @@ final class Following {
     /** A state machine that falls behind takes no snapshots, and must not fill the memory meanwhile. */
     private boolean hasRoom() {
         Settings settings = voter.settings();
-        return log.bytesBetween(snapshots.latest().index(), log.commitIndex()) < settings.maxLogBytes();
+        return !standing.isPaused()
+                && log.bytesBetween(log.handedOutIndex(), log.commitIndex()) < settings.maxRetainedBytes()
+                && log.bytesBetween(snapshots.latest().index(), log.commitIndex()) < settings.maxLogBytes();
     }
 
     private void take(Entry entry) {
@@ -130,7 +136,7 @@ final class Following {
                 voter.disk().append(entry);
             }
             matchIndex = entry.index();
-            fetch.abandon();
+            fetch.onEntryTaken();
         }
     }
 

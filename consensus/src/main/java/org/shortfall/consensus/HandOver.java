@@ -9,7 +9,7 @@ import org.shortfall.consensus.Message.Stage;
 
 /**
  * Decides when a leader should give way, and to whom: to a preferred voter that has caught up, or to any fit one if
- * the leader is stopping or replaying, or its disk is slow. Proposals pause until the successor has the whole log.
+ * the leader is stopping, replaying or stuck, or its disk is slow. Proposals pause until the successor has the whole log.
  */
 final class HandOver {
     /** The disk is slow if both followers, the far one included, have kept ahead of it for this long. */
@@ -55,7 +55,7 @@ final class HandOver {
         if (chosen == null) {
             return Sequencer.NOBODY;
         }
-        boolean proven = !voter.standing().willingToLead() || clock.since(chosenAt) >= PROBATION_NS;
+        boolean proven = voter.standing().mustGiveWay() || clock.since(chosenAt) >= PROBATION_NS;
         if (!draining && proven && clock.since(drainStartedAt) >= RETRY_NS) {
             draining = true;
             drainStartedAt = clock.now();

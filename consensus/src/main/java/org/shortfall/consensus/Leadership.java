@@ -15,6 +15,10 @@ import org.shortfall.consensus.Message.Vote;
 /** One term in office: appends entries, counts copies, and sends heartbeats. */
 final class Leadership {
     private static final long ISOLATED_AFTER_NS = 300 * MS;
+
+    /** A link that is only narrow delivers a batch sooner than this. */
+    private static final long UNDELIVERED_AFTER_NS = 5000 * MS;
+
     /**
      * A notice is held back for up to this long after an entry, so that in busy times it shares a packet with the next
      * entry.
@@ -124,6 +128,12 @@ final class Leadership {
                 >= Math.max(ISOLATED_AFTER_NS, 2 * voter.detector().timeoutNs());
     }
 
+    /** Whether both followers hear its heartbeats and neither gets its entries, as when its large packets are dropped. */
+    boolean cannotDeliver() {
+        return voter.partnership().partner() == Sequencer.NOBODY
+                && followers.stream().allMatch(follower -> follower.starvedNs() >= UNDELIVERED_AFTER_NS);
+    }
+
     HandOver handOver() {
         return handOver;
     }
@@ -203,8 +213,14 @@ final class Leadership {
 
     private void offerSnapshotIfNeeded(Progress follower) {
         if (follower.needsSnapshot() && follower.link().audible()) {
-            follower.link()
-                    .send(new SnapshotOffer(snapshots.offerTo(follower.link().peer()), log.baseIndex()));
+            offerSnapshot(follower.link().peer(), log.baseIndex());
+        }
+    }
+
+    /** Offers a snapshot from this index on, if there is one. */
+    void offerSnapshot(int peer, long leastIndex) {
+        if (snapshots.latest().index() >= leastIndex) {
+            voter.link(peer).send(new SnapshotOffer(snapshots.offerTo(peer, leastIndex), log.baseIndex()));
         }
     }
 }

@@ -58,6 +58,9 @@ sealed interface Message {
     /** The leader's log starts after {@code baseIndex}, which the recipient has not reached. */
     record SnapshotOffer(Snapshot snapshot, long baseIndex) implements FromLeader {}
 
+    /** The follower has the log, but can't start from its snapshot at this index, and asks for an offer of a later one. */
+    record SnapshotWanted(long afterIndex) implements Message {}
+
     /**
      * A follower's whole state, so that only the latest one matters.
      *

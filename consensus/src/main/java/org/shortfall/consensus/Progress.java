@@ -33,12 +33,14 @@ final class Progress {
     private long pass;
     private long roundTripNs;
     private long quietSince;
+    private long movedAt;
 
     Progress(Voter voter, Link link) {
         this.link = link;
         this.log = voter.log();
         this.clock = voter.clock();
         this.settings = voter.settings();
+        this.movedAt = clock.now();
         // Whatever the follower's earlier boots acknowledged is in the log by now.
         this.barrierIndex = log.lastIndex();
     }
@@ -67,6 +69,11 @@ final class Progress {
             boolean gapOpened = hasGap(latest) && (previous == null || !hasGap(previous));
             if (latest.matchIndex() > matchIndex || gapOpened) {
                 quietSince = clock.now();
+            }
+            if (latest.matchIndex() > matchIndex
+                    || matchIndex == sentIndex
+                    || !latest.stage().verified()) {
+                movedAt = clock.now();
             }
             matchIndex = Math.max(matchIndex, latest.matchIndex());
             sentIndex = Math.max(sentIndex, matchIndex);
@@ -116,6 +123,11 @@ final class Progress {
         }
         sendBatch(sentIndex, sentIndex);
         quietSince = clock.now();
+    }
+
+    /** For how long it has answered without getting any of the entries that are on their way to it. */
+    long starvedNs() {
+        return link.audible() && streaming() ? Math.max(0, ackedAt - movedAt) : 0;
     }
 
     /** It has voted, or acknowledged past the stage of probing. */

@@ -147,6 +147,10 @@ final class Roles {
         if (leadership != null && leadership.isolated()) {
             voter.host().onEvent("stepping down: no follower answers");
             vacateTerm();
+        } else if (leadership != null && leadership.cannotDeliver()) {
+            voter.host().onEvent("stepping down: its entries reach neither follower");
+            standing.noteUndelivered();
+            vacateTerm();
         } else if (following != null && leader != NOBODY && voter.detector().findsLeaderLost()) {
             leader = NOBODY;
         }

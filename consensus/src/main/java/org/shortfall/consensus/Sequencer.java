@@ -10,6 +10,7 @@ import org.shortfall.consensus.Message.ChunkRequest;
 import org.shortfall.consensus.Message.FromLeader;
 import org.shortfall.consensus.Message.Hello;
 import org.shortfall.consensus.Message.PreVote;
+import org.shortfall.consensus.Message.SnapshotWanted;
 import org.shortfall.consensus.Message.Vote;
 
 /**
@@ -155,6 +156,21 @@ public final class Sequencer {
      */
     public void setReplaying(boolean replaying) {
         voter.standing().setReplaying(replaying);
+    }
+
+    /** A leader whose state machine has stopped gives way, but only to a follower whose own has gone on. */
+    public void setStuck(boolean stuck) {
+        voter.standing().setStuck(stuck);
+    }
+
+    /** A follower with no room takes no entries and no snapshot, so it counts toward no more commits. */
+    public void setPaused(boolean paused) {
+        voter.standing().setPaused(paused);
+    }
+
+    /** For a state machine that can't start from its snapshot: this voter then fetches a later one, although it has the log. */
+    public void setWantsLaterSnapshot(boolean wants) {
+        fetch.setWantsLater(wants);
     }
 
     /** A log that must begin with a snapshot from elsewhere is not begun without one, whoever is attested. */
@@ -322,6 +338,12 @@ public final class Sequencer {
             case Ack ack when current -> roles.onAck(from, ack);
             case FromLeader message when current -> roles.onLeaderMessage(from, message);
             case ChunkRequest request -> snapshots.onRequest(from, request);
+            case SnapshotWanted wanted -> {
+                Leadership leadership = roles.leadership();
+                if (leadership != null) {
+                    leadership.offerSnapshot(from, wanted.afterIndex() + 1);
+                }
+            }
             case Chunk chunk -> fetch.onChunk(from, chunk);
             case Vote _, Ack _, FromLeader _ -> {}
         }

@@ -11,7 +11,8 @@ import java.util.List;
  * @param maxUncommittedBytes the uncommitted tail at which proposals are pushed back
  * @param maxLogBytes the log since the latest snapshot at which the log stops growing until the next snapshot
  * @param slackBytes how much of the log behind the latest snapshot is always kept
- * @param maxRetainedBytes how much of the log behind the latest snapshot may be kept for a peer that is catching up
+ * @param maxRetainedBytes how much of the log behind the latest snapshot may be kept for a peer that is catching up, and how
+ *     much a follower takes that its own state machine has yet to apply
  * @param pairAfterNs how long the third member must be out of touch before the other two form a {@link Partnership}
  */
 public record Settings(
@@ -47,6 +48,19 @@ public record Settings(
     /** Bounds that suit a snapshot every 100 MB and a far link of 35 ms. */
     public static Settings of(int self, List<Integer> priorities) {
         return new Settings(self, priorities, 8 * MIB, 16 * MIB, 512 * MIB, 32 * MIB, 512 * MIB, PAIR_AFTER_NS);
+    }
+
+    /** The same, with no more kept for a replica that is behind than a heap of this size can spare. */
+    public Settings withinHeap(long heapBytes) {
+        return new Settings(
+                self,
+                priorities,
+                windowBytes,
+                maxUncommittedBytes,
+                maxLogBytes,
+                slackBytes,
+                Math.min(maxRetainedBytes, heapBytes / 8),
+                pairAfterNs);
     }
 
     int[] peers() {

@@ -10,6 +10,7 @@ final class SnapshotFetch {
     private final SnapshotServer snapshots;
     private @Nullable Download download;
     private boolean installing;
+    private boolean wantsLater;
     private Snapshot rejected = Snapshot.NONE;
     private long rejectedAt;
 
@@ -24,6 +25,15 @@ final class SnapshotFetch {
         return installing;
     }
 
+    /** Whether the state machine can't use the snapshot that it has, so that any later one would do better than the log. */
+    boolean wantsLater() {
+        return wantsLater;
+    }
+
+    void setWantsLater(boolean wants) {
+        wantsLater = wants;
+    }
+
     @Nullable
     Download download() {
         return download;
@@ -34,6 +44,9 @@ final class SnapshotFetch {
         if (snapshot.equals(rejected) && voter.clock().since(rejectedAt) < SnapshotServer.PIN_NS) {
             // This snapshot was just rejected, and the source's own file may be damaged. Once nobody has asked for that
             // file for a while, the source offers its latest snapshot instead.
+            return;
+        }
+        if (isNeedless(snapshot)) {
             return;
         }
         Download current = download;
@@ -60,7 +73,17 @@ final class SnapshotFetch {
         }
     }
 
-    /** Drops the download, because entries are arriving again and the snapshot is not needed. */
+    void onEntryTaken() {
+        if (!wantsLater) {
+            abandon();
+        }
+    }
+
+    private boolean isNeedless(Snapshot snapshot) {
+        return snapshot.index() <= (wantsLater ? log.handedOutIndex() : log.commitIndex());
+    }
+
+    /** Drops the download, because the snapshot is not needed. */
     void abandon() {
         if (!installing) {
             download = null;
@@ -68,7 +91,7 @@ final class SnapshotFetch {
     }
 
     void advance() {
-        if (download != null && download.snapshot().index() <= log.commitIndex()) {
+        if (download != null && isNeedless(download.snapshot())) {
             abandon();
         }
         if (download == null) {
@@ -106,6 +129,7 @@ final class SnapshotFetch {
                 installing && download != null && download.snapshot().equals(snapshot),
                 "that snapshot was not being installed");
         installing = false;
+        wantsLater = false;
         download = null;
     }
 }

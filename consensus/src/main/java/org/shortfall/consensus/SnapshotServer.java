@@ -54,9 +54,9 @@ final class SnapshotServer {
     }
 
     /** Pins what it offers, or a newer snapshot could replace each one before the peer's request arrives. */
-    Snapshot offerTo(int peer) {
+    Snapshot offerTo(int peer, long leastIndex) {
         Pin pin = pins.get(peer);
-        if (pin == null || pin.snapshot().index() < log.baseIndex()) {
+        if (pin == null || pin.snapshot().index() < Math.max(leastIndex, log.baseIndex())) {
             pin = new Pin(latest, voter.clock().now());
             pins.put(peer, pin);
         }

@@ -5,7 +5,11 @@ import static org.shortfall.consensus.Invariant.check;
 
 /** A voter's term, which terms it may still vote in, and how far its disk is trusted. */
 final class Standing {
-    private static final long SLOW_DISK_MEMORY_NS = 30_000 * MS;
+    /** How long a voter that has led badly, by a slow disk or by entries that did not arrive, leaves that to others. */
+    private static final long FAILURE_MEMORY_NS = 30_000 * MS;
+
+    /** Time for the other two to elect one of themselves. */
+    private static final long ABSTENTION_NS = 1000 * MS;
 
     /** A link that heals within this time costs no change of leader. */
     private static final long LASTING_DETOUR_NS = 500 * MS;
@@ -24,10 +28,13 @@ final class Standing {
     private boolean readyToLead = true;
     private boolean replaying;
     private boolean awaitsFirstState;
+    private boolean stuck;
+    private boolean paused;
     private boolean logFull;
     private boolean detoured;
     private long detouredAt;
     private long diskSlowAt = AwakeClock.NEVER;
+    private long undeliveredAt = AwakeClock.NEVER;
 
     Standing(DiskLog disk, AwakeClock clock, long term, boolean damaged) {
         this.disk = disk;
@@ -135,6 +142,18 @@ final class Standing {
         replaying = isReplaying;
     }
 
+    void setStuck(boolean isStuck) {
+        stuck = isStuck;
+    }
+
+    void setPaused(boolean isPaused) {
+        paused = isPaused;
+    }
+
+    boolean isPaused() {
+        return paused;
+    }
+
     void setAwaitsFirstState(boolean awaits) {
         awaitsFirstState = awaits;
     }
@@ -163,12 +182,31 @@ final class Standing {
         return logFull;
     }
 
+    void noteUndelivered() {
+        undeliveredAt = clock.now();
+    }
+
+    /** The entries that it could not deliver make its log the longest, so it would win any election that it stood in. */
+    boolean abstains() {
+        return clock.since(undeliveredAt) < ABSTENTION_NS;
+    }
+
     void noteSlowDisk() {
         diskSlowAt = clock.now();
     }
 
     boolean willingToLead() {
+        return !stuck && !mustGiveWay();
+    }
+
+    /** Being stuck is not enough to go at once: one slow input stops all three, and one of them is the last to finish it. */
+    boolean mustGiveWay() {
         boolean lastingDetour = detoured && clock.since(detouredAt) >= LASTING_DETOUR_NS;
-        return !retiring && !replaying && !logFull && !lastingDetour && clock.since(diskSlowAt) >= SLOW_DISK_MEMORY_NS;
+        return retiring
+                || replaying
+                || paused
+                || logFull
+                || lastingDetour
+                || clock.since(Math.max(diskSlowAt, undeliveredAt)) < FAILURE_MEMORY_NS;
     }
 }

@@ -1,13 +1,13 @@
 package org.shortfall.consensus;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Queue;
 
 /** What a disk holds at start-up. Give it every record of the log, oldest first, then hand it to a sequencer. */
 public final class StartState {
     private final Snapshot snapshot;
-    private final List<Entry> committed = new ArrayList<>();
+    private final Queue<Entry> committed = new ArrayDeque<>();
     private final LogFold fold;
 
     /** Begins at the snapshot that the state machine starts from, or {@link Snapshot#NONE}. */
@@ -29,7 +29,7 @@ public final class StartState {
         return snapshot;
     }
 
-    List<Entry> committed() {
+    Queue<Entry> committed() {
         return committed;
     }
 

@@ -24,6 +24,7 @@ record VoterStatus(Voter voter, Roles roles, SnapshotServer snapshots, SnapshotF
                 standing.verified()
                         && standing.repairIsDurable()
                         && !standing.logIsFull()
+                        && !standing.isPaused()
                         && !voter.disk().stalled(),
                 standing.trust() == Trust.DAMAGED,
                 voter.log().lastIndex(),

@@ -14,6 +14,20 @@ class LogFoldTest {
     private final List<String> committed = new ArrayList<>();
 
     @Test
+    void aStartKeepsNoEntryTwice() {
+        SimCluster cluster = new SimCluster(1).started();
+        assertThat(cluster.acceptsWrites()).isTrue();
+        cluster.runMs(1000);
+        StartState start = cluster.disks[SimCluster.A].read();
+        int entries = start.committed().size();
+
+        EntryLog log = new EntryLog(start, Settings.of(0, List.of(0, 0, 0)));
+
+        assertThat(log.commitIndex()).isPositive().isEqualTo(entries);
+        assertThat(start.committed()).isEmpty();
+    }
+
+    @Test
     void handsOnOnlyWhatARecordShowsToBeCommitted() {
         LogFold fold = fold(0, 0, entry(1, 1, 0), entry(2, 1, 0), entry(3, 1, 1), entry(4, 1, 1), new CommitMark(2));
         assertThat(committed).containsExactly("1@1", "2@1");

@@ -16,6 +16,16 @@ class ReplicationTest {
     private final SimCluster cluster = new SimCluster(3).started();
 
     @Test
+    void aLeaderWhoseHeartbeatsArriveAndWhoseEntriesDoNotGivesWay() {
+        cluster.network.dropsBulkFrom = A;
+        cluster.startLoad(10 * MS);
+        cluster.runMs(6000);
+
+        assertThat(cluster.leader()).isEqualTo(B);
+        assertThat(cluster.acceptsWrites()).isTrue();
+    }
+
+    @Test
     void anOldLeadersEquallyLongTailIsNoCopyOfTheNewLeadersEntries() {
         cluster.network.isolate(A);
         for (int i = 0; i < 4; i++) {

@@ -17,6 +17,9 @@ final class SimNetwork {
     long bulkBytesPerSecond = 1_000_000_000;
     final long[][] sentBytes = new long[3][3];
 
+    /** The site whose urgent messages alone get out. */
+    int dropsBulkFrom = -1;
+
     private final Timeline time;
     private final SplittableRandom random;
     private final boolean[][] cut = new boolean[3][3];
@@ -30,7 +33,7 @@ final class SimNetwork {
 
     void send(int from, int to, int bytes, boolean urgent, Runnable delivery) {
         sentBytes[from][to] += bytes;
-        if (cut[from][to] || random.nextDouble() < loss) {
+        if (cut[from][to] || (from == dropsBulkFrom && !urgent) || random.nextDouble() < loss) {
             return;
         }
         long arrivalNs = time.nowNs() + oneWayNs(from, to);

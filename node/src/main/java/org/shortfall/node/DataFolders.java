@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.util.Set;
+import org.shortfall.audit.Audit;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.storage.ChildFolder;
@@ -16,6 +17,7 @@ import org.shortfall.storage.DataFolder;
 import org.shortfall.storage.FileDisk;
 import org.shortfall.storage.FolderIdentity;
 import org.shortfall.storage.ForkCopy;
+import org.shortfall.storage.StorageException;
 import org.shortfall.storage.StorageOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,9 +44,9 @@ final class DataFolders {
                         ParentFetch.into(child, cluster, node);
                     }
                 });
-        StorageOptions options = StorageOptions.DEFAULTS.withArchive(cluster.archiveFolder(node)
-                .map(archive -> openArchive(archive, node))
-                .orElse(null));
+        StorageOptions options = cluster.archiveFolder(node)
+                .map(archive -> StorageOptions.DEFAULTS.withArchive(() -> openArchive(archive, node)))
+                .orElse(StorageOptions.DEFAULTS);
         closeToOthers(cluster.dataFolder(node));
         Integer historyMib = cluster.config().historyMib();
         if (historyMib != null) {
@@ -67,12 +69,22 @@ final class DataFolders {
                 });
     }
 
+    /** While the archive can't be read, the past is answered as far back as the node's own folder goes. */
+    static Audit history(ClusterFolder cluster, NodeConfig node) {
+        try {
+            return Audit.of(
+                    cluster.dataFolder(node), cluster.archiveFolder(node).orElse(null));
+        } catch (StorageException _) {
+            return Audit.of(cluster.dataFolder(node), null);
+        }
+    }
+
     static ForkCopy forkCopy(ClusterFolder cluster, NodeConfig node) {
         return new ForkCopy(FileDisk.open(cluster.dataFolder(node)));
     }
 
     private static FileDisk openArchive(Path archive, NodeConfig node) {
-        // A mount that is dead holds the start up here, so the log names it first.
+        // A mount that is dead holds the archive's thread up here, so the log names it first.
         LOG.info("{} opens its archive, {}", node.name(), archive);
         FileDisk disk = FileDisk.open(archive);
         closeToOthers(archive);

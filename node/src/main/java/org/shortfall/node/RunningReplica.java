@@ -56,8 +56,7 @@ final class RunningReplica implements AutoCloseable {
             Stages stages = threads.start(loop, sizing);
             PeerLinks links = new PeerLinks(
                     node.name(), cluster.path().resolve(node.name() + ".audit.log"), loop, threads, onDiverged);
-            Supplier<Audit> files = () -> Audit.of(
-                    cluster.dataFolder(node), cluster.archiveFolder(node).orElse(null));
+            Supplier<Audit> files = () -> DataFolders.history(cluster, node);
             replica = CompletableFuture.supplyAsync(
                             () -> new Replica(
                                     settings(cluster.config(), node, sizing),
@@ -102,7 +101,7 @@ final class RunningReplica implements AutoCloseable {
                 node.shard(),
                 node.site(),
                 members.stream().map(NodeConfig::name).toList(),
-                Settings.of(config.memberNumber(node), priorities),
+                Settings.of(config.memberNumber(node), priorities).withinHeap(JvmHeap.INSTANCE.sizeBytes()),
                 // Tests and `check` lower this at all three nodes, to meet many snapshots in a short run. Leave it
                 // otherwise:
                 // at half, twice as many seconds had longer waits, and starts were no quicker (journal/stalls.md).

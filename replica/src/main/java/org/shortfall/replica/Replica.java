@@ -39,6 +39,7 @@ import org.shortfall.replica.answers.ShortfallStream;
 import org.shortfall.replica.applying.Applier;
 import org.shortfall.replica.applying.DamageGuard;
 import org.shortfall.replica.applying.EpochEncoder;
+import org.shortfall.replica.applying.FileWait;
 import org.shortfall.replica.applying.Ledgers;
 import org.shortfall.replica.applying.WarmUp;
 import org.shortfall.replica.files.Checkpoints;
@@ -76,6 +77,7 @@ import org.shortfall.replica.room.HeapRoom;
 import org.shortfall.replica.room.ShardRoom;
 import org.shortfall.storage.DataFolder;
 import org.shortfall.storage.Journal;
+import org.shortfall.storage.StorageException;
 
 /**
  * One replica of one shard: the sequencer, its journal, the ledger and the price desk, wired together. It has no
@@ -86,6 +88,9 @@ public final class Replica {
     private static final long STREAM_HEARTBEAT_NS = TimeUnit.MILLISECONDS.toNanos(25);
     private static final long BUSY_FOR_NS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long REPORT_EVERY_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** After this long, a clock that has not been heard is taken to be at a dark site. */
+    private static final long CLOCKS_COME_WITHIN_NS = TimeUnit.SECONDS.toNanos(2);
 
     private final int self;
     private final Executor sequencerThread;
@@ -109,6 +114,7 @@ public final class Replica {
     private final ShortfallStream stream;
     private final SnapshotTransfers transfers;
     private final FillIndex index;
+    private final FileWait fileWait = new FileWait();
     private final Applier applier;
     private final Disputes disputes;
     private final StateHashes hashes;
@@ -132,6 +138,7 @@ public final class Replica {
     private long busyUntilNs;
     private long nextHeartbeatNs;
     private long nextReportNs;
+    private long peerMetAtNs;
 
     /**
      * Recovers from the folder, which blocks on the disk.
@@ -156,14 +163,14 @@ public final class Replica {
         router = new PeerRouter(settings, direct, clock, random.nextLong(), new Arrivals());
         environment = router;
         this.folder = folder;
-        folder.archiveOn(stages.archive(), stages.snapshots());
+        folder.archiveOn(stages.archive(), stages.snapshots(), this::onArchiveFailed);
         this.disputes = disputes;
         hashes = disputes.hashes();
         disputes.onStart(folder.rewind());
         Recovered recovered = Recovered.from(folder, stages.snapshots(), environment::log);
         journal = recovered.journal();
         JournalWriter writer = new JournalWriter(journal, stages.journal(), this::onDurable);
-        transfers = new SnapshotTransfers(folder);
+        transfers = new SnapshotTransfers(folder, event -> stages.sequencer().execute(() -> environment.log(event)));
         nextHeartbeatNs = clock.monotonicNs();
         nextReportNs = nextHeartbeatNs;
         busyUntilNs = nextHeartbeatNs;
@@ -336,6 +343,9 @@ public final class Replica {
         restorations.review(nowNs);
         sequencer.setReadyToLead(progress.isServing(nowNs));
         sequencer.setReplaying(progress.readable() == null);
+        pauseIfFull(nowNs);
+        sequencer.setWantsLaterSnapshot(
+                fileWait.isInVain(progress.latest() == null ? index.missingSegments() : 0, nowNs));
         if (sequencer.commitIndex() != lastCommitIndex || applier.appliedIndex() < lastCommitIndex) {
             lastCommitIndex = sequencer.commitIndex();
             busyUntilNs = nowNs + BUSY_FOR_NS;
@@ -398,6 +408,16 @@ public final class Replica {
         journal.close();
     }
 
+    private void pauseIfFull(long nowNs) {
+        boolean paused = room.mustPause(progress.isCurrent(nowNs));
+        if (paused && !progress.isPaused()) {
+            environment.log("steps aside, as its heap is full and its peers' are not: give it a larger one");
+        }
+        progress.setPaused(paused);
+        applier.setPaused(paused);
+        sequencer.setPaused(paused);
+    }
+
     private void runAndStep(Runnable task) {
         task.run();
         scheduleStep();
@@ -413,7 +433,7 @@ public final class Replica {
 
     private void step() {
         stepScheduled = false;
-        if (sequencer.trustedLeader() != desksLeader) {
+        if (forDesk(sequencer.trustedLeader()) != desksLeader) {
             tellDesk(sequencer.trustedLeader(), sequencer.term());
         }
         progress.setLeftOut(sequencer.isLeftOut());
@@ -446,8 +466,20 @@ public final class Replica {
 
     /** A desk without a leader gets its first epoch ready, so it hears as soon as the leader is in doubt. */
     private void tellDesk(int leader, long term) {
-        desksLeader = leader;
-        desk.leadership(term, leader == Sequencer.NOBODY ? PriceDesk.NO_LEADER : leader);
+        desksLeader = forDesk(leader);
+        desk.leadership(term, desksLeader == Sequencer.NOBODY ? PriceDesk.NO_LEADER : desksLeader);
+    }
+
+    /**
+     * A node can win an election before it has its peers' clocks, and its own may be the wrong one. Nothing is dated before a
+     * term's first epoch, so that waits for them.
+     */
+    private int forDesk(int leader) {
+        boolean awaitsClocks = leader == self
+                && desksLeader != self
+                && desk.agreedClock().settledNs().isEmpty()
+                && clock.monotonicNs() - peerMetAtNs < CLOCKS_COME_WITHIN_NS;
+        return awaitsClocks ? Sequencer.NOBODY : leader;
     }
 
     private void onDurable(long writeNumber) {
@@ -495,6 +527,13 @@ public final class Replica {
         if (folder.dropHistory(bytes)) {
             stages.sequencer().execute(() -> report.count("history_drops"));
         }
+    }
+
+    private void onArchiveFailed(StorageException failure) {
+        stages.sequencer().execute(() -> {
+            report.count("archive_failures");
+            environment.log("keeps its history, as its archive has failed: " + failure.getMessage());
+        });
     }
 
     private void reportToPeers() {
@@ -590,6 +629,11 @@ public final class Replica {
         }
 
         @Override
+        public void onSnapshotLost(Snapshot snapshot) {
+            taker.replace(snapshot);
+        }
+
+        @Override
         public void onLeaderChanged(int leader, long term) {
             if (leader != Sequencer.NOBODY) {
                 report.count("leader_changes");
@@ -602,6 +646,7 @@ public final class Replica {
         /** A peer must hear of a dispute before it can have caught up, or it would answer from a copy of the wrong side. */
         @Override
         public void onPeerStarted(int member) {
+            peerMetAtNs = clock.monotonicNs();
             stages.sequencer().execute(Replica.this::reportToPeers);
         }
 

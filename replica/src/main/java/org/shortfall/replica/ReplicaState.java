@@ -26,6 +26,8 @@ public final class ReplicaState {
     private volatile boolean warm;
     private volatile boolean retired;
     private volatile boolean leftOut;
+    private volatile boolean stuck;
+    private volatile boolean paused;
     private volatile boolean mayLackForkFiles;
     private volatile boolean awaitsOtherShards;
 
@@ -125,6 +127,24 @@ public final class ReplicaState {
     /** Any thread may call it. */
     public void setMayLackForkFiles(boolean mayLack) {
         mayLackForkFiles = mayLack;
+    }
+
+    /** Whether its ledger has had entries to apply for a while, and has applied none. */
+    public boolean isStuck() {
+        return stuck;
+    }
+
+    public void setStuck(boolean isStuck) {
+        stuck = isStuck;
+    }
+
+    /** Whether it has stepped aside, as its heap alone is full. */
+    public boolean isPaused() {
+        return paused;
+    }
+
+    void setPaused(boolean isPaused) {
+        paused = isPaused;
     }
 
     public boolean isRetired() {

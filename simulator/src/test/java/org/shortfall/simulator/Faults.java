@@ -63,6 +63,18 @@ final class Faults {
         return this;
     }
 
+    /** Adds hung ledgers, full heaps and archives that fail, after {@link #withOutages}. */
+    Faults withStuckNodes() {
+        simulation.judge.heapsMayFill = true;
+        kinds.add(machine -> machine.ledgerHungUntilNs = timeline.nowNs() + timeline.between(MS, 4 * SECOND));
+        kinds.add(machine -> during(() -> machine.setHeapFull(true), () -> machine.setHeapFull(false)));
+        kinds.add(machine -> {
+            machine.archiveGoneUntilNs = timeline.nowNs() + aWhile();
+            machine.archive.failNextSync();
+        });
+        return this;
+    }
+
     void strikeFor(long durationNs) {
         long endNs = timeline.nowNs() + durationNs;
         while (timeline.nowNs() < endNs) {

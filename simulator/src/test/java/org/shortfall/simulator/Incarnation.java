@@ -49,13 +49,13 @@ final class Incarnation implements Clock {
                 computing(),
                 onDisk(),
                 onDisk(() -> Math.max(machine.diskStalledUntilNs, machine.snapshotsHungUntilNs)),
-                computing(this::costOfLastTaskNs),
+                computing(this::costOfLastTaskNs, () -> machine.ledgerHungUntilNs),
                 workers,
                 computing(),
                 computing(() -> machine.queryDelayNs),
                 computing(),
                 computing(),
-                onDisk(),
+                onDisk(() -> Math.max(machine.diskStalledUntilNs, machine.indexHungUntilNs)),
                 new Lane(() -> MS, () -> machine.archiveHungUntilNs),
                 LentThreads.NONE,
                 new CpuCounter(() -> 0));
@@ -85,8 +85,13 @@ final class Incarnation implements Clock {
     }
 
     private Executor computing(LongSupplier extraNs) {
+        return computing(extraNs, () -> 0);
+    }
+
+    private Executor computing(LongSupplier extraNs, LongSupplier hungUntilNs) {
         return new Lane(
-                () -> extraNs.getAsLong() + timeline.between(0, timeline.chance(0.002) ? 3 * MS : 40 * US), () -> 0);
+                () -> extraNs.getAsLong() + timeline.between(0, timeline.chance(0.002) ? 3 * MS : 40 * US),
+                hungUntilNs);
     }
 
     private Executor onDisk() {

@@ -41,6 +41,10 @@ final class Judge {
     HiddenLag hiddenLag = (_, _) -> 0;
 
     long longestGapNs;
+
+    /** Otherwise a refusal for want of room is a bug. */
+    boolean heapsMayFill;
+
     int staleAnswers;
     int freshAnswers;
     int staleLiveEvents;

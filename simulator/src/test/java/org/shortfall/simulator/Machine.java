@@ -22,7 +22,9 @@ import org.shortfall.replica.ReplicaSettings;
 import org.shortfall.replica.ReplicaState;
 import org.shortfall.replica.Stages;
 import org.shortfall.replica.peers.Disputes;
+import org.shortfall.replica.room.Heap;
 import org.shortfall.storage.DataFolder;
+import org.shortfall.storage.Disk;
 import org.shortfall.storage.FolderIdentity;
 import org.shortfall.storage.History;
 import org.shortfall.storage.SimulatedDisk;
@@ -33,6 +35,7 @@ import org.shortfall.storage.StorageOptions;
 final class Machine implements Environment {
     private static final List<String> NAMES = List.of("a", "b", "c");
     private static final long KIB = 1024;
+    private static final long HEAP_BYTES = Heap.AMPLE.sizeBytes();
 
     final int site;
     final SimulatedDisk disk;
@@ -50,6 +53,14 @@ final class Machine implements Environment {
     long diskDelayNs;
     long diskStalledUntilNs;
     long archiveHungUntilNs;
+    long archiveGoneUntilNs;
+    long indexHungUntilNs;
+    long maxRetainedBytes = 1024 * KIB;
+
+    /** As in a read that never returns. */
+    long ledgerHungUntilNs;
+
+    private long heapUsedBytes;
     long snapshotsHungUntilNs;
     long maxLogBytes = 8192 * KIB;
     boolean keepsLeastHistory;
@@ -120,8 +131,10 @@ final class Machine implements Environment {
         process = new Incarnation(timeline, this);
         stages = process.stages();
         survive(() -> {
-            StorageOptions options =
-                    new StorageOptions(timeline.chance(0.5) || keepsLeastHistory ? 0 : 4096 * KIB, 128 << 10, archive);
+            StorageOptions options = new StorageOptions(
+                    timeline.chance(0.5) || keepsLeastHistory ? 0 : 4096 * KIB,
+                    128 << 10,
+                    archive == null ? null : this::openArchive);
             DataFolder folder = DataFolder.open(disk, identity, options, this::log);
             Judge.require(identityWasDamaged || !disk.exists("damaged"), "Saved", () -> "an identity file was lost");
             replica = new Replica(
@@ -132,10 +145,17 @@ final class Machine implements Environment {
         });
     }
 
+    private Disk openArchive() {
+        if (timeline.nowNs() < archiveGoneUntilNs) {
+            throw new StorageException("The archive is gone");
+        }
+        return archive;
+    }
+
     private ReplicaSettings settings() {
         // The pair forms early, so that short runs meet it often.
         Settings sequencer = new Settings(
-                site, List.of(1, 1, 0), 64 * KIB, 64 * KIB, maxLogBytes, 2 * KIB, 1024 * KIB, 500 * Timeline.MS);
+                site, List.of(1, 1, 0), 64 * KIB, 64 * KIB, maxLogBytes, 2 * KIB, maxRetainedBytes, 500 * Timeline.MS);
         return new ReplicaSettings(
                 1,
                 NAMES.get(site),
@@ -275,6 +295,32 @@ final class Machine implements Environment {
     @Override
     public long roundTripNs(int member) {
         return member == site ? 0 : member == 2 || site == 2 ? 35 * MS : 2 * MS;
+    }
+
+    @Override
+    public Heap heap() {
+        return new Heap() {
+            @Override
+            public long sizeBytes() {
+                return HEAP_BYTES;
+            }
+
+            @Override
+            public long freeBytes() {
+                return HEAP_BYTES - heapUsedBytes;
+            }
+
+            @Override
+            public boolean canFree(long bytes) {
+                return freeBytes() >= bytes;
+            }
+        };
+    }
+
+    /** Takes effect at once, as a node's own watch would see to. */
+    void setHeapFull(boolean isFull) {
+        heapUsedBytes = isFull ? HEAP_BYTES / 10 * 9 : 0;
+        drive(driven -> driven.room().heap().review());
     }
 
     @Override

@@ -27,6 +27,13 @@ class RandomFaultsTest {
         requireNoFailure(Math.ceilDiv(SEEDS, 8), seed -> run(seed, Faults::withOutages));
     }
 
+    @Test
+    void alsoWhileLedgersHangHeapsFillAndArchivesFail() {
+        requireNoFailure(
+                Math.ceilDiv(SEEDS, 8),
+                seed -> run(seed, faults -> faults.withOutages().withStuckNodes()));
+    }
+
     private static void requireNoFailure(long seeds, LongConsumer run) {
         Queue<String> failures = new ConcurrentLinkedQueue<>();
         LongStream.range(FIRST, FIRST + seeds)

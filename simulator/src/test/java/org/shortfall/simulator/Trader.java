@@ -113,7 +113,7 @@ final class Trader {
                             accept(site, batch, receipt);
                             onAcknowledged.run();
                         },
-                        Trader::requireRetriable)));
+                        this::requireRetriable)));
     }
 
     private void accept(Machine site, List<Trade> batch, Receipt receipt) {
@@ -170,15 +170,18 @@ final class Trader {
                             judge.count(answer);
                             token = Math.max(token, answer.tag().position());
                         },
-                        Trader::requireRetriable)));
+                        this::requireRetriable)));
     }
 
     private Machine pickSite() {
         return timeline.chance(0.7) ? sites.getFirst() : timeline.any(sites);
     }
 
-    private static void requireRetriable(Failure failure) {
+    private void requireRetriable(Failure failure) {
         Judge.require(
-                failure.cause() == Failure.Cause.UNAVAILABLE, "Saved", () -> "a good call was rejected: " + failure);
+                (judge.heapsMayFill && failure.cause() == Failure.Cause.FULL)
+                        || failure.cause() == Failure.Cause.UNAVAILABLE,
+                "Saved",
+                () -> "a good call was rejected: " + failure);
     }
 }

@@ -26,6 +26,7 @@ final class Venue {
     private final Machine site;
     private final Timeline timeline;
     private long ageNs;
+    private boolean mayFail;
     private int due;
     private int sent;
     private int answered;
@@ -53,6 +54,11 @@ final class Venue {
         return this;
     }
 
+    /** A batch may then fail, and is not sent again. */
+    void mayFail() {
+        mayFail = true;
+    }
+
     int answeredFills() {
         return answered * ROWS;
     }
@@ -62,7 +68,9 @@ final class Venue {
             int batch = sent++;
             long sentAtNs = timeline.nowNs();
             Reply<Receipt> reply = Reply.of(receipt -> accept(receipt, sentAtNs), failure -> {
-                throw new AssertionError(failure);
+                if (!mayFail) {
+                    throw new AssertionError(failure);
+                }
             });
             site.call(service ->
                     service.submit(fills(batch, service.names()), number, InputBatch.NO_BATCH, false, reply));

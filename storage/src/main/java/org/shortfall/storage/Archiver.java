@@ -1,48 +1,60 @@
 package org.shortfall.storage;
 
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies files to the archive one at a time, on a thread of its own, since an archive is often a network's disk that can hang. A file stays in
+ * Copies files to the archive one at a time, on a thread of its own, since an archive is often a network's disk that can hang or fail. A file stays in
  * the data folder until it has been copied. All calls come from the thread that trims that folder.
  */
 final class Archiver {
-    private final ArchiveFolder archive;
+    private final Supplier<ArchiveFolder> opener;
+
+    /** For the thread that copies. It is opened again after a failure, which may have left half a file. */
+    private @Nullable ArchiveFolder opened;
+
+    private Consumer<StorageException> onFailure = failure -> {
+        throw failure;
+    };
     private Executor copying = Runnable::run;
     private Runnable onKept = () -> {};
     private volatile boolean isCopying;
     /** The name of the file that was copied last. */
     private volatile @Nullable String kept;
 
-    Archiver(ArchiveFolder archive) {
-        this.archive = archive;
+    Archiver(Supplier<ArchiveFolder> opener) {
+        this.opener = opener;
     }
 
     /** Until this is called, the caller's own thread copies. {@code afterEach} runs on the given one. */
-    void copyOn(Executor thread, Runnable afterEach) {
+    void copyOn(Executor thread, Runnable afterEach, Consumer<StorageException> failures) {
         copying = thread;
         onKept = afterEach;
+        onFailure = failures;
+        // An archive that is wrong should be reported now, and not hours later with the first file.
+        start(_ -> {}, () -> {});
     }
 
     /** Whether the archive has the folder's oldest segment. If not, it is copied once the archive is free. */
     boolean has(Segment oldest) {
-        return has(oldest.name(), () -> archive.keep(oldest));
+        return has(oldest.name(), archive -> archive.keep(oldest));
     }
 
     boolean has(SnapshotFile snapshot, Segment oldest) {
-        return has(snapshot.name(), () -> archive.keep(snapshot, oldest));
+        return has(snapshot.name(), archive -> archive.keep(snapshot, oldest));
     }
 
     void keepSomeReports(Disk folder) {
-        start(() -> archive.keepSomeReports(folder), () -> {});
+        start(archive -> archive.keepSomeReports(folder), () -> {});
     }
 
-    private boolean has(String name, Runnable copy) {
+    private boolean has(String name, Consumer<ArchiveFolder> copy) {
         if (!name.equals(kept)) {
             start(
-                    () -> {
-                        copy.run();
+                    archive -> {
+                        copy.accept(archive);
                         kept = name;
                     },
                     onKept);
@@ -50,12 +62,17 @@ final class Archiver {
         return name.equals(kept);
     }
 
-    private void start(Runnable copy, Runnable then) {
+    private void start(Consumer<ArchiveFolder> copy, Runnable then) {
         if (!isCopying) {
             isCopying = true;
             copying.execute(() -> {
                 try {
-                    copy.run();
+                    opened = opened == null ? opener.get() : opened;
+                    copy.accept(opened);
+                } catch (StorageException e) {
+                    opened = null;
+                    onFailure.accept(e);
+                    return;
                 } finally {
                     isCopying = false;
                 }

@@ -3,6 +3,7 @@ package org.shortfall.storage;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.storage.identities.SegmentFile;
 
@@ -44,8 +45,8 @@ public final class DataFolder implements AutoCloseable {
         PendingFile.deleteLeftovers(disk);
         // A killed process may have left names that can be seen but are not yet durable.
         disk.syncFolder();
-        Disk archiveDisk = options.archive();
-        this.archive = archiveDisk == null ? null : new Archiver(ArchiveFolder.open(archiveDisk, identity));
+        Supplier<Disk> archiveDisk = options.archive();
+        this.archive = archiveDisk == null ? null : new Archiver(() -> ArchiveFolder.open(archiveDisk.get(), identity));
     }
 
     /** Makes a data folder for a node of a new cluster. */
@@ -128,11 +129,11 @@ public final class DataFolder implements AutoCloseable {
 
     /**
      * From now on {@link #trim()} does not wait for the archive. Files are copied on {@code copying}, and the trimming then goes on, on {@code
-     * trimming}.
+     * trimming}. A failure of the archive is reported on {@code copying}, and the history stays here until a later try works.
      */
-    public void archiveOn(Executor copying, Executor trimming) {
+    public void archiveOn(Executor copying, Executor trimming, Consumer<StorageException> onFailure) {
         if (archive != null) {
-            archive.copyOn(copying, () -> trimming.execute(this::trim));
+            archive.copyOn(copying, () -> trimming.execute(this::trim), onFailure);
         }
     }
 

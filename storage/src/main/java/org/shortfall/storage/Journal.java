@@ -119,6 +119,10 @@ public final class Journal implements AutoCloseable {
         group.clear();
         try {
             writeDurably(pages.flip());
+            // A file that has been deleted still takes writes and syncs, but no start would find them.
+            if (!segment.exists()) {
+                throw new StorageException(segment + " has been deleted or moved");
+            }
             hasUnsynced = false;
             place += blocks;
             if (endsSegment) {

@@ -1,5 +1,6 @@
 package org.shortfall.storage;
 
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,16 +10,16 @@ import org.jspecify.annotations.Nullable;
  *     journal since then stay whatever their size
  * @param leastHistoryBytes history beyond this takes no more of the disk than it leaves free
  * @param segmentBytes the size that journal segments grow to
- * @param archive where history is copied before it is dropped, if anywhere
+ * @param archive opens the folder where history is copied before it is dropped, if there is one. That may fail or hang
  */
 public record StorageOptions(
         long historyBytes,
         long leastHistoryBytes,
         int segmentBytes,
-        @Nullable Disk archive) {
+        @Nullable Supplier<Disk> archive) {
     public static final StorageOptions DEFAULTS = new StorageOptions(256L << 30, 2L << 30, 32 << 20, null);
 
-    public StorageOptions(long historyBytes, int segmentBytes, @Nullable Disk archive) {
+    public StorageOptions(long historyBytes, int segmentBytes, @Nullable Supplier<Disk> archive) {
         this(historyBytes, historyBytes, segmentBytes, archive);
     }
 
@@ -36,8 +37,8 @@ public record StorageOptions(
         return new StorageOptions(historyBytes, leastHistoryBytes, bytes, archive);
     }
 
-    public StorageOptions withArchive(@Nullable Disk disk) {
-        return new StorageOptions(historyBytes, leastHistoryBytes, segmentBytes, disk);
+    public StorageOptions withArchive(Supplier<Disk> opener) {
+        return new StorageOptions(historyBytes, leastHistoryBytes, segmentBytes, opener);
     }
 
     long budgetBytes(long usedBytes, long freeBytes) {

@@ -128,7 +128,7 @@ class CrashTest {
 
         private TestNode start() {
             TestNode node =
-                    new TestNode(disk, TestNode.SMALL.withHistoryBytes(250_000).withArchive(archive));
+                    new TestNode(disk, TestNode.SMALL.withHistoryBytes(250_000).withArchive(() -> archive));
             assertThat(node.recovery.condition()).as(node.recovery.detail()).isNotEqualTo(Condition.DAMAGED);
             assertThat(node.lastIndex).isGreaterThanOrEqualTo(syncedIndex);
             assertThat(node.state).isGreaterThanOrEqualTo(syncedState);

@@ -72,7 +72,7 @@ class HistoryTest {
 
     @Test
     void archiveAndFolderTogetherHoldEverything() {
-        work(new TestNode(disk, SMALL.withArchive(archive)), 20);
+        work(new TestNode(disk, SMALL.withArchive(() -> archive)), 20);
         assertThat(entriesOf(History.open(disk, archive).from(0))).hasSize(400);
         History alone = History.open(archive, null);
         assertThat(entriesOf(alone.from(0))).hasSizeBetween(200, 399);
@@ -81,10 +81,10 @@ class HistoryTest {
 
     @Test
     void archiveKeepsItsHistoryWhenTheFolderIsRebuilt() {
-        work(new TestNode(disk, SMALL.withArchive(archive)), 20);
+        work(new TestNode(disk, SMALL.withArchive(() -> archive)), 20);
         int archived = entriesOf(History.open(archive, null).from(0)).size();
         disk.wipe();
-        TestNode rebuilt = new TestNode(disk, SMALL.withArchive(archive));
+        TestNode rebuilt = new TestNode(disk, SMALL.withArchive(() -> archive));
         rebuilt.installFromPeer(1000);
         work(rebuilt, 20);
 

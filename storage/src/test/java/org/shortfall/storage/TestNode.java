@@ -41,6 +41,9 @@ final class TestNode implements AutoCloseable {
 
     TestNode(Disk disk, StorageOptions options) {
         folder = DataFolder.open(disk, IDENTITY, options, events::add);
+        folder.archiveOn(Runnable::run, _ -> {}, failure -> {
+            throw failure;
+        });
         List<SnapshotId> snapshots = folder.snapshots().list();
         long snapshotIndex = snapshots.isEmpty() ? 0 : snapshots.getLast().index();
         if (snapshotIndex > 0) {

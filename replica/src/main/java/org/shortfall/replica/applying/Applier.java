@@ -3,6 +3,7 @@ package org.shortfall.replica.applying;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.consensus.Contact;
@@ -27,6 +28,9 @@ public final class Applier {
      */
     private static final long CATCH_UP_BEYOND_ENTRIES = 200;
 
+    /** Longer than any pause of a healthy node's ledger, and than all but the slowest inputs. */
+    private static final long STUCK_AFTER_NS = TimeUnit.SECONDS.toNanos(1);
+
     private static final int MOST_CONTACTS = 1024;
 
     private final Sequencer sequencer;
@@ -41,6 +45,9 @@ public final class Applier {
 
     private @Nullable Run run;
     private long restores;
+    private long movedToIndex = -1;
+    private long movedAtNs;
+    private boolean paused;
 
     /** One ledger's life, from a snapshot on. */
     private static final class Run {
@@ -117,8 +124,20 @@ public final class Applier {
         }
     }
 
+    /** While this replica has no room, it gives its ledger nothing. */
+    public void setPaused(boolean isPaused) {
+        paused = isPaused;
+    }
+
     public void advance(long nowNs) {
         Run current = run;
+        if (current == null || appliedIndex() != movedToIndex || appliedIndex() >= sequencer.commitIndex()) {
+            movedToIndex = appliedIndex();
+            movedAtNs = nowNs;
+        }
+        boolean isStuck = current != null && current.prepared && nowNs - movedAtNs >= STUCK_AFTER_NS;
+        progress.setStuck(isStuck);
+        sequencer.setStuck(isStuck);
         if (current == null) {
             return;
         }
@@ -129,7 +148,8 @@ public final class Applier {
         snapshots.beginIfDue(
                 current.ledger, sequencer.isLogFull() && current.queue.givenIndex() >= sequencer.commitIndex());
         Entry entry;
-        while (!current.queue.isFull(current.catchingUp && current.willLast)
+        while (!paused
+                && !current.queue.isFull(current.catchingUp && current.willLast)
                 && !ledgers.awaitsDisk()
                 && !waitsForSnapshot(current)
                 && (entry = sequencer.nextCommitted()) != null) {

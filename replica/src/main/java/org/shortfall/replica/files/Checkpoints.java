@@ -24,6 +24,7 @@ public final class Checkpoints {
     private long lastAtNs;
     private long appliedIndex;
     private long proposedIndex;
+    private boolean requested;
 
     public Checkpoints(long everyBytes, StateHashes hashes, Clock clock) {
         this.hashes = hashes;
@@ -34,13 +35,16 @@ public final class Checkpoints {
     /** In a dispute they come only by time, so that the snapshots and hashes which can settle it are not pushed out. */
     public boolean isDue() {
         boolean hasGrown = bytesSinceLast >= everyBytes && hashes.verdict() == StateHashes.Verdict.TRUSTED;
-        return appliedIndex >= proposedIndex
-                && bytesSinceLast > 0
-                && (hasGrown || clock.monotonicNs() - lastAtNs >= LONGEST_INTERVAL_NS);
+        boolean hasAged = bytesSinceLast > 0 && clock.monotonicNs() - lastAtNs >= LONGEST_INTERVAL_NS;
+        return appliedIndex >= proposedIndex && (hasGrown || hasAged || requested);
     }
 
     public void onProposed(long index) {
         proposedIndex = index;
+    }
+
+    void request() {
+        requested = true;
     }
 
     long everyBytes() {
@@ -50,6 +54,7 @@ public final class Checkpoints {
     void restartAt(long index) {
         appliedIndex = index;
         bytesSinceLast = 0;
+        requested = false;
         lastAtNs = clock.monotonicNs();
     }
 

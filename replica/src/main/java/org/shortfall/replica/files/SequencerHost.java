@@ -28,6 +28,9 @@ public abstract class SequencerHost implements Host {
     /** A peer's snapshot is durable here, and the ledger must start again from it. */
     public abstract void onSnapshotReceived(Snapshot snapshot);
 
+    /** A peer has asked for a snapshot whose file is gone. */
+    public abstract void onSnapshotLost(Snapshot snapshot);
+
     @Override
     public void send(int to, List<byte[]> parts, boolean urgent) {
         environment.send(to, Topic.SEQUENCER.wrap(parts), urgent);
@@ -42,7 +45,12 @@ public abstract class SequencerHost implements Host {
     public void readChunk(ChunkRead read) {
         stages.snapshots().execute(() -> {
             byte[] chunk = transfers.read(read);
-            stages.sequencer().execute(() -> sequencer().onChunkRead(read, chunk));
+            stages.sequencer().execute(() -> {
+                if (chunk == null) {
+                    onSnapshotLost(read.snapshot());
+                }
+                sequencer().onChunkRead(read, chunk);
+            });
         });
     }
 

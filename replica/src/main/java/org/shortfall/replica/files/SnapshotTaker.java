@@ -154,6 +154,13 @@ public final class SnapshotTaker {
         return atCheckpoint;
     }
 
+    /** Asks for a new snapshot, if the latest is the one that has been lost and none is on its way. */
+    public void replace(Snapshot lost) {
+        if (lost.equals(latest) && !busy) {
+            checkpoints.request();
+        }
+    }
+
     public boolean isWritingFork() {
         return unwrittenForks > 0;
     }

@@ -5,6 +5,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.consensus.ChunkRead;
 import org.shortfall.consensus.Snapshot;
@@ -18,11 +20,13 @@ import org.shortfall.storage.Snapshots;
 /** The files behind snapshots that go to or come from a peer. Confined to the snapshots' executor. */
 public final class SnapshotTransfers {
     private final DataFolder folder;
+    private final Consumer<String> events;
     // An open file stays readable even if newer snapshots push it out of the folder.
     private final Map<SnapshotId, SnapshotSource> held = new HashMap<>();
     private @Nullable SnapshotReceiver incoming;
 
-    public SnapshotTransfers(DataFolder folder) {
+    public SnapshotTransfers(DataFolder folder, Consumer<String> events) {
+        this.events = events;
         this.folder = folder;
     }
 
@@ -36,13 +40,16 @@ public final class SnapshotTransfers {
         }
     }
 
-    /** Null if the snapshot is gone. A damaged one stops the node, whose next start discards it. */
+    /** Null if the snapshot is gone. A damaged one is discarded. */
     byte @Nullable [] read(ChunkRead read) {
         SnapshotId id = id(read.snapshot());
         if ((read.offset() == 0 || !held.containsKey(id))
                 && folder.snapshots().list().contains(id)) {
             if (!folder.snapshots().isIntact(id)) {
-                throw new IllegalStateException("the snapshot at position " + id.position() + " is damaged");
+                events.accept("discarding the damaged snapshot at position " + id.position());
+                Optional.ofNullable(held.remove(id)).ifPresent(SnapshotSource::close);
+                folder.snapshots().discard(id);
+                return null;
             }
             hold(id);
         }

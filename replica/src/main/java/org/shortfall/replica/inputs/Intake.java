@@ -106,7 +106,8 @@ public final class Intake {
     }
 
     private boolean canPropose() {
-        return (!epochs.isEmpty() || nextPriority(0) != null || checkpoints.isDue()) && sequencer.canPropose();
+        return (!epochs.isEmpty() || nextPriority(0) != null || (termHasEpoch && checkpoints.isDue()))
+                && sequencer.canPropose();
     }
 
     /** Whose batch may join an entry that has this many bytes of inputs. */

@@ -3,9 +3,11 @@ package org.shortfall.replica.queries;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.consensus.Sequencer;
 import org.shortfall.consensus.Status;
 import org.shortfall.ledger.Counts;
@@ -36,6 +38,7 @@ public final class StatusReport {
     private final HistoryReach history;
     private final Environment environment;
     private final Clock clock;
+    private volatile @Nullable Counts lastCounts;
     private final Map<String, Long> counters = new TreeMap<>(Map.of(
             "leader_changes",
             0L,
@@ -48,6 +51,8 @@ public final class StatusReport {
             "snapshots_received",
             0L,
             "epoch_bytes",
+            0L,
+            "archive_failures",
             0L,
             "history_drops",
             0L));
@@ -97,6 +102,10 @@ public final class StatusReport {
                     + (core.leader() == Sequencer.NOBODY && waitingFor != null
                             ? "; and waiting for " + waitingFor
                             : "");
+        } else if (progress.isPaused()) {
+            return "its heap is full and its peers' are not, so it has stepped aside: give it a larger one";
+        } else if (progress.isStuck()) {
+            return "its ledger has stopped, at a slow input or at a disk that does not answer";
         } else if (waitingFor != null) {
             return "waiting for " + waitingFor;
         } else if (!progress.hasOwnAccounts()) {
@@ -192,10 +201,20 @@ public final class StatusReport {
     private void withCounts(Consumer<Counts> next) {
         Ledger ledger = progress.latest();
         if (ledger == null) {
-            next.accept(new Counts(new Tag(settings.shard(), 0, 0), 0, 0, 0, 0, 0, 0, 0, false));
+            next.accept(noCounts());
+        } else if (progress.isStuck()) {
+            // The ledger's thread may never answer.
+            next.accept(Objects.requireNonNullElseGet(lastCounts, this::noCounts));
         } else {
-            ledger.counts(next);
+            ledger.counts(counts -> {
+                lastCounts = counts;
+                next.accept(counts);
+            });
         }
+    }
+
+    private Counts noCounts() {
+        return new Counts(new Tag(settings.shard(), 0, 0), 0, 0, 0, 0, 0, 0, 0, false);
     }
 
     private NodeStatus.Peer describe(Status.Peer peer, Status core) {

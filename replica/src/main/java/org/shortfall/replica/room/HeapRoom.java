@@ -56,6 +56,11 @@ public final class HeapRoom {
         return full;
     }
 
+    /** Whether it is so full that the node should take in nothing more, if the shard can go on without it. */
+    boolean isEatingIntoReserve() {
+        return full && heap.freeBytes() < reserveBytes() * 3 / 4;
+    }
+
     /** Whether a query may take this much for a moment. It may use half of the reserve, and the call may block. */
     public boolean canLend(long bytes) {
         return bytes < heap.sizeBytes() / 100 || heap.canFree(bytes + reserveBytes() / 2);

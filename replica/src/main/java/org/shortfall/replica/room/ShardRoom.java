@@ -15,6 +15,7 @@ import org.shortfall.model.Input;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
+import org.shortfall.protocol.Carried;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.NameIds;
 
@@ -22,8 +23,7 @@ import org.shortfall.protocol.service.NameIds;
  * Decides from all the members' reports whether the shard takes more inputs, so that every node refuses alike. It is
  * confined to the sequencer's thread, where it does not say otherwise.
  *
- * <p>Each member holds the same state, so one full heap is enough. A disk can fill for reasons of its own, and the shard
- * must outlast one failed disk, so it goes on while two members have room.
+ * <p>One full heap or disk is one failed node, so the shard goes on while two members have room.
  */
 public final class ShardRoom {
     private static final int MAJORITY = 2;
@@ -33,7 +33,15 @@ public final class ShardRoom {
 
     private static final HeapRoom.Level[] LEVELS = HeapRoom.Level.values();
 
-    private record Member(String name, HeapRoom.Level heap, boolean hasFullDisk, long heardNs) {}
+    private record Member(String name, HeapRoom.Level heap, boolean hasFullDisk, long heardNs) {
+        boolean hasFullHeap() {
+            return heap == HeapRoom.Level.FULL || heap == HeapRoom.Level.SPENT;
+        }
+
+        boolean hasRoom() {
+            return !hasFullHeap() && !hasFullDisk;
+        }
+    }
 
     private final List<String> names;
     private final int self;
@@ -45,6 +53,8 @@ public final class ShardRoom {
     private volatile @Nullable Failure refusal;
     private volatile boolean takesSplits = true;
     private String logged = "";
+    private boolean twoHaveRoom;
+    private boolean wasLeftBehind;
 
     /** {@code onShortage} runs each time that the shard begins to turn inputs away. */
     public ShardRoom(
@@ -69,7 +79,10 @@ public final class ShardRoom {
     /** Null if the body may enter the journal. Safe on any thread. */
     public @Nullable Failure refusalOf(Body body, NameTables known) {
         Failure lackOfRoom = refusal;
+        // Shard 1 has accepted a carried batch, and all later ones wait behind it, also those that would free room.
+        boolean isOwed = body instanceof Carried && takesSplits;
         if (lackOfRoom != null
+                && !isOwed
                 && (!Essentials.include(body, (space, name) -> known.of(space).id(name))
                         || (!takesSplits && Essentials.convertHoldings(body)))) {
             return lackOfRoom;
@@ -87,6 +100,17 @@ public final class ShardRoom {
     /** A snapshot frees the journal before it, in memory and on disk. Safe on any thread. */
     public boolean wantsEarlySnapshots() {
         return heap.wantsEarlySnapshots() || disk.wantsEarlySnapshots();
+    }
+
+    /**
+     * Whether this member must apply nothing more for now, because its peers have taken inputs that its heap has no room for.
+     *
+     * @param isCurrent whether it has applied all that they took
+     */
+    public boolean mustPause(boolean isCurrent) {
+        boolean mustPause = (twoHaveRoom || wasLeftBehind) && heap.isEatingIntoReserve();
+        wasLeftBehind = !isCurrent && (wasLeftBehind || mustPause);
+        return mustPause;
     }
 
     /** Why the shard refuses inputs, or empty. */
@@ -135,7 +159,9 @@ public final class ShardRoom {
         }
         boolean hadRoom = refusal == null;
         takesSplits = live.stream().noneMatch(member -> member.heap == HeapRoom.Level.SPENT);
-        refusal = refusalAmong(live);
+        twoHaveRoom = live.stream().filter(Member::hasRoom).count() >= MAJORITY;
+        Failure shortage = twoHaveRoom ? null : shortageAmong(live);
+        refusal = shortage != null ? shortage : doubtAmong(live);
         if (hadRoom && refusal != null) {
             onShortage.run();
         }
@@ -145,7 +171,7 @@ public final class ShardRoom {
         }
     }
 
-    private static @Nullable Failure refusalAmong(List<Member> live) {
+    private static @Nullable Failure shortageAmong(List<Member> live) {
         String spentHeaps = namesOf(live, member -> member.heap == HeapRoom.Level.SPENT);
         if (!spentHeaps.isEmpty()) {
             return new Failure(
@@ -158,10 +184,10 @@ public final class ShardRoom {
             return full("heap", fullHeaps);
         }
         String fullDisks = namesOf(live, Member::hasFullDisk);
-        if (!fullDisks.isEmpty()
-                && live.stream().filter(member -> !member.hasFullDisk).count() < MAJORITY) {
-            return full("disk", fullDisks);
-        }
+        return fullDisks.isEmpty() ? null : full("disk", fullDisks);
+    }
+
+    private static @Nullable Failure doubtAmong(List<Member> live) {
         String inDoubt = namesOf(live, member -> member.heap == HeapRoom.Level.IN_DOUBT);
         return inDoubt.isEmpty()
                 ? null

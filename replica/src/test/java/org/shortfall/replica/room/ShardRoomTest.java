@@ -100,12 +100,31 @@ class ShardRoomTest {
     }
 
     @Test
-    void oneFullHeapMakesEveryNodeRefuseByNameUntilItHasRoomOrIsStopped() {
+    void oneFullHeapIsOneFailedNodeWhichPausesBeforeItRunsOut() {
+        Member full = members.get(2);
+        full.liveBytes = 3100 * MIB;
+        review(members);
+        assertThat(members).allMatch(member -> refusal(member, records(FILL)) == null);
+        assertThat(full.room.mustPause(true)).isFalse();
+
+        full.liveBytes = 3400 * MIB;
+        assertThat(full.room.mustPause(false)).isTrue();
+        nowNs += 3_000_000_000L;
+        review(members.subList(1, 3));
+        assertThat(members.get(1).room.shortage()).contains("heap is nearly full at c1");
+        assertThat(full.room.mustPause(false)).as("with inputs left to apply").isTrue();
+        assertThat(full.room.mustPause(true)).isTrue();
+        assertThat(full.room.mustPause(true)).as("in a shard that is full").isFalse();
+    }
+
+    @Test
+    void twoFullHeapsMakeEveryNodeRefuseByNameUntilOneHasRoom() {
+        members.get(1).liveBytes = 3100 * MIB;
         members.get(2).liveBytes = 3100 * MIB;
         review(members);
         assertThat(members).allSatisfy(member -> {
             assertThat(refusal(member, records(FILL)).cause()).isEqualTo(Failure.Cause.FULL);
-            assertThat(member.room.shortage()).contains("heap is nearly full at c1");
+            assertThat(member.room.shortage()).contains("heap is nearly full at b1, c1");
             assertThat(member.shortages).isOne();
         });
 
@@ -115,17 +134,12 @@ class ShardRoomTest {
         members.get(2).liveBytes = 2800 * MIB;
         review(members);
         assertThat(members.getFirst().room.shortage()).isEmpty();
-
-        members.get(2).liveBytes = 3100 * MIB;
-        review(members);
-        nowNs += 3_000_000_000L;
-        review(members.subList(0, 2));
-        assertThat(members.getFirst().room.shortage()).isEmpty();
     }
 
     @Test
     void splitsAreTakenUntilMostOfTheReserveIsGone() {
         Body split = records(new Split("actions", 1, "ACME", 2, 1, 1, 1));
+        members.get(1).liveBytes = 3600 * MIB;
         members.get(2).liveBytes = 3600 * MIB;
         review(members);
         assertThat(members.getFirst().room.refusalOf(split, ledger.names())).isNull();
@@ -180,7 +194,7 @@ class ShardRoomTest {
     @Test
     void aFullShardStillTakesPricesAndWhatFreesRoom() {
         Member first = members.getFirst();
-        first.liveBytes = 4000 * MIB;
+        members.forEach(member -> member.liveBytes = 4000 * MIB);
         review(members);
         Body essential = records(
                 new Tick("ACME", 1, 1),
@@ -200,6 +214,17 @@ class ShardRoomTest {
                         records(new Tick("ACME", 1, 1), new Account("B", Method.RULES, BigDecimal.ZERO)),
                         new Carried(2, 1, 0, Version.V2, List.of(Instrument.stock("NEW", 1)))))
                 .allSatisfy(body -> assertThat(refusal(first, body)).isNotNull());
+    }
+
+    @Test
+    void aFullShardTakesWhatShardOneHasAcceptedSoThatNothingWaitsBehindIt() {
+        members.forEach(member -> member.diskBytes = 100 * MIB);
+        review(members);
+        List<Input> terms = List.of(Instrument.stock("NEW", 1));
+
+        assertThat(refusal(members.getFirst(), new Records(1, terms))).isNotNull();
+        assertThat(refusal(members.getFirst(), new Carried(2, 1, 0, Version.V2, terms)))
+                .isNull();
     }
 
     @Test

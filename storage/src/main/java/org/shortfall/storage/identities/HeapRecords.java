@@ -32,6 +32,8 @@ final class HeapRecords {
     /** A chain's first place, under a bit for each of its hashes, which spares most new keys the walk. */
     private long[] heads = new long[HEADS_PER_ROW];
 
+    private int headsPerRow = HEADS_PER_ROW;
+
     HeapRecords(int firstSegment, int pages, Queue<HeapSegment> spares) {
         this.spares = spares;
         open = new HeapSegment(firstSegment, pages, 0, 0);
@@ -69,12 +71,13 @@ final class HeapRecords {
         int at = open.claim(length, hash);
         if (at < 0) {
             sealed = open;
+            headsPerRow = HEADS_PER_ROW;
             open = sealed.next(spares.poll());
             segments.add(open);
             at = open.claim(length, hash);
         }
         Page.write(open.bytes, at, key, from, to, value, valueLength);
-        if (heads.length < USUAL_HEADS && open.rows * HEADS_PER_ROW > heads.length) {
+        if (heads.length < USUAL_HEADS && open.rows * headsPerRow > heads.length) {
             relink(2 * heads.length);
         } else if (heads.length == USUAL_HEADS && segments.size() >= BACKLOG_SEGMENTS) {
             relink(HEADS_FOR_A_BACKLOG);
@@ -82,6 +85,21 @@ final class HeapRecords {
             link(open, open.rows - 1);
         }
         return sealed;
+    }
+
+    /** Gives up the room that only a busy log needs, until this one has filled another segment. */
+    void shrink() {
+        if (headsPerRow == HEADS_PER_ROW) {
+            headsPerRow = 1;
+            open.shrink();
+            int rows = segments.stream().mapToInt(segment -> segment.rows).sum();
+            relink(Math.min(heads.length, 2 * Integer.highestOneBit(Math.max(HEADS_PER_ROW, rows))));
+        }
+    }
+
+    long heapBytes() {
+        return (long) Long.BYTES * heads.length
+                + segments.stream().mapToLong(HeapSegment::heapBytes).sum();
     }
 
     int sealedCount() {

@@ -66,6 +66,18 @@ final class HeapSegment {
         offsets[rows++] = offset;
     }
 
+    /** For the open one, which no other thread reads but by a snapshot's own reference to its bytes. */
+    void shrink() {
+        bytes = Arrays.copyOf(bytes, size);
+        hashes = Arrays.copyOf(hashes, rows);
+        offsets = Arrays.copyOf(offsets, rows);
+        links = Arrays.copyOf(links, rows);
+    }
+
+    long heapBytes() {
+        return bytes.length + (long) hashes.length * (2 * Long.BYTES + Integer.BYTES);
+    }
+
     /** Takes a spare's arrays, if there is one. New ones for each segment would bring the collector's pauses sooner. */
     HeapSegment next(@Nullable HeapSegment spare) {
         return spare == null

@@ -34,6 +34,7 @@ public final class IdentityStore implements AutoCloseable {
     private final ByteBuffer block = ByteBuffer.allocate(RunLayout.BLOCK_BYTES);
     private final AtomicInteger waitingSegments = new AtomicInteger();
     private final List<Runnable> awaitingRoom = new ArrayList<>();
+    private final List<KeyedLog> logs = new ArrayList<>();
     private long blocksRead;
 
     /** @param segmentPages must be the same at every replica of a shard */
@@ -78,12 +79,19 @@ public final class IdentityStore implements AutoCloseable {
     }
 
     public KeyedLog create(long log) {
-        return new KeyedLog(this, log, segmentPages, new long[0]);
+        return begin(new KeyedLog(this, log, segmentPages, new long[0]));
+    }
+
+    /** A new log is a new trade date, so the others will get little more. */
+    private KeyedLog begin(KeyedLog log) {
+        logs.forEach(KeyedLog::shrink);
+        logs.add(log);
+        return log;
     }
 
     /** A log as a snapshot names it. Nothing may be looked up until the store {@linkplain #whenWhole is whole}. */
     public KeyedLog restore(long log, int pagesOfItsSegments, long[] digests) {
-        KeyedLog restored = new KeyedLog(this, log, pagesOfItsSegments, digests);
+        KeyedLog restored = begin(new KeyedLog(this, log, pagesOfItsSegments, digests));
         background.execute(() -> keeper.open(restored, digests));
         return restored;
     }
@@ -174,6 +182,7 @@ public final class IdentityStore implements AutoCloseable {
     }
 
     void drop(KeyedLog log, int segmentsOnHeap) {
+        logs.remove(log);
         release(segmentsOnHeap);
         background.execute(() -> keeper.drop(log));
     }

@@ -106,6 +106,14 @@ public final class KeyedLog {
         }
     }
 
+    void shrink() {
+        recent.shrink();
+    }
+
+    long heapBytes() {
+        return recent.heapBytes();
+    }
+
     long prefetch(long hash) {
         return recent.prefetch(hash);
     }

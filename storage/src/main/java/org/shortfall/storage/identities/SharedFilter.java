@@ -14,6 +14,9 @@ final class SharedFilter {
     /** A new one leaves out the runs that would take more than this of its room. */
     private static final int MOST_SEGMENTS_AT_FIRST = MOST_SEGMENTS / 4;
 
+    /** A small heap gives it one part in 32, and it errs more often there. */
+    private static final long MOST_WORDS = Runtime.getRuntime().maxMemory() / 32 / Long.BYTES;
+
     private static final int BITS_PER_KEY = 4;
 
     /** The first segment whose keys it has. */
@@ -26,7 +29,7 @@ final class SharedFilter {
     private SharedFilter(int from, long segmentBytes) {
         this.from = from;
         this.segmentBytes = segmentBytes;
-        words = new long[(int) segmentBytes];
+        words = new long[(int) Math.min(segmentBytes, MOST_WORDS)];
         to = from;
     }
 

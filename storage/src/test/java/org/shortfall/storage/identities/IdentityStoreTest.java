@@ -297,6 +297,28 @@ class IdentityStoreTest {
         }
     }
 
+    @Test
+    void aLogGivesUpItsSpareRoomWhenALaterOneBeginsAndStillAnswers() {
+        try (IdentityStore fullSize = IdentityStore.temporary()) {
+            KeyedLog earlier = fullSize.create(LOG);
+            byte[] value = new byte[24];
+            int count = 250_000;
+            for (int id = 0; id < count; id++) {
+                earlier.put(ByteBuffer.allocate(16).putInt(id).array(), value);
+            }
+            long busyBytes = earlier.heapBytes();
+
+            var _ = fullSize.create(LOG + 1);
+            earlier.put(ByteBuffer.allocate(16).putInt(count).array(), value);
+
+            assertThat(earlier.heapBytes()).isLessThan(busyBytes / 2);
+            for (int id = 0; id <= count; id += 50) {
+                assertThat(earlier.get(ByteBuffer.allocate(16).putInt(id).array()))
+                        .isEqualTo(value);
+            }
+        }
+    }
+
     private AtomicBoolean restore() {
         ledgerTasks.clear();
         backgroundTasks.clear();

@@ -1,0 +1,233 @@
+package org.shortfall.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.simulator.Scenario.play;
+import static org.shortfall.simulator.TextIdentitiesTest.files;
+import static org.shortfall.simulator.Timeline.MS;
+import static org.shortfall.simulator.Timeline.SECOND;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.shortfall.model.ExecutionId;
+import org.shortfall.protocol.service.Reply;
+import org.shortfall.storage.SimulatedDisk;
+
+/** A node that is stuck, full or damaged is one failed node, and comes back by itself. */
+class StepAsideTest {
+    @Test
+    void aLeaderWhoseLedgerHangsGivesWayAndSaysWhy() {
+        play(s -> {
+            s.clientsUse(s.b, s.c);
+            haltPrices(s);
+            s.a.ledgerHungUntilNs = s.simulation.timeline.nowNs() + 8 * SECOND;
+            new Venue(1, s.b, s.simulation.timeline).send(10_000, 500).mayFail();
+            s.run(3000);
+
+            assertThat(s.a.leads()).isFalse();
+            assertThat(s.simulation.status(s.a).explanation()).contains("its ledger has stopped");
+            s.expectAcknowledgements();
+        });
+    }
+
+    @Test
+    void oneSlowInputAtAllThreeChangesNoLeader() {
+        play(s -> {
+            haltPrices(s);
+            s.simulation.traders.forEach(trader -> trader.trading = false);
+            s.run(500);
+            long term = s.simulation.status(s.a).term();
+            long nowNs = s.simulation.timeline.nowNs();
+            s.simulation.machines.forEach(machine -> machine.ledgerHungUntilNs = nowNs + 3 * SECOND);
+            s.a.ledgerHungUntilNs += 500 * MS;
+            s.a.call(service -> service.submit(Firm.openingPositions(), false, Reply.of(_ -> {}, _ -> {})));
+            s.run(5000);
+
+            assertThat(s.simulation.status(s.a).term()).isEqualTo(term);
+        });
+    }
+
+    @Test
+    void aLeaderWhoseHeapAloneIsFullStepsAsideAndTakesInNothingMore() {
+        play(s -> {
+            s.clientsUse(s.b, s.c);
+            s.a.setHeapFull(true);
+            s.run(1500);
+            long position = s.a.position();
+            s.expectAcknowledgements();
+            s.awaitSnapshots(s.b, 2);
+
+            assertThat(s.a.position()).isEqualTo(position);
+            assertThat(s.simulation.status(s.a).explanation()).contains("its heap is full");
+            assertThat(s.simulation.status(s.a).verified()).isFalse();
+            s.a.setHeapFull(false);
+        });
+    }
+
+    @Test
+    void aFollowerThatAppliesNothingKeepsOnlySoMuchOfTheLog() {
+        play(1, s -> {
+            s.clientsUse(s.a, s.b);
+            s.c.ledgerHungUntilNs = s.simulation.timeline.nowNs() + 15 * SECOND;
+            long before = s.c.disk.usedBytes();
+            Venue venue = new Venue(1, s.a, s.simulation.timeline).send(600_000, 100);
+            s.simulation.await("the fills", () -> venue.answeredFills() == 600_000);
+
+            // Its ledger's queue holds 2 MiB, and its log 1 MiB more.
+            assertThat(s.c.disk.usedBytes() - before).isLessThan(4 << 20);
+        });
+    }
+
+    @Test
+    void aNodeThatWaitsForAFileWhichItsPeersHaveDroppedTakesALaterSnapshot() {
+        play(2, s -> {
+            DropCopy venue = TextIdentitiesTest.start(s);
+            venue.settle();
+            String first = "reports-" + venue.date.toEpochDay();
+            String lost = files(s.c, first).getFirst();
+            s.clientsUse(s.a, s.b);
+            s.c.kill();
+            s.c.disk.delete(lost);
+            // Its index hears nothing, while its log keeps up.
+            s.c.indexHungUntilNs = Long.MAX_VALUE / 2;
+            s.c.maxRetainedBytes = s.c.maxLogBytes;
+            s.c.historyHasHoles = true;
+            s.c.start();
+            venue.sending = true;
+            for (int day = 0; day < ExecutionId.KEPT_TRADE_DATES; day++) {
+                venue.nextDate();
+                s.run(400);
+            }
+            s.simulation.await("the files to go", () -> !s.a.disk.exists(lost) && !s.b.disk.exists(lost));
+            venue.sending = false;
+            s.restart(s.c, () -> s.c.indexHungUntilNs = 0);
+
+            s.simulation.await("it to serve", s.c::isServing);
+        });
+    }
+
+    @Test
+    void aLeaderWhoseSnapshotIsDamagedWritesAnotherForThePeerThatNeedsIt() {
+        play(s -> {
+            s.clientsUse(s.a, s.b);
+            s.awaitSnapshots(s.a, 3);
+            s.simulation.traders.forEach(trader -> trader.trading = false);
+            haltPrices(s);
+            s.run(1000);
+            s.a.historyHasHoles = true;
+            s.a.disk.list().stream()
+                    .filter(name -> name.startsWith("snapshot"))
+                    .forEach(name -> s.a.disk.flipBit(name, 4 * s.a.disk.sizeOf(name)));
+            s.restart(s.c, s.c.disk::wipe);
+
+            s.simulation.await("the snapshot", () -> s.counter(s.c, "snapshots_received") > 0);
+            assertThat(s.a.leads()).isTrue();
+        });
+    }
+
+    @Test
+    void nodesStartAndServeWhileTheirArchivesFailAndLoseNoHistory() {
+        play(1, s -> {
+            for (Machine machine : s.simulation.machines) {
+                machine.archive = new SimulatedDisk(machine.site);
+                machine.archiveGoneUntilNs = s.simulation.timeline.nowNs() + 10 * SECOND;
+                machine.archive.failNextSync();
+                machine.keepsLeastHistory = true;
+            }
+            s.cutAllPower();
+            s.simulation.awaitServing();
+            s.awaitSnapshots(s.a, 4);
+            assertThat(s.counter(s.a, "archive_failures")).isPositive();
+            assertThat(s.a.disk.list()).contains("journal-000000000001");
+
+            s.simulation.await("the oldest segment to go", () -> !s.a.disk.exists("journal-000000000001"));
+            assertThat(s.a.archive.list()).anyMatch(name -> name.endsWith("journal-000000000001"));
+        });
+    }
+
+    @Test
+    void aNodeWhoseJournalIsDeletedAcknowledgesNothingMore() {
+        play(s -> {
+            s.clientsUse(s.a);
+            s.network.isolate(s.c.site);
+            s.run(1000);
+            s.b.diskMayFail = true;
+            s.b.historyHasHoles = true;
+            s.b.disk.list().stream().filter(name -> name.startsWith("journal")).forEach(s.b.disk::delete);
+
+            assertThat(s.simulation.timeline.runUntil(() -> !s.b.isUp(), 100 * MS))
+                    .as("it has stopped")
+                    .isTrue();
+        });
+    }
+
+    @Test
+    void oneWrongClockDatesNothingAfterAColdStart() {
+        play(s -> {
+            s.a.clockErrorNs = 86_400 * SECOND;
+            for (int start = 0; start < 10; start++) {
+                List.of(s.a, s.b, s.c).forEach(Machine::losePower);
+                s.a.start();
+                s.b.start();
+                s.run(500 + 7L * start);
+                s.c.start();
+                s.run(600);
+            }
+
+            assertThat(s.judge.answers())
+                    .allMatch(answer -> answer.tag().timeNs() < Timeline.START_WALL_NS + 3600 * SECOND);
+        });
+    }
+
+    @Test
+    void aNodeThatIsShortOfRoomTakesASnapshotThoughNoEntryComes() {
+        Scenario.playAtFullSize(s -> {
+            s.run(1000);
+            Venue venue = new Venue(1, s.a, s.simulation.timeline).send(3_200_000, 200);
+            s.simulation.await("the fills", () -> venue.answeredFills() == 3_200_000);
+            haltPrices(s);
+            s.simulation.traders.forEach(trader -> trader.trading = false);
+            s.run(5000);
+            assertThat(s.counter(s.a, "snapshots")).isZero();
+            long entries = s.counter(s.a, "entries");
+
+            s.a.disk.setCapacityBytes(s.a.disk.usedBytes() + (280 << 20));
+            s.a.drive(replica -> replica.room().disk().review());
+            s.run(1000);
+            assertThat(s.counter(s.a, "entries")).isEqualTo(entries);
+            assertThat(s.counter(s.a, "snapshots")).isOne();
+        });
+    }
+
+    @Test
+    void aSnapshotIsWrittenInTheMiddleOfALongReplay() {
+        Scenario.playWithSnapshotsEvery(1_000_000, s -> {
+            s.clientsUse(s.a, s.b);
+            s.c.maxRetainedBytes = s.c.maxLogBytes;
+            s.restart(s.c, () -> {});
+            s.simulation.awaitServing();
+            s.c.ledgerHungUntilNs = Long.MAX_VALUE / 2;
+            Venue venue = new Venue(1, s.a, s.simulation.timeline).send(500_000, 100);
+            s.simulation.await("the fills", () -> venue.answeredFills() == 500_000);
+            long end = s.a.position();
+            s.restart(s.c, () -> {
+                s.c.ledgerHungUntilNs = 0;
+                s.c.inputCostNs = 10 * Timeline.US;
+            });
+
+            long before = s.c.disk.list().stream()
+                    .filter(name -> name.matches("snapshot.*\\d"))
+                    .count();
+            s.simulation.await(
+                    "a snapshot",
+                    () -> s.c.disk.list().stream()
+                                    .filter(name -> name.matches("snapshot.*\\d"))
+                                    .count()
+                            > before);
+            assertThat(s.c.position()).isLessThan(end * 3 / 4);
+        });
+    }
+
+    private static void haltPrices(Scenario s) {
+        s.simulation.feeds.forEach(feed -> feed.lines.forEach(line -> line.dead = true));
+    }
+}
