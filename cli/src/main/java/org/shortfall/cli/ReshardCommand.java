@@ -50,8 +50,9 @@ final class ReshardCommand extends Subcommand {
         ClusterConfig config = topology == null
                 ? Growth.local(present.config(), shards)
                 : Growth.read(present.config(), shards, topology);
-        List<NodeConfig> running = runningNodes(present);
-        if (running.size() < present.config().nodes().size()) {
+        List<NodeReport> answering = answeringNodes(present);
+        List<NodeConfig> running = answering.stream().map(NodeReport::node).toList();
+        if (answering.stream().filter(NodeReport::isServing).count() < present.config().nodes().size()) {
             if (present.config().slots().version() > 1) {
                 throw new InvalidInputException(
                         "every node must be serving, which shows that the last reshard has ended: see 'shortfall status'");
@@ -81,11 +82,10 @@ final class ReshardCommand extends Subcommand {
         }
     }
 
-    private static List<NodeConfig> runningNodes(ClusterFolder folder) {
+    private static List<NodeReport> answeringNodes(ClusterFolder folder) {
         try (ShortfallClient client = ClientOption.connect(folder)) {
             return client.status().join().stream()
-                    .filter(NodeReport::isServing)
-                    .map(NodeReport::node)
+                    .filter(NodeReport::isUp)
                     .toList();
         }
     }

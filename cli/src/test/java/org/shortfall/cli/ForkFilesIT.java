@@ -114,6 +114,48 @@ class ForkFilesIT {
         assertThat(cluster.exported("a")).hasSize(ACCOUNTS).allMatch(row -> row.contains(",100.00,"));
     }
 
+    @Test
+    void aClusterThatRunsAndDoesNotServeIsNotTakenForAStoppedOne() throws Exception {
+        stop("b1");
+        stop("c1");
+        Shell.await("it to stop serving", () -> !status("a1").serving());
+
+        assertThat(cluster.run("reshard", "--shards", 2).err()).contains("every node must be serving");
+    }
+
+    @Test
+    void aShardIsRecoveredFromDisksThatAreTwoReshardsOldOnceTheOthersHaveTheirAccounts() throws Exception {
+        PARENT.forEach(this::stop);
+        for (String node : PARENT) {
+            String[] copy = {"cp", "-r", cluster.data(node).toString(), scratch.resolve(node).toString()};
+            assertThat(new ProcessBuilder(copy).start().waitFor()).isZero();
+        }
+        cluster.output("reshard", "--shards", 2);
+        List<String> both = Stream.concat(PARENT.stream(), CHILD.stream()).toList();
+        both.forEach(this::start);
+        awaitReady(both);
+        cluster.output("reshard", "--shards", 3);
+        both.forEach(this::stop);
+        List<String> later = List.of("a2", "b2", "c2", "a3", "b3", "c3");
+        PARENT.forEach(this::start);
+        later.forEach(this::start);
+        awaitReady(later);
+
+        later.forEach(this::stop);
+        for (String node : PARENT) {
+            lose(node);
+            Files.move(scratch.resolve(node), cluster.data(node));
+        }
+        PARENT.forEach(this::start);
+        Shell.await("its ledger", () -> status("a1").explanation().contains("the same slot table"));
+        Thread.sleep(1000);
+        assertThat(status("a1").gauges()).containsEntry("accounts", (long) ACCOUNTS);
+
+        later.forEach(this::start);
+        awaitReady(PARENT);
+        assertThat(cluster.exported("a")).hasSize(ACCOUNTS);
+    }
+
     private void reshardWhileStopped() {
         PARENT.forEach(this::stop);
         cluster.output("reshard", "--shards", 2);

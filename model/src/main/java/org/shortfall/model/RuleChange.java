@@ -26,6 +26,7 @@ public enum RuleChange {
 
     // Replication.
     STATE_IN_ONE_ORDER(V5, "Replicated collections keep the order that a restore gives them."),
+    FORKS_PASS_LOST_TABLES(V5, "A shard can take any later slot table, and no longer only the next."),
 
     // Openings.
     DATED_NAMES_IN_OPENINGS(V5, "An opening with no cut-off is refused under a name that has changed hands."),

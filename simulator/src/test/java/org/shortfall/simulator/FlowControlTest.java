@@ -1,5 +1,16 @@
 package org.shortfall.simulator;
 
+import org.shortfall.replica.inputs.Submission;
+import org.shortfall.replica.peers.Topic;
+import org.shortfall.protocol.Translated;
+import org.shortfall.protocol.Timed;
+import org.shortfall.protocol.Postings;
+import org.shortfall.protocol.Body;
+import java.util.stream.IntStream;
+import java.nio.ByteBuffer;
+import java.util.Set;
+import java.util.ArrayList;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.entry;
 import static org.shortfall.simulator.Timeline.MS;
@@ -149,14 +160,31 @@ class FlowControlTest {
             s.run(100);
             long position = s.simulation.status(s.a).position();
 
-            // A lost message has the new fills that are on their way sent again, which rightly journals them twice.
-            s.network.setLoss(0);
+            List<Long> forwarded = new ArrayList<>();
+            s.network.corruptTo(s.a.site, message -> noteBulkFills(message, forwarded));
             Venue again = venue(s, 1, s.c).lateBy(60_000).send(saved + 1000, 500);
             s.simulation.await("the repeats", () -> again.answeredFills() == saved + 1000);
 
             assertThat(again.outcomes).containsOnly(entry(Outcome.DUPLICATE, saved), entry(Outcome.SAVED, 1000));
-            assertThat(s.simulation.status(s.a).position() - position).isBetween(1000L, 2000L);
+            assertThat(forwarded).as("fills that went to the leader").isNotEmpty().allMatch(sequence -> sequence >= saved);
+            // After a lost message the new fills that were on their way are sent again, and rightly journaled twice.
+            long sentAgain = forwarded.size() - Set.copyOf(forwarded).size();
+            assertThat(s.simulation.status(s.a).position() - position).isBetween(1000L, 2000L + sentAgain);
         });
+    }
+
+    private static byte[] noteBulkFills(byte[] message, List<Long> sequences) {
+        if (Topic.of(message) == Topic.BATCHES) {
+            ByteBuffer bytes = Submission.decode(message, 1).batch().body();
+            Body body = Body.decode(
+                    bytes.array(), bytes.arrayOffset(), bytes.remaining(), new Postings(Postings.Type.FILLS, 0));
+            body = body instanceof Timed timed ? timed.body() : body;
+            body = body instanceof Translated(int _, Postings postings) ? postings : body;
+            if (body instanceof Postings fills && fills.size() == Venue.ROWS) {
+                IntStream.range(0, fills.size()).forEach(row -> sequences.add(fills.sequence(row)));
+            }
+        }
+        return message;
     }
 
     @Test

@@ -6,10 +6,10 @@ import static org.shortfall.simulator.TextIdentitiesTest.files;
 import static org.shortfall.simulator.Timeline.MS;
 import static org.shortfall.simulator.Timeline.SECOND;
 
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.protocol.service.Reply;
+import org.shortfall.replica.peers.Topic;
 import org.shortfall.storage.SimulatedDisk;
 
 /** A node that is stuck, full or damaged is one failed node, and comes back by itself. */
@@ -88,7 +88,8 @@ class StepAsideTest {
             s.c.kill();
             s.c.disk.delete(lost);
             // Its index hears nothing, while its log keeps up.
-            s.c.indexHungUntilNs = Long.MAX_VALUE / 2;
+            s.c.indexHungUntilNs = s.simulation.timeline.nowNs() + 15 * SECOND;
+            s.c.maxLogBytes = 256 << 20;
             s.c.maxRetainedBytes = s.c.maxLogBytes;
             s.c.historyHasHoles = true;
             s.c.start();
@@ -99,7 +100,8 @@ class StepAsideTest {
             }
             s.simulation.await("the files to go", () -> !s.a.disk.exists(lost) && !s.b.disk.exists(lost));
             venue.sending = false;
-            s.restart(s.c, () -> s.c.indexHungUntilNs = 0);
+            assertThat(s.simulation.timeline.nowNs()).isLessThan(s.c.indexHungUntilNs);
+            s.simulation.await("its disk", () -> s.simulation.timeline.nowNs() > s.c.indexHungUntilNs);
 
             s.simulation.await("it to serve", s.c::isServing);
         });
@@ -164,14 +166,14 @@ class StepAsideTest {
     void oneWrongClockDatesNothingAfterAColdStart() {
         play(s -> {
             s.a.clockErrorNs = 86_400 * SECOND;
-            for (int start = 0; start < 10; start++) {
-                List.of(s.a, s.b, s.c).forEach(Machine::losePower);
-                s.a.start();
-                s.b.start();
-                s.run(500 + 7L * start);
-                s.c.start();
-                s.run(600);
-            }
+            // The messages that carry its peers' clocks come later than their votes.
+            byte prices = Topic.PRICES.wrap(new byte[0]).getFirst()[0];
+            s.network.corruptTo(s.a.site, message -> message[0] == prices ? new byte[0] : message);
+            s.cutAllPower();
+            s.run(700);
+            assertThat(s.a.leads()).isTrue();
+            s.network.corruptTo(s.a.site, message -> message);
+            s.expectAcknowledgements();
 
             assertThat(s.judge.answers())
                     .allMatch(answer -> answer.tag().timeNs() < Timeline.START_WALL_NS + 3600 * SECOND);
@@ -184,17 +186,15 @@ class StepAsideTest {
             s.run(1000);
             Venue venue = new Venue(1, s.a, s.simulation.timeline).send(3_200_000, 200);
             s.simulation.await("the fills", () -> venue.answeredFills() == 3_200_000);
-            haltPrices(s);
-            s.simulation.traders.forEach(trader -> trader.trading = false);
-            s.run(5000);
-            assertThat(s.counter(s.a, "snapshots")).isZero();
-            long entries = s.counter(s.a, "entries");
-
-            s.a.disk.setCapacityBytes(s.a.disk.usedBytes() + (280 << 20));
-            s.a.drive(replica -> replica.room().disk().review());
+            s.clientsUse(s.a, s.b);
+            s.network.isolate(s.c.site);
             s.run(1000);
-            assertThat(s.counter(s.a, "entries")).isEqualTo(entries);
-            assertThat(s.counter(s.a, "snapshots")).isOne();
+            assertThat(s.counter(s.c, "snapshots")).isZero();
+
+            s.c.disk.setCapacityBytes(s.c.disk.usedBytes() + (280 << 20));
+            s.c.drive(replica -> replica.room().disk().review());
+            s.run(1000);
+            assertThat(s.counter(s.c, "snapshots")).isOne();
         });
     }
 

@@ -40,6 +40,7 @@ public final class Forks {
     private volatile boolean isChild;
     private volatile boolean isEmpty = true;
     private volatile int passedVersion;
+    private volatile boolean mayPassTables;
     private boolean submitted;
     private long lastTryNs;
 
@@ -116,8 +117,30 @@ public final class Forks {
             submitted = true;
             lastTryNs = nowNs;
             Runnable ended = () -> stages.sequencer().execute(() -> submitted = false);
-            submissions.add(fork.encode(), Reply.of(_ -> ended.run(), _ -> ended.run()), nowNs);
+            if (fork.version() <= ownership.version() + 1 || mayPassTables) {
+                submissions.add(fork.encode(), Reply.of(_ -> ended.run(), _ -> ended.run()), nowNs);
+            } else {
+                boolean hasAccounts = ledger.names().accounts().size() > 0;
+                var _ = haveOthersTheirAccounts(fork).thenAccept(have -> {
+                    mayPassTables = hasAccounts && have;
+                    ended.run();
+                });
+            }
         }
+    }
+
+    /**
+     * A shard that is recovered from a copy which is several tables old drops accounts that it gave away long ago, and makes
+     * no files of them for their shards. So those must not have been lost too.
+     */
+    private CompletableFuture<Boolean> haveOthersTheirAccounts(Fork fork) {
+        return fork.owners().stream()
+                .distinct()
+                .filter(shard -> shard != fork.parent() && !fork.children().contains(shard))
+                .map(shard -> ask(shard, new Query.Status())
+                        .handle((status, failure) -> failure == null
+                                && (status.serving() || status.gauges().getOrDefault("accounts", 0L) > 0)))
+                .reduce(CompletableFuture.completedFuture(true), (all, one) -> all.thenCombine(one, Boolean::logicalAnd));
     }
 
     public void list(Query.ForkFiles query, Reply<Object> reply) {

@@ -95,7 +95,10 @@ public final class Ownership implements Section {
     }
 
     public void begin(Fork fork) {
-        if (state.versions.has(RuleChange.FORKS) && fork.version() == version + 1 && fork.parent() == shard) {
+        boolean isDue = state.versions.has(RuleChange.FORKS_PASS_LOST_TABLES)
+                ? fork.version() > version
+                : fork.version() == version + 1;
+        if (state.versions.has(RuleChange.FORKS) && isDue && fork.parent() == shard) {
             take(fork, true);
         }
     }
