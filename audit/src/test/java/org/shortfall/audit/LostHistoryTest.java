@@ -30,8 +30,8 @@ class LostHistoryTest {
 
     @BeforeEach
     void fillArchive(@TempDir Path old) {
-        try (NodeFiles files =
-                new NodeFiles(old, StorageOptions.DEFAULTS.withHistoryBytes(0).withArchive(FileDisk.open(archive)))) {
+        try (NodeFiles files = new NodeFiles(
+                old, StorageOptions.DEFAULTS.withHistoryBytes(0).withArchive(() -> FileDisk.open(archive)))) {
             files.commit(OPENING);
             for (int number = 1; number <= INPUTS; number++) {
                 files.commit(payment(number, 1));

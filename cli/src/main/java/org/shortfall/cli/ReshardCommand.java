@@ -52,7 +52,8 @@ final class ReshardCommand extends Subcommand {
                 : Growth.read(present.config(), shards, topology);
         List<NodeReport> answering = answeringNodes(present);
         List<NodeConfig> running = answering.stream().map(NodeReport::node).toList();
-        if (answering.stream().filter(NodeReport::isServing).count() < present.config().nodes().size()) {
+        if (answering.stream().filter(NodeReport::isServing).count()
+                < present.config().nodes().size()) {
             if (present.config().slots().version() > 1) {
                 throw new InvalidInputException(
                         "every node must be serving, which shows that the last reshard has ended: see 'shortfall status'");
@@ -84,9 +85,7 @@ final class ReshardCommand extends Subcommand {
 
     private static List<NodeReport> answeringNodes(ClusterFolder folder) {
         try (ShortfallClient client = ClientOption.connect(folder)) {
-            return client.status().join().stream()
-                    .filter(NodeReport::isUp)
-                    .toList();
+            return client.status().join().stream().filter(NodeReport::isUp).toList();
         }
     }
 

@@ -127,7 +127,9 @@ class ForkFilesIT {
     void aShardIsRecoveredFromDisksThatAreTwoReshardsOldOnceTheOthersHaveTheirAccounts() throws Exception {
         PARENT.forEach(this::stop);
         for (String node : PARENT) {
-            String[] copy = {"cp", "-r", cluster.data(node).toString(), scratch.resolve(node).toString()};
+            String[] copy = {
+                "cp", "-r", cluster.data(node).toString(), scratch.resolve(node).toString()
+            };
             assertThat(new ProcessBuilder(copy).start().waitFor()).isZero();
         }
         cluster.output("reshard", "--shards", 2);

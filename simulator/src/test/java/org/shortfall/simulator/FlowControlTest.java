@@ -1,25 +1,25 @@
 package org.shortfall.simulator;
 
-import org.shortfall.replica.inputs.Submission;
-import org.shortfall.replica.peers.Topic;
-import org.shortfall.protocol.Translated;
-import org.shortfall.protocol.Timed;
-import org.shortfall.protocol.Postings;
-import org.shortfall.protocol.Body;
-import java.util.stream.IntStream;
-import java.nio.ByteBuffer;
-import java.util.Set;
-import java.util.ArrayList;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.entry;
 import static org.shortfall.simulator.Timeline.MS;
 import static org.shortfall.simulator.Timeline.US;
 
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Timing;
+import org.shortfall.protocol.Body;
+import org.shortfall.protocol.Postings;
+import org.shortfall.protocol.Timed;
+import org.shortfall.protocol.Translated;
+import org.shortfall.replica.inputs.Submission;
+import org.shortfall.replica.peers.Topic;
 
 /** Each policy under bulk traffic, with a real node's bounds, links of a given bandwidth and a cost for each fill. */
 class FlowControlTest {
@@ -166,9 +166,12 @@ class FlowControlTest {
             s.simulation.await("the repeats", () -> again.answeredFills() == saved + 1000);
 
             assertThat(again.outcomes).containsOnly(entry(Outcome.DUPLICATE, saved), entry(Outcome.SAVED, 1000));
-            assertThat(forwarded).as("fills that went to the leader").isNotEmpty().allMatch(sequence -> sequence >= saved);
+            assertThat(forwarded)
+                    .as("fills that went to the leader")
+                    .isNotEmpty()
+                    .allMatch(sequence -> sequence >= saved);
             // After a lost message the new fills that were on their way are sent again, and rightly journaled twice.
-            long sentAgain = forwarded.size() - Set.copyOf(forwarded).size();
+            int sentAgain = forwarded.size() - Set.copyOf(forwarded).size();
             assertThat(s.simulation.status(s.a).position() - position).isBetween(1000L, 2000L + sentAgain);
         });
     }

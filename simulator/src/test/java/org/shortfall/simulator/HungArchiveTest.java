@@ -3,7 +3,6 @@ package org.shortfall.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.simulator.Scenario.play;
 
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.shortfall.audit.Audit;
 import org.shortfall.storage.History;
@@ -23,7 +22,7 @@ class HungArchiveTest {
             s.awaitSnapshots(s.a, 8);
             s.expectAcknowledgements();
             long keptBytes = s.a.disk.usedBytes();
-            assertThat(s.a.archive.list()).isEqualTo(List.of("identity"));
+            assertThat(s.a.archive.list()).isEmpty();
 
             s.run(21_000);
             assertThat(s.a.archive.list()).anyMatch(name -> name.contains("journal"));

@@ -140,7 +140,9 @@ public final class Forks {
                 .map(shard -> ask(shard, new Query.Status())
                         .handle((status, failure) -> failure == null
                                 && (status.serving() || status.gauges().getOrDefault("accounts", 0L) > 0)))
-                .reduce(CompletableFuture.completedFuture(true), (all, one) -> all.thenCombine(one, Boolean::logicalAnd));
+                .reduce(
+                        CompletableFuture.completedFuture(true),
+                        (all, one) -> all.thenCombine(one, Boolean::logicalAnd));
     }
 
     public void list(Query.ForkFiles query, Reply<Object> reply) {
