@@ -50,6 +50,14 @@ class SkipTest {
         assertEquity(data, "105");
         Backup.copy(data, backup, copy -> copy);
         assertEquity(backup, "105");
+        assertThat(Audit.of(data, null)
+                        .recompute()
+                        .accounts()
+                        .getFirst()
+                        .margin()
+                        .reasons())
+                .hasSize(2)
+                .allMatch(reason -> reason.detail().contains("skipped"));
     }
 
     private static Throwable failureOfFirstTrade() {

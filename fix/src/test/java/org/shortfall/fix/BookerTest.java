@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.client.Consistency;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.fix.reports.Booker;
@@ -32,10 +33,12 @@ import org.shortfall.fix.reports.ClusterDirectory;
 import org.shortfall.fix.reports.Texts;
 import org.shortfall.model.Alias;
 import org.shortfall.model.CutOff;
+import org.shortfall.model.Dismissal;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
+import org.shortfall.model.Outcome;
 import org.shortfall.model.Rates;
 import org.shortfall.model.Side;
 import org.shortfall.model.SymbolChange;
@@ -140,6 +143,181 @@ class BookerTest {
         cluster.client.submit(new Alias("BETA", "XS1")).join();
         assertThat(book(report("17=5|48=XS1"))).containsExactly(REJECTED);
         assertFlagged("FIRST 30", "ACME 10");
+    }
+
+    private void assertEquity(String expected) {
+        assertThat(cluster.margin(account).equity()).isEqualByComparingTo(expected);
+    }
+
+    private Outcome load(String execId, int day, Side side, String instrument, long size, long price) {
+        long timeNs = Times.toNs(dayZero.atTime(12, 0).toInstant(ZoneOffset.UTC));
+        ExecutionId id = new ExecutionId("venue", dayZero.plusDays(day), execId, account, side);
+        return cluster.client
+                .submit(new Execution(id, "", instrument, size, price * ONE, timeNs))
+                .join()
+                .outcome();
+    }
+
+    private void dismissAll() {
+        cluster.client
+                .query(1, new Query.Doubts(100, 0, account), Consistency.CONFIRMED)
+                .join()
+                .value()
+                .items()
+                .forEach(doubt -> cluster.client
+                        .submit(new Dismissal(account, doubt.position(), "ann", "booked by hand"))
+                        .join());
+    }
+
+    @Test
+    void chargesAreBookedOnceAndFollowTheirTrade() {
+        String charged = report("17=1|12=0.1|13=1|136=2|137=3|139=4|137=0.01|139=1|891=2|118=509");
+        assertThat(book(charged, charged)).containsExactly(SAVED, DUPLICATE);
+        assertEquity("-9");
+        book(capture("571=R|17=1").replace("\00110=000", "\00112=1\001159=2\00110=000"));
+        assertEquity("-11");
+        book(report("17=2|150=G|19=1|32=20"));
+        assertEquity("-11");
+        book(report("17=4|150=G|19=3|32=5|12=0.5"), report("17=3|150=G|19=2|12=70"));
+        assertEquity("-0.5");
+        assertHolds("ACME 5");
+        book(report("17=5|150=H|19=4|32=5"), charged);
+        assertEquity("0");
+        assertHolds();
+    }
+
+    @Test
+    void chargesWaitWithTheirTrade() {
+        book(report("17=1|55=LATE|12=4"));
+        assertEquity("0");
+        cluster.client.submit(Instrument.stock("LATE", 50 * ONE)).join();
+        assertEquity("-4");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"12=4|13=6", "12=4|479=XYZ", "118=520"})
+    void chargesThatAreNotKnownExactlyFlagTheBookedTrade(String fields) {
+        book(report("17=1|" + fields));
+        assertFlagged("ACME 10");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"32=4", "55=BETA", "31=51"})
+    void aBustThatMisstatesItsTradeUndoesNothingInEitherOrder(String fields) {
+        assertThat(book(report("17=1"), report("17=2|150=H|19=1|" + fields))).containsExactly(SAVED, REJECTED);
+        assertFlagged("ACME 10");
+        open();
+        book(report("17=2|150=H|19=1|" + fields));
+        book(report("17=1"));
+        assertFlagged("ACME 10");
+    }
+
+    @Test
+    void anAmendmentWithNoDateThatFitsSeveralOldTradesIsRejected() {
+        book(report("17=1|" + at(-2, "12:00:00")), report("17=1|" + at(-1, "12:00:00")));
+        assertThat(book(report("17=2|150=G|19=1|32=6|" + at(1, "00:00:00")))).containsExactly(REJECTED);
+        assertFlagged("ACME 20");
+    }
+
+    @Test
+    void aBareRootLeavesATradeInItsContract() {
+        book(report("17=1|55=ESH7"), report("17=2|150=G|19=1|55=ES|32=7"));
+        assertHolds("ESH7 7");
+        book(report("17=3|150=H|19=2|55=ES|32=7"));
+        assertHolds();
+    }
+
+    @Test
+    void correctionsThatRepeatTheTradesTimeStandInTheOrderOfSending() {
+        String sent = at(0, "12:00:05").replace("60=", "|52=");
+        book(
+                capture("571=R|17=E|34=1" + sent),
+                capture("571=R|17=E|487=2|32=900|34=2" + sent),
+                capture("571=R|17=E|487=2|32=150|34=3" + sent));
+        assertHolds("ACME 150");
+    }
+
+    @Test
+    void aCorrectedCapturesNewExecIdNamesItsTrade() {
+        book(capture("571=R1|17=E1"), capture("571=R2|487=2|572=R1|17=E2|32=20"));
+        assertThat(load("E2", 0, Side.BUY, "ACME", 20, 50)).isEqualTo(Outcome.DUPLICATE);
+        assertHolds("ACME 20");
+    }
+
+    @Test
+    void aWrappedTradeIsKnownByItsExecIdInEitherOrder() {
+        book(Texts.wrapped(report("17=7:TN0000001")));
+        assertThat(load("7:TN0000001", 0, Side.BUY, "ACME", 10, 50)).isEqualTo(Outcome.DUPLICATE);
+        load("7:TN0000002", 0, Side.BUY, "ACME", 10, 50);
+        assertThat(book(Texts.wrapped(report("17=7:TN0000002")))).containsExactly(DUPLICATE);
+        book(Texts.wrapped(report("17=9|150=H|19=TN0000002")));
+        assertHolds("ACME 10");
+    }
+
+    @Test
+    void aSpreadsLegsAreKnownByTheirSummarysExecId() {
+        book(report("17=S|442=3|" + LEGS));
+        assertThat(load("S", 0, Side.BUY, "ACME", 10, 50)).isEqualTo(Outcome.DUPLICATE);
+        assertThat(load("S", 0, Side.SELL, "BETA", 20, 20)).isEqualTo(Outcome.DUPLICATE);
+        assertHolds("ACME 10", "BETA -20");
+        book(report("17=B|150=H|19=S"));
+        assertFlagged("ACME 10", "BETA -20");
+        open();
+        load("S", 0, Side.BUY, "ACME", 10, 50);
+        book(report("17=S|442=3|" + LEGS));
+        assertFlagged("ACME 10");
+    }
+
+    @Test
+    void anEveningTradeIsBookedOnceUnderEitherDate() {
+        book(report("17=1"));
+        assertThat(load("1", 1, Side.BUY, "ACME", 10, 50)).isEqualTo(Outcome.DUPLICATE);
+        assertThat(load("2", 1, Side.BUY, "ACME", 10, 50)).isEqualTo(Outcome.SAVED);
+        assertThat(book(report("17=2"))).containsExactly(DUPLICATE);
+        assertHolds("ACME 20");
+    }
+
+    @Test
+    void aTradeThatIsSentAgainForAnotherAccountFlagsBoth() {
+        String first = account;
+        book(report("17=MOVED"));
+        open();
+        book(report("17=MOVED|97=Y"));
+        assertFlagged("ACME 10");
+        assertThat(cluster.margin(first).incomplete()).isTrue();
+    }
+
+    @Test
+    void aRejectedAmendmentsDoubtIsEndedByNoTrade() {
+        book(report("17=1"), report("17=1|150=H"));
+        assertFlagged("ACME 10");
+        open();
+        book(report("17=2|150=H"), report("17=2|" + at(1, "00:00:00")));
+        assertFlagged("ACME 10");
+    }
+
+    @Test
+    void aBustThatNamedNoAccountFlagsTheTradeThatFollowsIt() {
+        book(report("17=B|150=H|19=STRAY|1="));
+        book(report("17=STRAY"));
+        assertFlagged("ACME 10");
+    }
+
+    @Test
+    void aDismissalSilencesNoLaterSummaryOfItsOrder() {
+        book(report("17=S1|442=3"));
+        dismissAll();
+        assertHolds();
+        book(report("17=S2|442=3"));
+        assertFlagged();
+    }
+
+    @Test
+    void aDismissedReportIsNotBookedWhenItComesAgain() {
+        book(report("17=1|15=EUR"));
+        dismissAll();
+        book(report("17=1"));
+        assertFlagged();
     }
 
     private static Instrument call(String name, long strike, LocalDate expiry) {
@@ -441,7 +619,7 @@ class BookerTest {
         restart();
         book(capture("571=5|572=4|17=9|487=1"));
         assertHolds("ACME 7");
-        book(capture("571=6|17=1|487=1"));
+        book(capture("571=6|17=1|487=1|32=7"));
         assertHolds();
     }
 
@@ -552,10 +730,10 @@ class BookerTest {
         assertThat(book(capture("571=T1|487=0"), capture("571=T2|487=2|572=T1|32=8"), capture("571=U1|32=100")))
                 .containsOnly(SAVED);
         assertHolds("ACME 108");
-        assertThat(book(capture("571=T3|487=1|572=T2"), capture("571=U1|487=2|32=90")))
+        assertThat(book(capture("571=T3|487=1|572=T2|32=8"), capture("571=U1|487=2|32=90")))
                 .containsOnly(SAVED);
         assertHolds("ACME 90");
-        assertThat(book(capture("571=U1|856=6"))).containsOnly(SAVED);
+        assertThat(book(capture("571=U1|856=6|32=90"))).containsOnly(SAVED);
         assertHolds();
     }
 

@@ -117,6 +117,15 @@ class AmendmentOrderTest {
                         execution("T", "TYPO", 100, 49),
                         new ExecutionCorrection(id("C"), "T", "ACME", 90, 48 * ONE, 10)),
                 story(
+                        "a correction of the instrument, and two that name none",
+                        70,
+                        46,
+                        ACME,
+                        execution("T", "TYPO", 100, 49),
+                        new ExecutionCorrection(id("C"), "T", "ACME", 90, 48 * ONE, 10),
+                        correction("D", "C", 80, 47, 11),
+                        correction("E", "T", 70, 46, 12)),
+                story(
                         "numbered corrections that name the fill",
                         80,
                         47,

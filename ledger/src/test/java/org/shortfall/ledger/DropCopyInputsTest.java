@@ -43,16 +43,16 @@ class DropCopyInputsTest {
     }
 
     @Test
-    void aGapFlagsWhoeverTradesOnItsSourceBeforeOrAfterUntilItIsDismissed() {
+    void aGapFlagsEveryAccountUntilItIsDismissed() {
         buy(id("drop", "1", "A"), "ACME");
         buy(id("other", "1", "B"), "ACME");
         desk.restart();
         for (int round = 0; round < 2; round++) {
             desk.send(new SourceGap("drop", "G", "message 3 is missing"));
-            assertThat(flagged()).contains("A").doesNotContain("B");
+            assertThat(flagged()).containsExactly("A", "B", "C");
             desk.restart();
             buy(id("drop", "later" + round, "C"), "ACME");
-            assertThat(flagged()).containsExactly("A", "C");
+            assertThat(flagged()).containsExactly("A", "B", "C");
             assertThat(desk.send(new GapDismissal("G", "ann", "loaded"))).isEqualTo(Outcome.SAVED);
             assertThat(flagged()).isEmpty();
         }

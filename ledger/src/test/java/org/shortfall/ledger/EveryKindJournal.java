@@ -16,6 +16,7 @@ import org.shortfall.model.AccountChange;
 import org.shortfall.model.Alias;
 import org.shortfall.model.Booking;
 import org.shortfall.model.CashMovement;
+import org.shortfall.model.Charge;
 import org.shortfall.model.CloseSource;
 import org.shortfall.model.CutOff;
 import org.shortfall.model.Delivery;
@@ -49,6 +50,7 @@ import org.shortfall.model.PriceRelease;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Rates;
 import org.shortfall.model.RatesChange;
+import org.shortfall.model.ReportDetails;
 import org.shortfall.model.RevokeToken;
 import org.shortfall.model.Role;
 import org.shortfall.model.Scenarios;
@@ -64,6 +66,7 @@ import org.shortfall.model.StatementAdjustment;
 import org.shortfall.model.SymbolChange;
 import org.shortfall.model.TermsDismissal;
 import org.shortfall.model.Tick;
+import org.shortfall.model.UnbookedAmendment;
 import org.shortfall.model.UnbookedReport;
 import org.shortfall.model.UnknownTime;
 import org.shortfall.protocol.Body;
@@ -252,6 +255,13 @@ final class EveryKindJournal {
             case PRICE_CONFIRMATION -> new PriceConfirmation(name, "ann", "it is right", nowNs);
             case PRICE_OVERRIDE -> new PriceOverride(name, price(name), "ann", "a bad print", nowNs);
             case PRICE_RELEASE -> new PriceRelease(name, "ann", "the feed is right");
+            case REPORT_DETAILS ->
+                new ReportDetails(
+                        random.nextBoolean() ? recentExecution() : amending(),
+                        random.nextBoolean(),
+                        List.of(new Charge(pick(List.of("commission", "fee")), pick(List.of("", "EUR")), amount())),
+                        random.nextBoolean(),
+                        null);
             case REVOKE_TOKEN -> new RevokeToken(token());
             case SCENARIOS ->
                 new Scenarios(
@@ -298,6 +308,8 @@ final class EveryKindJournal {
                 new TermsDismissal(
                         pick(List.of(option(), OPTION_ON_NOTHING)), random.nextInt(4) == 0, "ann", "they stand");
             case TICK -> new Tick(name, price(name), pastNs(), random.nextInt(5) == 0);
+            case UNBOOKED_AMENDMENT ->
+                new UnbookedAmendment((UnbookedReport) input(InputKind.UNBOOKED_REPORT), today(), "5 at 7");
             case UNBOOKED_REPORT ->
                 new UnbookedReport("drop", today(), "e" + (sequence + 2), account(), Side.BUY, name, "it has no price");
             case UNKNOWN_TIME -> new UnknownTime(account(), pastNs(), nowNs);

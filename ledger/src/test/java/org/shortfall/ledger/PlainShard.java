@@ -20,6 +20,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.shortfall.ledger.backoffice.bookings.Repeats;
 import org.shortfall.ledger.backoffice.bookings.Suspended;
+import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.margin.rules.Anchor;
 import org.shortfall.margin.rules.Holdings;
 import org.shortfall.margin.rules.MarkedTerms;
@@ -181,6 +183,11 @@ public final class PlainShard {
     private Outcome identified(Input input, String source, long sequence, Object content) {
         List<Object> identity = List.of(source, sequence);
         if (seen.contains(new CloseSource(source))) {
+            StoredReason lacked = Repeats.reason(Reason.Cause.REJECTED_REPORT, new NumberedId(source, sequence), input);
+            conflicts
+                    .computeIfAbsent(((Input.ForAccount) input).account(), _ -> new TreeSet<>())
+                    .add(lacked.withDetail(Wording.OF_CLOSED_SOURCE, lacked.detail())
+                            .worded());
             return REFUSED;
         }
         if (seen.contains(identity)) {

@@ -32,6 +32,7 @@ import org.shortfall.model.Input;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Side;
 import org.shortfall.model.Split;
+import org.shortfall.model.Version;
 import org.shortfall.protocol.Records;
 
 class TextIdentityTest {
@@ -78,9 +79,10 @@ class TextIdentityTest {
                 correction("C", "T", 91, 48, 1),
                 bust("B", "T"),
                 bust("T", "C"),
+                execution("C", "ACME", 100, 49),
                 execution("C", "ACME", 90, 48));
         assertThat(receipt.outcomes())
-                .containsExactly(DUPLICATE, DUPLICATE, CONFLICT, CONFLICT, CONFLICT, CONFLICT, CONFLICT);
+                .containsExactly(DUPLICATE, DUPLICATE, CONFLICT, CONFLICT, CONFLICT, CONFLICT, CONFLICT, DUPLICATE);
         assertThat(rig.margin("A").equity()).isEqualByComparingTo("180");
     }
 
@@ -152,7 +154,10 @@ class TextIdentityTest {
 
     @Test
     void theStoredFormatIsWrittenAsBefore() throws IOException {
-        rig.apply(
+        // Version 5 adds notes, and has other fingerprints.
+        Rig before = new Rig(2, 1, Version.V4);
+        before.apply(stock("ACME", 50), account("A", 0), account("B", 0));
+        before.apply(
                 execution("T", "ACME", 100, 49),
                 execution("U", "ACME", 100, 49),
                 correction("C", "T", 90, 48, 1),
@@ -160,7 +165,9 @@ class TextIdentityTest {
                 fill(1, "A", "ACME", 5, 50),
                 new FillBust("venue", 2, fill(1, "A", "ACME", 5, 50)));
         ByteArrayOutputStream reports = new ByteArrayOutputStream();
-        rig.snapshot().chunks.stream().filter(chunk -> chunk[1] == REPORTS_PART).forEach(reports::writeBytes);
+        before.snapshot().chunks.stream()
+                .filter(chunk -> chunk[1] == REPORTS_PART)
+                .forEach(reports::writeBytes);
         if (Boolean.getBoolean("golden.update")) {
             Files.write(Path.of("src/test/resources/org/shortfall/ledger", GOLDEN), reports.toByteArray());
             return;

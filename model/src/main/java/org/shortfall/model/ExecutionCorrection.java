@@ -3,7 +3,7 @@ package org.shortfall.model;
 /**
  * Gives an {@link Execution} new figures. The trade keeps its book and its time.
  *
- * @param instrument empty for the one that the trade was first reported in
+ * @param instrument empty to leave the trade in the one that it has
  * @param timeNs when the correction was made, which decides between two that don't name one another
  */
 public record ExecutionCorrection(

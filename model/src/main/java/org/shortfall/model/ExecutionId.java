@@ -1,9 +1,12 @@
 package org.shortfall.model;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.Comparator;
 import java.util.Locale;
+import java.util.UUID;
 
 /** A text identity. An ExecID alone is not one: it repeats across days, and the two sides of a cross share it. */
 public record ExecutionId(String source, LocalDate tradeDate, String execId, String account, Side side)
@@ -16,6 +19,12 @@ public record ExecutionId(String source, LocalDate tradeDate, String execId, Str
 
     /** A Friday evening's trade can be dated Tuesday. Later dates would push the current ones out of the shards. */
     public static final int MOST_DAYS_AHEAD = 4;
+
+    /** The trade dates that a shard keeps span two weekends and a holiday at most. */
+    public static final int MOST_DAYS_BACK = KEPT_TRADE_DATES + 5;
+
+    /** CME's longest strip. A summary's legs are looked for under as many identities. */
+    public static final int MOST_LEGS = 40;
 
     private static final long LAST_DAY = LocalDate.of(2199, 12, 31).toEpochDay();
 
@@ -39,6 +48,21 @@ public record ExecutionId(String source, LocalDate tradeDate, String execId, Str
     /** The identity of another report about the same trade. */
     public ExecutionId withExecId(String other) {
         return new ExecutionId(source, tradeDate, other, account, side);
+    }
+
+    public ExecutionId onDay(long epochDay) {
+        return new ExecutionId(source, LocalDate.ofEpochDay(epochDay), execId, account, side);
+    }
+
+    /** The ExecID of a leg of a spread's summary. Legs count from 1. */
+    public static String ofLeg(String summary, int leg) {
+        return summary + "/" + leg;
+    }
+
+    /** An identity for something that belongs to this report. A digest stands for an ExecID that leaves no room. */
+    public ExecutionId derived(String prefix) {
+        boolean fits = prefix.length() + execId.length() <= Limits.MAX_NAME_LENGTH;
+        return withExecId(prefix + (fits ? execId : UUID.nameUUIDFromBytes(execId.getBytes(UTF_8))));
     }
 
     /** Returns a trade date that counts days since 1970, or refuses it. */

@@ -17,6 +17,8 @@ public sealed interface Input {
                     StatementAdjustment,
                     Dismissal,
                     UnbookedReport,
+                    UnbookedAmendment,
+                    ReportDetails,
                     ExecutionAlias,
                     StatedTerms,
                     UnknownTime,

@@ -43,6 +43,7 @@ public enum InputKind {
     PRICE_CONFIRMATION("price-confirmation", PriceConfirmation.class, V2, Role.ADMIN),
     PRICE_OVERRIDE("PriceOverride", PriceOverride.class, V1, Role.ADMIN),
     PRICE_RELEASE("PriceRelease", PriceRelease.class, V1, Role.ADMIN),
+    REPORT_DETAILS("report-details", ReportDetails.class, V5, Role.FILLS),
     REVOKE_TOKEN("RevokeToken", RevokeToken.class, V1, Role.ADMIN),
     SCENARIOS("Scenarios", Scenarios.class, V1, Role.ADMIN),
     SESSION_PROGRESS("session-progress", SessionProgress.class, V5, Role.ADMIN),
@@ -55,6 +56,7 @@ public enum InputKind {
     SYMBOL_CHANGE("symbol-change", SymbolChange.class, V2, Role.ADMIN),
     TERMS_DISMISSAL("TermsDismissal", TermsDismissal.class, V2, Role.ADMIN),
     TICK("Tick", Tick.class, V1, Role.PRICES),
+    UNBOOKED_AMENDMENT("unbooked-amendment", UnbookedAmendment.class, V5, Role.FILLS),
     UNBOOKED_REPORT("UnbookedReport", UnbookedReport.class, V2, Role.FILLS),
     UNKNOWN_TIME("unknown-time", UnknownTime.class, V3, Role.FILLS);
 

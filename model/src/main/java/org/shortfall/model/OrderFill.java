@@ -14,6 +14,9 @@ public record OrderFill(Execution execution, String order) implements Input.ForA
 
     public static final String LEGS = "legs of order ";
 
+    /** What the name of either form's choice begins with, even if there is no order. */
+    public static final String LEGS_OF = "legs of ";
+
     public static final int MAX_ORDER_LENGTH = Limits.MAX_NAME_LENGTH - FIRST_FILL.length();
 
     public OrderFill {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
@@ -19,6 +20,7 @@ import org.shortfall.model.OrderFill;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Report;
 import org.shortfall.model.SourceGap;
+import org.shortfall.model.UnbookedAmendment;
 import org.shortfall.model.UnbookedReport;
 
 /** Books one session's messages. Whatever reports a trade and is not booked leaves a doubt on its account. */
@@ -75,7 +77,7 @@ public final class Booker {
         for (Plan plan : plans) {
             settled.add(settle(plan, outcomes, doubts, () -> refused.add(settled.size())));
         }
-        CompletableFuture<?> doubted = doubts.isEmpty() ? completedFuture(doubts) : submit(doubts);
+        CompletableFuture<?> doubted = doubts.isEmpty() ? completedFuture(doubts) : submitDoubts(doubts);
         if (refused.isEmpty()) {
             return doubted.thenApply(_ -> settled);
         }
@@ -89,7 +91,26 @@ public final class Booker {
                 });
     }
 
-    /** Flags the accounts that trade on this source, since messages that are missing may be any of theirs. */
+    private CompletableFuture<?> submitDoubts(List<Input> doubts) {
+        return submit(doubts)
+                .thenComposeAsync(
+                        outcomes -> {
+                            Iterator<Judged> each = outcomes.iterator();
+                            return submit(doubts.stream()
+                                    .flatMap(doubt -> asBeforeVersion5(doubt, each.next()).stream())
+                                    .toList());
+                        },
+                        Thread::startVirtualThread);
+    }
+
+    /** What a cluster in the middle of an upgrade takes in the place of a doubt that it has refused. */
+    private static Optional<Input> asBeforeVersion5(Input note, Judged judged) {
+        return judged.outcome == Outcome.REFUSED && note instanceof UnbookedAmendment amendment
+                ? Optional.of(amendment.report())
+                : Optional.empty();
+    }
+
+    /** Flags every account, since messages that are missing may be any account's. */
     public CompletableFuture<?> openGap(String gap, String cause) {
         // Until version 3 takes effect, the doubt can only be listed.
         return submit(List.of(new SourceGap(source, gap, cause)))
@@ -98,11 +119,12 @@ public final class Booker {
                         : completedFuture(judged));
     }
 
-    /** A shard raises the doubt about a conflict itself. A refusal leaves no trace there, so its doubt is sent. */
+    /** A shard raises the doubt about a conflict itself. A refusal may leave no trace there, so its doubt is sent. */
     private static Settled settle(Plan plan, Iterator<Judged> outcomes, List<Input> doubts, Runnable planAgain) {
         String reason = plan.refusal();
         boolean saved = false;
         boolean isRefusedOrderFill = false;
+        plan.before().forEach(_ -> outcomes.next());
         for (Input input : plan.reports()) {
             Report report = (Report) Unsaved.withoutOrder(input);
             Judged judged = outcomes.next();
@@ -113,10 +135,10 @@ public final class Booker {
                 isRefusedOrderFill = true;
             } else if (judged.outcome == Outcome.REFUSED) {
                 reason = judged.reason;
-                doubts.add(Step.unbooked(report, reason));
+                doubts.add(plan.meaning().journaled(Step.unbooked(report, reason)));
             }
         }
-        plan.notes().forEach(_ -> outcomes.next());
+        plan.notes().forEach(note -> asBeforeVersion5(note, outcomes.next()).ifPresent(doubts::add));
         if (isRefusedOrderFill) {
             planAgain.run();
         }

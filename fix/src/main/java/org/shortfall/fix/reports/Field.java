@@ -5,6 +5,8 @@ import org.jspecify.annotations.Nullable;
 /** A FIX field, with the name by which a reject mentions it. */
 final class Field {
     static final Field ACCOUNT = new Field("Account", 1);
+    static final Field COMMISSION = new Field("Commission", 12);
+    static final Field COMM_TYPE = new Field("CommType", 13);
     static final Field CUM_QTY = new Field("CumQty", 14);
     static final Field CURRENCY = new Field("Currency", 15);
     static final Field EXEC_ID = new Field("ExecID", 17);
@@ -12,6 +14,7 @@ final class Field {
     static final Field EXEC_TRANS_TYPE = new Field("ExecTransType", 20);
     static final Field LAST_PX = new Field("LastPx", 31);
     static final Field LAST_QTY = new Field("LastQty", 32);
+    static final Field MSG_SEQ_NUM = ofInt("MsgSeqNum", 34);
     static final Field MSG_TYPE = new Field("MsgType", 35);
     static final Field ORDER_ID = new Field("OrderID", 37);
     static final Field ORDER_QTY = new Field("OrderQty", 38);
@@ -26,11 +29,18 @@ final class Field {
     static final Field ALLOC_ID = new Field("AllocID", 70);
     static final Field TRADE_DATE = new Field("TradeDate", 75);
     static final Field ALLOC_ACCOUNT = new Field("AllocAccount", 79);
+    static final Field POSS_RESEND = new Field("PossResend", 97);
     static final Field SECURITY_DESC = new Field("SecurityDesc", 107);
+    static final Field NET_MONEY = new Field("NetMoney", 118);
     static final Field ORIG_SENDING_TIME = new Field("OrigSendingTime", 122);
     static final Field SETTL_CURRENCY = new Field("SettlCurrency", 120);
+    static final Field NO_MISC_FEES = ofInt("NoMiscFees", 136);
+    static final Field MISC_FEE_AMT = new Field("MiscFeeAmt", 137);
+    static final Field MISC_FEE_CURR = new Field("MiscFeeCurr", 138);
+    static final Field MISC_FEE_TYPE = ofInt("MiscFeeType", 139);
     static final Field EXEC_TYPE = new Field("ExecType", 150);
     static final Field LEAVES_QTY = new Field("LeavesQty", 151);
+    static final Field ACCRUED_INTEREST_AMT = new Field("AccruedInterestAmt", 159);
     static final Field SECURITY_TYPE = new Field("SecurityType", 167);
     static final Field MATURITY_MONTH_YEAR = new Field("MaturityMonthYear", 200);
     static final Field PUT_OR_CALL = ofInt("PutOrCall", 201);
@@ -48,6 +58,7 @@ final class Field {
     static final Field NO_PARTY_IDS = ofInt("NoPartyIDs", 453);
     static final Field PRODUCT = ofInt("Product", 460);
     static final Field CFI_CODE = new Field("CFICode", 461);
+    static final Field COMM_CURRENCY = new Field("CommCurrency", 479);
     static final Field TRADE_REPORT_TRANS_TYPE = ofInt("TradeReportTransType", 487);
     static final Field NESTED_PARTY_ID = new Field("NestedPartyID", 524);
     static final Field NESTED_PARTY_ROLE = ofInt("NestedPartyRole", 538);
@@ -86,6 +97,7 @@ final class Field {
     static final Field TRADE_LINK_ID = new Field("TradeLinkID", 820);
     static final Field QTY_TYPE = ofInt("QtyType", 854);
     static final Field TRADE_REPORT_TYPE = ofInt("TradeReportType", 856);
+    static final Field MISC_FEE_BASIS = ofInt("MiscFeeBasis", 891);
     static final Field TRD_RPT_STATUS = ofInt("TrdRptStatus", 939);
     static final Field TRADE_ID = new Field("TradeID", 1003);
     static final Field LEG_PUT_OR_CALL = ofInt("LegPutOrCall", 1358);

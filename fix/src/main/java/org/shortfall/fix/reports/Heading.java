@@ -7,10 +7,12 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.FixSession;
@@ -32,6 +34,7 @@ final class Heading {
     private static final Pattern TRADE_NUMBER = Pattern.compile("TN[0-9]{7}$");
 
     private static final int LONGEST_ORDER = 100;
+    private static final int NS_IN_MS = 1_000_000;
 
     enum Form {
         EXECUTION_REPORT,
@@ -136,6 +139,39 @@ final class Heading {
         return refs().stream().map(ref -> Limits.name("exec_id", ref)).toList();
     }
 
+    /** Null unless it is a bust or a correction. It never refuses. */
+    Meaning.@Nullable Amends amends() {
+        Event read = form == Form.OTHER ? null : ifReadable(this::event);
+        if (read != Event.BUST && read != Event.CORRECTION) {
+            return null;
+        }
+        String content = Stream.of(Field.EXEC_REF_ID, Field.LAST_QTY, Field.LAST_PX, Field.TRANSACT_TIME)
+                .filter(report::has)
+                .map(field -> field.tag() + "=" + report.first(field))
+                .collect(Collectors.joining(" "));
+        return new Meaning.Amends(
+                ifReadable(this::tradeDate), (read.name().toLowerCase(Locale.ROOT) + " " + content).strip());
+    }
+
+    /** The ExecID that it gives a trade, if the report is saved under another name. Otherwise empty. */
+    String otherExecId() {
+        boolean mayDiffer =
+                form == Form.WRAPPED_EXECUTION_REPORT || (form == Form.TRADE_CAPTURE && event() != Event.TRADE);
+        String given = mayDiffer ? report.text(Field.EXEC_ID) : "";
+        return given.isEmpty() || given.equals(execId()) ? "" : Limits.name("exec_id", given);
+    }
+
+    /** When it was first sent, or zero. Its number is added as nanoseconds, to order those that were sent at one time. */
+    long sentNs() {
+        Field field = report.has(Field.ORIG_SENDING_TIME) ? Field.ORIG_SENDING_TIME : Field.SENDING_TIME;
+        Instant sent = ifReadable(() -> report.time(field).orElse(Instant.EPOCH));
+        return sent == null || sent.equals(Instant.EPOCH) ? 0 : Times.toNs(sent) + placeNs();
+    }
+
+    long placeNs() {
+        return Math.max(0, FieldTable.count(report.first(Field.MSG_SEQ_NUM))) % NS_IN_MS;
+    }
+
     /** What ties the legs of a spread to its summary. Empty if there is nothing. */
     String order() {
         String order = own.find(Field.ORDER_ID)
@@ -204,12 +240,14 @@ final class Heading {
         // A shard would take a second report with no name for the first, and pass it over once that is dismissed.
         String sent = report.first(report.has(Field.ORIG_SENDING_TIME) ? Field.ORIG_SENDING_TIME : Field.SENDING_TIME);
         String which = execId.isEmpty() && account != null && !sent.isEmpty() ? ", in the message sent at " + sent : "";
+        // Such a bust or correction has no identity of its own, and one that is booked under this is another.
+        boolean namesItself = !execId.isEmpty() && execId.equals(report.first(Field.EXEC_REF_ID)) && amends() != null;
         // The date of a bust or correction that gives none is its trade's, which is not known here.
         boolean dateKnown = isDated() || ifReadable(this::event) == Event.TRADE;
         return new UnbookedReport(
                 session.source(),
                 dateKnown ? ifReadable(this::tradeDate) : null,
-                execId,
+                namesItself ? execId + " again" : execId,
                 requireNonNullElse(account, ""),
                 ifReadable(this::side),
                 report.first(Field.SYMBOL),
@@ -315,7 +353,7 @@ final class Heading {
                         .findAny());
     }
 
-    private static <T> @Nullable T ifReadable(Supplier<T> part) {
+    static <T> @Nullable T ifReadable(Supplier<T> part) {
         try {
             return part.get();
         } catch (InvalidInputException e) {

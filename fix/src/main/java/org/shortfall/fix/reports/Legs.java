@@ -11,13 +11,6 @@ import org.shortfall.model.Side;
 
 /** Reads the legs in a summary's NoLegs group as fills. */
 record Legs(Heading heading, Securities securities) {
-    /** CME's longest strip. A bust of a summary is looked for under as many identities. */
-    static final int MOST = 40;
-
-    static String execId(String summary, int leg) {
-        return summary + "/" + leg;
-    }
-
     /** Empty if the summary only describes the spread, and gives no leg a price. */
     List<Execution> read() {
         Tags report = heading.report();
@@ -25,8 +18,8 @@ record Legs(Heading heading, Securities securities) {
             return List.of();
         }
         List<Tags> legs = report.group(Field.NO_LEGS, Field.LEG_SYMBOL);
-        if (legs.isEmpty() || legs.size() > MOST) {
-            throw report.invalid(Field.NO_LEGS, "from 1 to " + MOST);
+        if (legs.isEmpty() || legs.size() > ExecutionId.MOST_LEGS) {
+            throw report.invalid(Field.NO_LEGS, "from 1 to " + ExecutionId.MOST_LEGS);
         }
         if (!otherAccounts().isEmpty()) {
             throw new InvalidInputException("a leg is for another account than its summary");
@@ -39,7 +32,7 @@ record Legs(Heading heading, Securities securities) {
             String name = securities.nameOfLeg(leg, summary.tradeDate());
             securities.requireUnits(leg, InstrumentFields.LEG, name, size(leg));
             fills.add(new Execution(
-                    summary.withExecId(execId(summary.execId(), fills.size() + 1)),
+                    summary.withExecId(ExecutionId.ofLeg(summary.execId(), fills.size() + 1)),
                     heading.book(),
                     name,
                     Quantity.of("a leg's quantity", size(leg)),

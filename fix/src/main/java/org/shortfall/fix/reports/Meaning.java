@@ -1,7 +1,11 @@
 package org.shortfall.fix.reports;
 
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Input;
+import org.shortfall.model.UnbookedAmendment;
 import org.shortfall.model.UnbookedReport;
 import org.shortfall.model.UnknownTime;
 
@@ -12,6 +16,8 @@ import org.shortfall.model.UnknownTime;
  * @param givenId its ExecID or TradeReportID as sent, or empty
  * @param claims what it states of instruments that are not defined
  * @param refs the names that a refused bust or correction gives its trade
+ * @param extras one for each notice
+ * @param amends null unless it is a bust or a correction
  * @param isTentative it is refused, or is in an undefined instrument, which a very recent definition might change
  */
 record Meaning(
@@ -23,4 +29,16 @@ record Meaning(
         Map<String, String> claims,
         List<String> refs,
         List<UnknownTime> unknownTimes,
-        boolean isTentative) {}
+        List<Extras> extras,
+        @Nullable Amends amends,
+        boolean isTentative) {
+    /** See {@link UnbookedAmendment}. */
+    record Amends(@Nullable LocalDate madeOn, String content) {}
+
+    /** What to journal for a doubt that it leaves. */
+    Input journaled(Input note) {
+        return amends != null && note instanceof UnbookedReport doubt
+                ? new UnbookedAmendment(doubt, amends.madeOn, amends.content)
+                : note;
+    }
+}

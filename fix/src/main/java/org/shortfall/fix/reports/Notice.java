@@ -83,10 +83,28 @@ sealed interface Notice {
      * How a bust or correction names its trade.
      *
      * @param id its own identity, whose date is a guess unless {@code isDated}
+     * @param sentNs see {@link Heading#sentNs}, and {@link Heading#placeNs} for {@code placeNs}
      */
-    record Target(ExecutionId id, List<String> refs, boolean isDated, long timeNs) {
+    record Target(
+            ExecutionId id,
+            List<String> refs,
+            boolean isDated,
+            long timeNs,
+            boolean isCapture,
+            long sentNs,
+            long placeNs) {
         public Target {
             refs.forEach(id::withExecId);
+        }
+
+        /**
+         * When a correction was made. Many repeat their trade's time, as a capture is meant to, and then the order of sending decides.
+         *
+         * @param tradeNs zero if it is not known
+         */
+        long madeNs(long tradeNs) {
+            boolean repeatsIt = tradeNs == 0 ? isCapture : timeNs <= tradeNs;
+            return Math.max(timeNs + placeNs, repeatsIt ? sentNs : 0);
         }
     }
 }

@@ -12,14 +12,42 @@ import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.OrderFill;
 import org.shortfall.model.Report;
 import org.shortfall.model.StatedTerms;
+import org.shortfall.model.UnbookedReport;
 import org.shortfall.model.naming.Directory;
 
 /** Decides what to journal for each message of a batch. It waits for whatever it must ask the cluster. */
 final class Planner {
-    /** A message, and all that is to be journaled for it. */
-    record Plan(Meaning meaning, List<Input> reports, List<Input> notes, String refusal) {}
+    /**
+     * A message, and all that is to be journaled for it.
+     *
+     * @param before what its reports must find
+     * @param later what may wait for the batch's end. Records between fills would cut a run of fills into single ones
+     */
+    record Plan(
+            Meaning meaning,
+            List<Input> before,
+            List<Input> reports,
+            List<Input> notes,
+            List<Input> later,
+            String refusal) {
+        Plan(Meaning meaning) {
+            this(
+                    meaning,
+                    new ArrayList<>(),
+                    new ArrayList<>(1),
+                    new ArrayList<>(),
+                    new ArrayList<>(),
+                    meaning.refusal());
+        }
 
-    /** The batch has each plan's reports, and then its notes. */
+        Plan refused(String cause) {
+            return refusal.isEmpty() && !cause.isEmpty()
+                    ? new Plan(meaning, before, reports, notes, later, cause)
+                    : this;
+        }
+    }
+
+    /** The batch has each plan's inputs in the order above, but those for later come after all the rest. */
     record Planned(List<Plan> plans, Unsaved.Batch batch) {}
 
     private final FixSession session;
@@ -28,6 +56,7 @@ final class Planner {
     private final Sightings sightings;
     private final Spreads spreads;
     private final Targets targets;
+    private final Namesakes namesakes;
     private ReportReader reader;
 
     Planner(FixSession session, ClusterDirectory directory, ShortfallClient client, Unsaved unsaved) {
@@ -37,6 +66,7 @@ final class Planner {
         sightings = new Sightings(client, unsaved);
         reader = new ReportReader(session, Directory.of(List.of()));
         spreads = new Spreads(sightings);
+        namesakes = new Namesakes(sightings);
         targets = new Targets(sightings, spreads);
     }
 
@@ -74,8 +104,10 @@ final class Planner {
         sightings.beginBatch();
         List<ExecutionId> wanted = new ArrayList<>();
         for (Meaning meaning : meanings) {
-            for (Notice notice : meaning.notices()) {
-                addLookUps(notice, wereRefused, wanted);
+            for (int i = 0; i < meaning.notices().size(); i++) {
+                addLookUps(meaning.notices().get(i), wereRefused, wanted);
+                wanted.addAll(Namesakes.toLookUp(
+                        meaning.notices().get(i), meaning.extras().get(i)));
             }
         }
         if (!wanted.isEmpty()) {
@@ -86,9 +118,11 @@ final class Planner {
             for (Meaning meaning : meanings) {
                 Plan plan = plan(meaning, wereRefused);
                 planned.plans.add(plan);
+                plan.before.forEach(planned.batch.inputs::add);
                 plan.reports.forEach(planned.batch.inputs::add);
                 plan.notes.forEach(planned.batch.inputs::add);
             }
+            planned.plans.forEach(plan -> plan.later.forEach(planned.batch.inputs::add));
         } catch (RuntimeException e) {
             unsaved.failed(planned.batch);
             throw e;
@@ -102,7 +136,10 @@ final class Planner {
             case Notice.Traded traded
             when wasRefused || spreads.asksAbout(traded) ->
                 wanted.addAll(Spreads.signs(traded.execution().id(), traded.order()));
-            case Notice.Spread spread -> wanted.addAll(Spreads.signs(spread.id(), spread.order()));
+            case Notice.Spread spread -> {
+                wanted.addAll(Spreads.signs(spread.id(), spread.order()));
+                wanted.addAll(Spreads.namesInAFile(spread));
+            }
             case Notice.Amended amended ->
                 amended.target()
                         .refs()
@@ -115,24 +152,68 @@ final class Planner {
     }
 
     private Plan plan(Meaning meaning, boolean wasRefused) {
-        List<Input> reports = new ArrayList<>(1);
-        List<Input> notes = new ArrayList<>();
-        meaning.doubts().forEach(notes::add);
-        meaning.unknownTimes().forEach(notes::add);
-        String refusal = meaning.refusal();
+        Plan plan = new Plan(meaning);
+        meaning.doubts().forEach(plan.notes::add);
+        meaning.unknownTimes().forEach(plan.notes::add);
         if (!meaning.refs().isEmpty() && !meaning.doubts().isEmpty()) {
-            notes.addAll(targets.forHolders(meaning.doubts().getFirst(), meaning.refs()));
+            plan.notes.addAll(targets.forHolders(meaning.doubts().getFirst(), meaning.refs(), meaning));
         }
-        for (Notice notice : meaning.notices()) {
-            Step step = step(notice, wasRefused);
-            step.reports().forEach(reports::add);
-            step.notes().forEach(notes::add);
-            refusal = refusal.isEmpty() ? step.refusal() : refusal;
+        for (int i = 0; i < meaning.notices().size(); i++) {
+            plan = add(meaning.notices().get(i), meaning.extras().get(i), wasRefused, plan);
         }
+        plan.notes.replaceAll(meaning::journaled);
         if (!meaning.claims().isEmpty()) {
-            reports.forEach(report -> addClaims(Unsaved.withoutOrder(report), meaning, notes));
+            for (Input report : plan.reports) {
+                addClaims(Unsaved.withoutOrder(report), meaning, plan.notes);
+            }
         }
-        return new Plan(meaning, reports, notes, refusal);
+        return plan;
+    }
+
+    private Plan add(Notice read, Extras extras, boolean wasRefused, Plan plan) {
+        Notice notice = read instanceof Notice.Traded traded ? namesakes.asSaved(traded, extras) : read;
+        if (notice instanceof Notice.Traded traded && extras.isPossResend()) {
+            plan.notes.addAll(namesakes.inOtherAccounts(traded.execution()));
+        }
+        Step step = step(notice, extras, wasRefused, plan.meaning);
+        step.reports().forEach(plan.reports::add);
+        step.notes().forEach(plan.notes::add);
+        if (!step.refusal().isEmpty()) {
+            return plan.refused(step.refusal());
+        }
+        ExecutionId charged = switch (notice) {
+            case Notice.Traded traded -> {
+                ExecutionId id = traded.execution().id();
+                ExecutionId asRead = ((Notice.Traded) read).execution().id();
+                plan.later.addAll(Namesakes.otherName(asRead, id, extras));
+                plan.notes.addAll(targets.forLateTrade(asRead));
+                yield id;
+            }
+            case Notice.Spread spread -> {
+                plan.later.addAll(Namesakes.namesOfSummary(spread));
+                spread.legs().forEach(leg -> plan.notes.addAll(targets.forLateTrade(leg.id())));
+                yield spread.legs().isEmpty()
+                        ? spread.id()
+                        : spread.legs().getFirst().id();
+            }
+            case Notice.Amended _, Notice.SpreadAmended _ ->
+                (ExecutionId) ((Report) step.reports().getFirst()).id();
+        };
+        boolean isOfTrade = plan.meaning.amends() == null;
+        extras.details(charged, isOfTrade).forEach((isOfTrade ? plan.later : plan.before)::add);
+        if (extras.flaw().isEmpty()) {
+            return plan;
+        }
+        String cause = "the trade is booked without its charges: " + extras.flaw();
+        plan.notes.add(new UnbookedReport(
+                charged.source(),
+                charged.tradeDate(),
+                "",
+                charged.account(),
+                charged.side(),
+                "",
+                charged.execId() + ": " + cause));
+        return plan.refused(cause);
     }
 
     private static void addClaims(Input report, Meaning meaning, List<Input> notes) {
@@ -147,7 +228,7 @@ final class Planner {
         }
     }
 
-    private Step step(Notice notice, boolean wasRefused) {
+    private Step step(Notice notice, Extras extras, boolean wasRefused, Meaning meaning) {
         List<CapturedFill> captured = notice.captured();
         try {
             captured.forEach(fill -> fill.requireCertain(sightings));
@@ -158,8 +239,8 @@ final class Planner {
         Step step = switch (notice) {
             case Notice.Traded traded -> spreads.fill(traded, wasRefused);
             case Notice.Spread spread -> spreads.summary(spread);
-            case Notice.Amended amended -> targets.amendment(amended);
-            case Notice.SpreadAmended amended -> targets.amendment(amended);
+            case Notice.Amended amended -> targets.amendment(amended, meaning, extras.execId());
+            case Notice.SpreadAmended amended -> targets.amendment(amended, meaning);
         };
         return captured.isEmpty()
                 ? step

@@ -1,15 +1,21 @@
 package org.shortfall.fix.reports;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.fix.reports.Heading.Form;
+import org.shortfall.model.Charge;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
+import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Quantity;
+import org.shortfall.model.ReportDetails;
 import org.shortfall.model.Side;
 import org.shortfall.model.UnbookedReport;
 import org.shortfall.model.UnknownTime;
@@ -58,7 +64,8 @@ final class ReportReader {
                 isWrapped ? Tags.parse(payload.substring(OPENING.length(), payload.length() - CLOSING.length())) : sent;
         String reportType = report.first(Field.MSG_TYPE);
         if (NO_TRADE.contains(reportType)) {
-            return new Meaning(type, "", List.of(), "", List.of(), Map.of(), List.of(), List.of(), false);
+            return new Meaning(
+                    type, "", List.of(), "", List.of(), Map.of(), List.of(), List.of(), List.of(), null, false);
         }
         Form form = formOf(reportType, isWrapped);
         boolean isCapture = form == Form.TRADE_CAPTURE;
@@ -75,8 +82,10 @@ final class ReportReader {
                     isIdle ? directory : directory.at(headings.getFirst().namesNs());
             Securities securities = new Securities(session, then, contracts);
             List<Notice> notices = new ArrayList<>(headings.size());
+            List<Extras> extras = new ArrayList<>(headings.size());
             for (int i = 0; !isIdle && i < headings.size(); i++) {
                 notices.add(notice(headings.get(i), securities));
+                extras.add(extras(headings.get(i), notices.getLast(), securities));
             }
             // A name that is too long is refused here, with the rest of what can't be read.
             notices.forEach(notice -> notice.captured().forEach(CapturedFill::toLookUp));
@@ -88,7 +97,17 @@ final class ReportReader {
                             && notices.getFirst() instanceof Notice.Spread spread
                             && !spread.flaw().isEmpty());
             return new Meaning(
-                    type, givenId, notices, "", List.of(), securities.claims(), List.of(), times, isTentative);
+                    type,
+                    givenId,
+                    notices,
+                    "",
+                    List.of(),
+                    securities.claims(),
+                    List.of(),
+                    times,
+                    extras,
+                    headings.getFirst().amends(),
+                    isTentative);
         } catch (RuntimeException e) {
             // Reading the same text again would fail again, and hold up every fill behind it.
             String cause =
@@ -105,6 +124,8 @@ final class ReportReader {
                     Map.of(),
                     headings.getFirst().readableRefs(),
                     List.of(),
+                    List.of(),
+                    headings.getFirst().amends(),
                     true);
         }
     }
@@ -163,6 +184,60 @@ final class ReportReader {
                 heading.capture());
     }
 
+    private static Extras extras(Heading heading, Notice notice, Securities securities) {
+        Tags report = heading.report();
+        boolean isPossResend = report.message().first(Field.POSS_RESEND).equals("Y");
+        String execId =
+                notice instanceof Notice.Traded || notice instanceof Notice.Amended ? heading.otherExecId() : "";
+        if (heading.event() == Event.BUST) {
+            ReportDetails.Busted busted = notice instanceof Notice.Amended ? busted(heading, securities) : null;
+            boolean namesNoKind = busted != null && securities.namesNoKind(report, busted.instrument());
+            return new Extras(List.of(), "", namesNoKind, busted, execId, isPossResend);
+        }
+        Notice.Figures figures = switch (notice) {
+            case Notice.Traded traded ->
+                new Notice.Figures(
+                        traded.execution().instrument(),
+                        Quantity.ZERO,
+                        traded.execution().price());
+            case Notice.Amended amended -> amended.figures();
+            default -> null;
+        };
+        String name = figures == null ? "" : figures.instrument();
+        boolean namesNoKind = notice instanceof Notice.Amended && securities.namesNoKind(report, name);
+        if (!ChargeFields.areIn(heading.own())) {
+            return namesNoKind || isPossResend || !execId.isEmpty()
+                    ? new Extras(List.of(), "", namesNoKind, null, execId, isPossResend)
+                    : Extras.NONE;
+        }
+        try {
+            Instrument defined = name.isEmpty() ? null : securities.definition(name);
+            List<Charge> charges = new ChargeFields(heading, defined, figures == null ? 0 : figures.price()).read();
+            return new Extras(charges, "", namesNoKind, null, execId, isPossResend);
+        } catch (InvalidInputException e) {
+            return new Extras(List.of(), String.valueOf(e.getMessage()), namesNoKind, null, execId, isPossResend);
+        }
+    }
+
+    /** A bust needs no figures, so what can't be read of them is passed over. Null if nothing is left. */
+    private static ReportDetails.@Nullable Busted busted(Heading heading, Securities securities) {
+        Tags report = heading.report();
+        String name = requireNonNullElse(
+                Heading.ifReadable(() -> securities.name(report, heading.id().tradeDate())), "");
+        // A name that is not defined may be the venue's code for the product.
+        String known = securities.definition(name) == null && securities.namesNoKind(report, name) ? "" : name;
+        Quantity size = Heading.ifReadable(
+                () -> Quantity.of("", report.number(Field.LAST_QTY)).abs());
+        Long price = known.isEmpty()
+                ? null
+                : Heading.ifReadable(
+                        () -> securities.price(report, InstrumentFields.REPORT, known, heading.currency()));
+        return known.isEmpty() && size == null
+                ? null
+                : new ReportDetails.Busted(
+                        known, requireNonNullElse(size, Quantity.ZERO), requireNonNullElse(price, 0L));
+    }
+
     private static Notice summary(Heading heading, Securities securities, Event event) {
         Legs legs = new Legs(heading, securities);
         if (event != Event.TRADE) {
@@ -194,6 +269,13 @@ final class ReportReader {
     }
 
     private static Notice.Target target(Heading heading, Side side) {
-        return new Notice.Target(heading.id(side), heading.refs(), heading.isDated(), heading.timeNs());
+        return new Notice.Target(
+                heading.id(side),
+                heading.refs(),
+                heading.isDated(),
+                heading.timeNs(),
+                heading.form() == Form.TRADE_CAPTURE,
+                heading.sentNs(),
+                heading.placeNs());
     }
 }

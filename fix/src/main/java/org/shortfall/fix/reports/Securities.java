@@ -70,6 +70,21 @@ final class Securities {
         return tags.has(nameField(block));
     }
 
+    /** Whether the report gives nothing but a name that may be the root of a contract. */
+    boolean namesNoKind(Tags report, String name) {
+        Instrument defined = definition(name);
+        return !name.isEmpty()
+                && !report.has(Field.SECURITY_TYPE)
+                && !report.has(Field.CFI_CODE)
+                && !namesAContract(name, defined);
+    }
+
+    private static boolean namesAContract(String name, @Nullable Instrument defined) {
+        return defined == null
+                ? Symbols.isExchangeName(name) || Symbols.isOsi(name)
+                : Description.CONTRACTS.contains(defined.kind());
+    }
+
     String name(Tags report, LocalDate tradeDate) {
         return noted(contracts.find(
                 report, tradeDate, directory, fields -> search(fields, InstrumentFields.REPORT, tradeDate)));
@@ -87,7 +102,8 @@ final class Securities {
     }
 
     /** It spares a second look-up of the instrument that was just named. */
-    private @Nullable Instrument definition(String name) {
+    @Nullable
+    Instrument definition(String name) {
         return found != null && found.name().equals(name) ? found.defined() : directory.find(name);
     }
 
@@ -143,10 +159,7 @@ final class Securities {
 
     /** A leg that states no kind, and names no contract, is of its summary's kind. Its name may be only the product's code. */
     private Description inKindOfSummary(Description leg, Tags summary) {
-        Instrument named = directory.find(leg.name());
-        boolean namesAContract = named == null
-                ? Symbols.isExchangeName(leg.name()) || Symbols.isOsi(leg.name())
-                : Description.CONTRACTS.contains(named.kind());
+        boolean namesAContract = namesAContract(leg.name(), directory.find(leg.name()));
         if (!leg.kinds().equals(Description.ANY) || leg.maturity() != null || leg.strike() != 0 || namesAContract) {
             return leg;
         }

@@ -52,14 +52,16 @@ final class Sightings {
         wanted.forEach(id -> known.putIfAbsent(id, Optional.empty()));
     }
 
-    List<ExecutionId> forAnyone(Query.ReportedForAnyone query) {
-        List<ExecutionId> found =
-                new ArrayList<>(unsaved.matching(id -> query.execIds().contains(id.execId())
-                        && (query.tradeDate() == null || id.tradeDate().equals(query.tradeDate()))));
+    List<Sighting> forAnyone(Query.ReportedForAnyone query) {
+        List<Sighting> found = new ArrayList<>();
+        for (ExecutionId id : unsaved.matching(each -> query.execIds().contains(each.execId())
+                && (query.tradeDate() == null || each.tradeDate().equals(query.tradeDate())))) {
+            onItsWay(id).ifPresent(report -> found.add(sighting(id, report)));
+        }
         client.queryEveryShard(query, Consistency.CONFIRMED)
                 .join()
                 .value()
-                .forEach(shard -> shard.sightings().forEach(each -> found.add(each.id())));
+                .forEach(shard -> found.addAll(shard.sightings()));
         return found;
     }
 

@@ -140,10 +140,13 @@ final class Spreads {
                     if (!isChosen && mayBeAnotherOrders(legs, true)) {
                         return leftInDoubt(legs);
                     }
+                    if (isInAFile(spread)) {
+                        return leftInDoubt(legs, "a trade is booked under the summary's own " + Field.EXEC_ID);
+                    }
                     if (!legs.isEmpty()) {
                         return take(order, legs, true, true).and(choose(fromSummaries, legs.getFirst()));
                     }
-                    String firstLeg = Legs.execId(spread.id().execId(), 1);
+                    String firstLeg = ExecutionId.ofLeg(spread.id().execId(), 1);
                     UnbookedReport doubt = isChosen
                             ? unbooked(spread, spread.id().account(), firstLeg, null)
                             : unbooked(spread, spread.id().account(), fromReports.execId(), FROM_REPORTS);
@@ -177,7 +180,23 @@ final class Spreads {
     }
 
     private static Step leftInDoubt(List<Execution> legs) {
-        String cause = "a leg of its figures is booked under another " + Field.ORDER_ID + ", and may be the same";
+        return leftInDoubt(legs, "a leg of its figures is booked under another " + Field.ORDER_ID);
+    }
+
+    /** A venue's file gives the legs under their summary's ExecID. */
+    static List<ExecutionId> namesInAFile(Notice.Spread spread) {
+        return spread.legs().stream()
+                .map(leg -> leg.id().withExecId(spread.id().execId()))
+                .toList();
+    }
+
+    private boolean isInAFile(Notice.Spread spread) {
+        return sightings.among(namesInAFile(spread)).stream().anyMatch(seen -> seen.timeNs() != 0)
+                && !sightings.has(spread.legs().getFirst().id());
+    }
+
+    private static Step leftInDoubt(List<Execution> legs, String finding) {
+        String cause = finding + ", and may be the same";
         return new Step(
                 List.of(), legs.stream().map(leg -> Step.unbooked(leg, cause)).toList(), cause);
     }
@@ -212,7 +231,7 @@ final class Spreads {
         ExecutionId id = spread.id();
         String cause = spread.flaw().isEmpty()
                 ? "summary " + id.execId() + " of a spread gives no leg a price, and no leg has been reported"
-                : spread.flaw();
+                : "summary " + id.execId() + ": " + spread.flaw();
         return new UnbookedReport(id.source(), id.tradeDate(), awaited, account, side, "", cause);
     }
 

@@ -379,7 +379,10 @@ class ReportReaderTest {
                         new ExecutionId("venue", LocalDate.of(2026, 3, 3), "X", "A", Side.SELL),
                         List.of("W"),
                         true,
-                        TIME_NS),
+                        TIME_NS,
+                        false,
+                        TIME_NS,
+                        0),
                 null);
         Random random = new Random(1);
         for (int i = 0; i < 200; i++) {

@@ -36,6 +36,12 @@ public record Awaited(
         return new Awaited(new Name(source, execId, 0), tradeDate, side);
     }
 
+    /** A bust or correction that was made on this date. No trade has such a name. */
+    public static Awaited amendment(
+            String source, String execId, LocalDate madeOn, @Nullable LocalDate tradeDate, @Nullable Side side) {
+        return new Awaited(new Name(source, execId, Math.max(0, madeOn.toEpochDay()) + 1), tradeDate, side);
+    }
+
     /** What a source's open gaps are filed under. No report has this sequence. */
     public static Awaited gapsOf(String source) {
         return new Awaited(new Name(source, "", Long.MAX_VALUE), null, null);

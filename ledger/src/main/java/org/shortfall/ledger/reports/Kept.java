@@ -25,10 +25,19 @@ public sealed interface Kept {
      * @param content a fingerprint of what it said
      * @param result a fingerprint of the trade as it left it
      */
-    record Link(int content, int result, ReportId root, Rank rank) implements Kept {}
+    record Link(int content, int result, ReportId root, Rank rank) implements Kept {
+        /** Whether it is only another name of the trade itself. */
+        public boolean isAlias() {
+            return content == 0 && result == 0;
+        }
+    }
 
     /** When version 3 took effect, under {@link ExecutionId#UPGRADE} in each account and date that had reports by then. */
     record Upgrade(long timeNs) implements Kept {}
+
+    /** Something that is known of another report; or with no bytes, a report that was dismissed without being booked. */
+    @SuppressWarnings("ArrayRecordComponent") // It is only passed between the store and its one reader.
+    record Note(byte[] bytes) implements Kept {}
 
     /** An amendment in suspense. */
     record Orphan(int content) implements Kept {}

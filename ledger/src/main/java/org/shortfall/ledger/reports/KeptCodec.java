@@ -23,6 +23,7 @@ final class KeptCodec {
     private static final int LINK = 3;
     private static final int ORPHAN = 4;
     private static final int UPGRADE = 5;
+    private static final int NOTE = 6;
 
     private final NameTables names;
     private final ByteWriter out = new ByteWriter();
@@ -55,6 +56,7 @@ final class KeptCodec {
                 write(out, link.rank());
             }
             case Kept.Orphan orphan -> out.u8(ORPHAN).i32(orphan.content());
+            case Kept.Note note -> out.u8(NOTE).bytes(note.bytes());
             case Kept.Upgrade upgrade -> out.u8(UPGRADE).i64(upgrade.timeNs());
         }
         return out.toArray();
@@ -69,6 +71,7 @@ final class KeptCodec {
             case BUSTED -> new Kept.Root(readTrade(id, in), null, Rank.ORIGINAL);
             case LINK -> new Kept.Link(in.i32(), in.i32(), readRootId(id, in), readRank(in));
             case ORPHAN -> new Kept.Orphan(in.i32());
+            case NOTE -> new Kept.Note(in.bytes());
             case UPGRADE -> new Kept.Upgrade(in.i64());
             default -> throw new IllegalStateException(id + " is kept in the unknown form " + kind);
         };

@@ -71,6 +71,11 @@ public final class KeptReports implements Section {
         return value == null ? null : codec.decode(id, value);
     }
 
+    /** The kept trade dates, in days since 1970. The array is not to be changed. */
+    public long[] days() {
+        return days;
+    }
+
     /** Those of the reports that are kept. */
     public List<Sighting> sightings(List<ExecutionId> ids) {
         List<Sighting> found = new ArrayList<>();

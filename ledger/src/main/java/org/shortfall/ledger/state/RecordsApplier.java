@@ -60,6 +60,7 @@ import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.PriceOverride;
 import org.shortfall.model.PriceRelease;
 import org.shortfall.model.Report;
+import org.shortfall.model.ReportDetails;
 import org.shortfall.model.RevokeToken;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Scenarios;
@@ -75,6 +76,7 @@ import org.shortfall.model.SymbolChange;
 import org.shortfall.model.TermsDismissal;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Trade;
+import org.shortfall.model.UnbookedAmendment;
 import org.shortfall.model.UnbookedReport;
 import org.shortfall.model.UnknownTime;
 import org.shortfall.model.Version;
@@ -196,6 +198,9 @@ public final class RecordsApplier {
         } else if (input instanceof ExecutionAlias alias) {
             unbooked.judged(alias.id(), alias.account(), verdict.outcome());
         }
+        if (input instanceof Amendment.OfExecution amendment) {
+            unbooked.judged(amendment, verdict.outcome());
+        }
         if (input instanceof Execution execution && verdict.outcome() == Outcome.SAVED) {
             gaps.afterSaved(execution.id().source(), accountOf(execution));
         } else if ((input instanceof Account || input instanceof AccountChange) && verdict.outcome() == Outcome.SAVED) {
@@ -287,6 +292,8 @@ public final class RecordsApplier {
                 case GapDismissal dismissal ->
                     state.recoveries.dismiss(dismissal.gap()) ? Verdict.SAVED : gaps.dismiss(dismissal);
                 case UnbookedReport report -> unbooked.report(report);
+                case UnbookedAmendment amendment -> unbooked.report(amendment);
+                case ReportDetails details -> reports.details(details);
                 case TermsDismissal dismissal -> unbooked.dismiss(dismissal);
                 case Dismissal dismissal -> unbooked.dismiss(dismissal);
                 case Booking booking -> lateInputs.book(booking);

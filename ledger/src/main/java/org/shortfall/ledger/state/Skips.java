@@ -5,10 +5,18 @@ import java.util.List;
 import java.util.Set;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.backoffice.flags.Gaps;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.core.Verdicts;
+import org.shortfall.ledger.doubts.Phrase;
+import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.names.Names;
+import org.shortfall.model.FirmOrder;
+import org.shortfall.model.Input;
 import org.shortfall.model.NumberedId;
+import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.Comparisons;
 import org.shortfall.protocol.HeldDeliveries;
@@ -44,8 +52,41 @@ final class Skips {
         for (int input = 0; input < body.inputCount(); input++) {
             state.progress.nextInput();
             verdicts.set(input, SKIPPED, Names.UNKNOWN);
+            if (state.versions.has(RuleChange.REFUSED_TRADES_FLAGGED)) {
+                doubt(body, input);
+            }
         }
         return true;
+    }
+
+    private void doubt(Body body, int row) {
+        switch (body) {
+            case Timed timed -> doubt(timed.body(), row);
+            case Translated translated -> doubt(translated.postings(), row);
+            case Postings postings -> doubt(name(postings, NameSpace.ACCOUNT, row));
+            case Records records -> doubt(records.inputs().get(row));
+            case Comparisons comparisons -> doubt(comparisons.inputs().get(row));
+            default -> {}
+        }
+    }
+
+    /** Only the books know who holds an instrument, so an input about one flags every account. */
+    private void doubt(Input input) {
+        if (input instanceof Input.ForAccount named) {
+            doubt(named.account());
+        } else if (FirmOrder.instrumentOf(input).isPresent()) {
+            new Gaps(state).open("", "skipped-inputs", Phrase.of(Wording.SKIPPED));
+        }
+    }
+
+    private void doubt(String account) {
+        if (state.ownership.owns(account)) {
+            state.doubts.raise(
+                    state.names.accounts().intern(account),
+                    StoredReason.of(Reason.Cause.REJECTED_REPORT)
+                            .withInput(Phrase.of(Wording.SKIPPED_INPUT, state.progress.position()))
+                            .withDetail(Wording.SKIPPED));
+        }
     }
 
     /** What stops a replica that failed to apply the body after this position. */

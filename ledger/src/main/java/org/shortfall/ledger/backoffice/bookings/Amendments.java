@@ -17,12 +17,14 @@ import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Amendment;
 import org.shortfall.model.ExecutionBust;
 import org.shortfall.model.ExecutionCorrection;
+import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Fill;
 import org.shortfall.model.FillBust;
 import org.shortfall.model.FillCorrection;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.NumberedId;
 import org.shortfall.model.Outcome;
+import org.shortfall.model.ReportDetails;
 import org.shortfall.model.ReportId;
 import org.shortfall.model.Trade;
 import org.shortfall.protocol.Original;
@@ -55,8 +57,12 @@ final class Amendments {
     private final Bookings bookings;
     private final Repeats repeats;
     private final StatedTrades statedTrades;
+    private final StatedFigures stated;
+    private final OtherNames otherNames;
 
-    Amendments(Sections state, Bookings bookings, Repeats repeats) {
+    Amendments(Sections state, Bookings bookings, Repeats repeats, StatedFigures stated) {
+        this.stated = stated;
+        otherNames = new OtherNames(state);
         this.repeats = repeats;
         names = state.names;
         instruments = state.instruments;
@@ -83,7 +89,7 @@ final class Amendments {
                     : repeats.unchecked(numbered);
         }
         if (suspense.isFull() && !(target instanceof Found found && addsNoWait(amendment, found))) {
-            return Suspense.FULL;
+            return repeats.refuse(amendment.id(), amendment, Suspense.FULL);
         }
         if (target instanceof Found found) {
             join(amendment, content, found);
@@ -144,7 +150,9 @@ final class Amendments {
         }
         return switch (kept.get(target)) {
             case null -> amendment instanceof Amendment.OfFill numbered ? adopt(numbered) : new Missing();
-            case Kept.Orphan _, Kept.Upgrade _ -> new Missing();
+            case Kept.Orphan _, Kept.Upgrade _, Kept.Note _ -> new Missing();
+            case Kept.Link link
+            when namesASummary(target, link) -> new Unfit(target + " is a spread's summary: name each of its legs");
             case Kept.Root root -> checked(amendment, bookings.fingerprint(root.original()), root, Rank.ORIGINAL);
             case Kept.Link link ->
                 kept.get(link.root()) instanceof Kept.Root root
@@ -153,10 +161,20 @@ final class Amendments {
         };
     }
 
+    private boolean namesASummary(ReportId target, Kept.Link link) {
+        return otherNames.areKnown()
+                && link.isAlias()
+                && target instanceof ExecutionId id
+                && !otherNames.legsOf(id).isEmpty();
+    }
+
     private Target checked(Amendment amendment, int fingerprint, Kept.Root root, Rank rank) {
         // What such a trade came to in cash is no longer known, so its amendment waits for an operator.
         if (isForgotten(root.original()) || (root.booked() != null && isForgotten(root.booked()))) {
             return new Missing();
+        }
+        if (stated.contradicts(amendment, root)) {
+            return different(amendment.target());
         }
         return amendment instanceof Amendment.OfFill numbered
                         && bookings.asSaved(numbered.fill(), it -> it == fingerprint) == null
@@ -201,8 +219,24 @@ final class Amendments {
     private void join(Amendment amendment, int content, Found found) {
         Kept.Root root = found.root;
         Correction correction = correction(amendment, found);
+        Trade booked = root.booked();
+        Correction moved = null;
+        if (stated.areRead() && amendment instanceof ExecutionCorrection text && correction != null && booked != null) {
+            stated.noteInstrument(text, correction.rank, root, booked);
+            String instrument = correction.trade.instrument();
+            moved = instrument.equals(booked.instrument())
+                    ? null
+                    : new Correction(booked.corrected(instrument, booked.exactQuantity(), booked.price()), root.rank());
+        }
         if (correction == null || correction.rank.isAbove(root.rank())) {
             amend(amendment, root, correction);
+        } else if (moved != null) {
+            // A later correction has given the figures, and named no instrument.
+            amend(amendment, root, moved);
+        }
+        ReportDetails details = stated.of(amendment);
+        if (correction != null && details != null && kept.get(root.original().id()) instanceof Kept.Root now) {
+            bookings.charges.take(now, correction.rank, details.charges());
         }
         if (!isClosed(amendment.id())) {
             int result = correction == null ? 0 : bookings.fingerprint(correction.trade);
@@ -233,16 +267,18 @@ final class Amendments {
     }
 
     /** Null for a bust. */
-    private static @Nullable Correction correction(Amendment amendment, Found found) {
+    private @Nullable Correction correction(Amendment amendment, Found found) {
         Trade original = found.root.original();
+        Trade booked = found.root.booked();
         return switch (amendment) {
-            case ExecutionCorrection text ->
-                new Correction(
-                        original.corrected(
-                                text.instrument().isEmpty() ? original.instrument() : text.instrument(),
-                                text.id().side().signed(text.exactSize()),
-                                text.price()),
-                        found.rank.next(text.timeNs(), text.id().execId()));
+            case ExecutionCorrection text -> {
+                Rank rank = found.rank.next(text.timeNs(), text.id().execId());
+                String instrument = stated.areRead() && booked != null
+                        ? stated.instrumentAfter(text, rank, found.root, booked)
+                        : text.instrument().isEmpty() ? original.instrument() : text.instrument();
+                yield new Correction(
+                        original.corrected(instrument, text.id().side().signed(text.exactSize()), text.price()), rank);
+            }
             case FillCorrection numbered ->
                 new Correction(
                         original.corrected(original.instrument(), numbered.exactQuantity(), numbered.price()),

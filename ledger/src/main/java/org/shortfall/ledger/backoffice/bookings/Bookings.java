@@ -53,6 +53,7 @@ public final class Bookings {
     private final Repeats repeats;
     private final OptionSymbols symbols;
     private final Dividends dividends;
+    final Charges charges;
     public final Effects effects;
 
     public Bookings(Sections state, Effects effects) {
@@ -71,6 +72,7 @@ public final class Bookings {
         repeats = new Repeats(state);
         symbols = new OptionSymbols(state, effects);
         dividends = state.dividends;
+        charges = new Charges(state, this::book);
         this.effects = effects;
     }
 
@@ -115,7 +117,8 @@ public final class Bookings {
                         timeNs);
             }
         } else if (suspense.isFull()) {
-            return Suspense.FULL;
+            Fill fill = named(source, sequence, account, book, spelling, millionths, price, timeNs);
+            return repeats.refuse(fill.id(), fill, Suspense.FULL);
         } else {
             Fill fill = named(source, sequence, account, book, spelling, millionths, price, timeNs);
             suspense.add(progress.position(), toPlace(fill, instrument), need);
@@ -168,7 +171,7 @@ public final class Bookings {
             return instruments.notACurrency(currency);
         }
         if (suspense.isFull() && needOfCash(account, currency, timeOf(cash)) != null) {
-            return Suspense.FULL;
+            return repeats.refuse(new NumberedId(cash.source(), cash.sequence()), cash, Suspense.FULL);
         }
         identities.save(source, cash.sequence(), fingerprint, Original.NO_TIME);
         place(progress.position(), cash);
@@ -184,6 +187,7 @@ public final class Bookings {
             int instrument = names.instruments().id(trade);
             int book = names.books().id(trade.book());
             trades.amend(account, book, instrument, -trade.exactQuantity().millionths(), trade.price(), trade.timeNs());
+            charges.reversed(trade);
             suspectFills.reversed(account, trade.id());
         }
     }
@@ -273,6 +277,7 @@ public final class Bookings {
             } else {
                 trades.trade(account, book, instrument, millionths, fill.price(), fill.timeNs());
             }
+            charges.booked(fill, amends ? postings.presentNs() : fill.timeNs());
             if (suspectFills.isSuspect(instrument, fill.price(), fill.timeNs())) {
                 suspectFills.raise(account, fill.id(), instrument, millionths, fill.price(), fill.timeNs());
             }

@@ -2,6 +2,7 @@ package org.shortfall.ledger.backoffice.bookings;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.backoffice.flags.Gaps;
 import org.shortfall.ledger.core.FillJudge;
@@ -12,6 +13,7 @@ import org.shortfall.ledger.reports.ExecutionKeys;
 import org.shortfall.ledger.state.RecordsApplier;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Execution;
+import org.shortfall.model.ExecutionId;
 import org.shortfall.model.InputKind;
 import org.shortfall.model.OrderFill;
 import org.shortfall.protocol.ByteWriter;
@@ -37,6 +39,7 @@ public final class ExecutionRows implements FillJudge {
     private final Reports reports;
     private final RecordsApplier records;
     private final Gaps gaps;
+    private final OtherNames otherNames;
     private final ExecutionKeys keys;
     private final ByteWriter orderId = new ByteWriter();
 
@@ -49,6 +52,7 @@ public final class ExecutionRows implements FillJudge {
         this.reports = reports;
         this.records = records;
         gaps = new Gaps(state);
+        otherNames = new OtherNames(state);
         keys = state.reports.newBatch();
     }
 
@@ -94,6 +98,9 @@ public final class ExecutionRows implements FillJudge {
             return isRepeat(row) ? Sight.REPEAT : Sight.UNSURE;
         }
         Postings postings = rows.postings;
+        if (mayHaveOtherName(row)) {
+            return Sight.UNSURE;
+        }
         long quantity = QuantityCode.of(postings.millionths(row));
         keys.keep(key, rows.books[row], rows.instruments[row], quantity, postings.price(row), postings.timeNs(row));
         reports.dropSurplusDate();
@@ -112,18 +119,34 @@ public final class ExecutionRows implements FillJudge {
             return Verdict.DUPLICATE;
         }
         Postings postings = rows.postings;
-        ExecutionColumns columns = postings.executions();
         Execution execution = new Execution(
-                columns.id(
-                        row,
-                        names.sources().name(rows.sources[row]),
-                        names.accounts().name(rows.accounts[row])),
+                idOf(row),
                 names.books().name(rows.books[row]),
                 names.instruments().spellings().name(rows.spellings[row]),
                 postings.quantity(row).abs(),
                 postings.price(row),
                 postings.timeNs(row));
-        return records.take(execution, columns.orders().get(row));
+        return records.take(execution, postings.executions().orders().get(row));
+    }
+
+    private ExecutionId idOf(int row) {
+        return rows.postings
+                .executions()
+                .id(
+                        row,
+                        names.sources().name(rows.sources[row]),
+                        names.accounts().name(rows.accounts[row]));
+    }
+
+    private boolean mayHaveOtherName(int row) {
+        long timeNs = rows.postings.timeNs(row);
+        Texts execIds = rows.postings.executions().execIds();
+        int start = execIds.start(row);
+        boolean choosesAForm = execIds.length(row) >= LEGS.length
+                && Arrays.equals(execIds.array(), start, start + LEGS.length, LEGS, 0, LEGS.length);
+        return (choosesAForm && otherNames.areKnown())
+                || (otherNames.mayHaveOtherDate(rows.postings.executions().tradeDay(row), timeNs)
+                        && !otherNames.onOtherDates(idOf(row), timeNs).isEmpty());
     }
 
     /** Changes nothing. Returns null unless every row is an exact repeat. */

@@ -43,7 +43,7 @@ public final class Repeats {
                 state.versions.has(RuleChange.TAKEN_NUMBERS_CONFLICT) ? conflict(id, input) : Verdict.DUPLICATE;
             case INDEXED -> new Verdict(Outcome.DUPLICATE, NOT_COMPARED, question(id, fingerprint, input));
             case UNKNOWN -> unchecked(id, input);
-            case CLOSED -> Verdict.closed(id.source());
+            case CLOSED -> refuse(id, input, Verdict.closed(id.source()));
         };
     }
 
@@ -51,6 +51,25 @@ public final class Repeats {
     Verdict conflict(ReportId id, Input.ForAccount input) {
         state.doubts.raise(accountOf(input), reason(Reason.Cause.CONFLICT, id, input));
         return Verdict.CONFLICT;
+    }
+
+    /** The input is sound, and the shard has no place for it. So its account lacks it, unless a statement has had it since. */
+    Verdict refuse(ReportId id, Input.ForAccount input, Verdict refusal) {
+        int account = accountOf(input);
+        boolean isCovered = switch (input) {
+            case Trade trade -> state.cutOffs.coversTrade(account, trade.timeNs());
+            case ExecutionCorrection correction -> state.cutOffs.coversTrade(account, correction.timeNs());
+            case CashMovement cash -> cash.timeNs() != 0 && state.cutOffs.coversCash(account, cash.timeNs());
+            default -> false;
+        };
+        if (!isCovered && state.versions.has(RuleChange.REFUSED_TRADES_FLAGGED)) {
+            StoredReason reason = reason(Reason.Cause.REJECTED_REPORT, id, input);
+            Wording why = identities.isClosed(state.names.sources().id(id.source()))
+                    ? Wording.OF_CLOSED_SOURCE
+                    : refusal.equals(Suspense.FULL) ? Wording.FOUND_SUSPENSE_FULL : Wording.OF_DATE_NOT_KEPT;
+            state.doubts.raiseUntilBooked(account, reason.withDetail(why, reason.detail()), id);
+        }
+        return refusal;
     }
 
     /** Leaves the amendment to be journaled again with its original. */

@@ -6,10 +6,13 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.backoffice.flags.Doubts;
 import org.shortfall.ledger.backoffice.flags.Gaps;
 import org.shortfall.ledger.core.TagCounter;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.core.Versions;
+import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.identity.Identities;
 import org.shortfall.ledger.identity.IdentityMatch;
 import org.shortfall.ledger.instruments.InstrumentTable;
@@ -27,8 +30,13 @@ import org.shortfall.model.ExecutionCorrection;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.FillBust;
 import org.shortfall.model.FillCorrection;
+import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.NumberedId;
+import org.shortfall.model.OrderFill;
 import org.shortfall.model.Outcome;
+import org.shortfall.model.Reason;
+import org.shortfall.model.Report;
+import org.shortfall.model.ReportDetails;
 import org.shortfall.model.ReportId;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Trade;
@@ -47,6 +55,9 @@ public final class Reports {
     private final Amendments amendments;
     private final Repeats repeats;
     private final Versions versions;
+    private final OtherNames otherNames;
+    private final StatedFigures stated;
+    private final Doubts doubts;
 
     public Reports(Sections state, Bookings bookings) {
         names = state.names;
@@ -60,32 +71,89 @@ public final class Reports {
         versions.onActivation(RuleChange.CAPTURES_BY_EXEC_ID, () -> kept.markUpgrade(state.postings.presentNs()));
         versions.onActivation(RuleChange.GAPS_FLAG_EVERY_ACCOUNT, new Gaps(state)::flagEveryAccount);
         repeats = new Repeats(state);
-        amendments = new Amendments(state, bookings, repeats);
+        doubts = state.doubts;
+        otherNames = new OtherNames(state);
+        stated = new StatedFigures(state);
+        amendments = new Amendments(state, bookings, repeats, stated);
     }
 
     public Verdict execution(Execution execution) {
         ExecutionId id = execution.id();
         int source = names.sources().intern(id.source());
         intern(execution);
-        if (identities.isClosed(source)) {
-            return Verdict.closed(id.source());
-        }
         Kept before = kept.get(id);
-        if (before != null) {
-            boolean same = before instanceof Kept.Root root && saysTheSame(root.original(), execution);
-            return same ? Verdict.DUPLICATE : repeats.conflict(id, execution);
+        boolean isRepeat = before == null
+                ? otherNames.onOtherDates(id, execution.timeNs()).stream().anyMatch(it -> saysTheSame(it, execution))
+                : repeats(before, execution);
+        if (identities.isClosed(source)) {
+            return isRepeat ? Verdict.closed(id.source()) : repeats.refuse(id, execution, Verdict.closed(id.source()));
         }
-        kept.requireRoom(id);
+        if (isRepeat || before != null) {
+            return isRepeat ? Verdict.DUPLICATE : repeats.conflict(id, execution);
+        }
+        requireRoom(id, execution);
         int instrument = bookings.instrumentOf(execution);
         if (instruments.refusesTrade(instrument, execution.price())) {
             return instruments.tradeRefusal(instrument);
         }
         if (suspense.isFull() && bookings.wouldWait(execution)) {
-            return Suspense.FULL;
+            return repeats.refuse(id, execution, Suspense.FULL);
         }
         kept.put(id, Kept.Root.of(execution));
         bookings.place(progress.position(), bookings.toPlace(execution, instrument));
         amendments.applyThoseWaitingFor(id);
+        if (id.execId().startsWith(OrderFill.LEGS)) {
+            doubtIfInBothForms(id);
+        }
+        dropSurplusDate();
+        return Verdict.SAVED;
+    }
+
+    /** A trade may be stated again under any of its names, or as a correction has left it. */
+    private boolean repeats(Kept before, Execution execution) {
+        if (before instanceof Kept.Link link && otherNames.areKnown()) {
+            return link.isAlias()
+                    ? otherNames.behind(execution.id(), link).stream().anyMatch(it -> saysTheSame(it, execution))
+                    : link.result() != 0 && link.result() == bookings.fingerprint(execution);
+        }
+        return before instanceof Kept.Root root && saysTheSame(root.original(), execution);
+    }
+
+    private void doubtIfInBothForms(ExecutionId id) {
+        if (otherNames.showsBothForms(id)) {
+            doubts.raise(
+                    names.accounts().id(id.account()),
+                    StoredReason.of(Reason.Cause.CONFLICT).withInput(id).withDetail(Wording.BOTH_FORMS));
+        }
+    }
+
+    private void requireRoom(ReportId id, Report report) {
+        try {
+            kept.requireRoom(id);
+        } catch (InvalidInputException e) {
+            repeats.refuse(report.id(), report, Verdict.refused(String.valueOf(e.getMessage())));
+            throw e;
+        }
+    }
+
+    /** Those of an amendment that has yet to find its trade are kept until it does. */
+    public Verdict details(ReportDetails details) {
+        ExecutionId id = details.id();
+        int source = names.sources().intern(id.source());
+        names.accounts().intern(id.account());
+        if (identities.isClosed(source)) {
+            return Verdict.closed(id.source());
+        }
+        kept.requireRoom(id);
+        Kept.Link link = linkTo(id);
+        if (link != null && kept.get(link.root()) instanceof Kept.Root root) {
+            return bookings.charges.take(root, link.rank(), details.charges());
+        }
+        if (details.isOfTrade()) {
+            details.charges().forEach(charge -> bookings.charges.doubt(id, charge, Wording.CHARGED_ON_NO_TRADE));
+            return Verdict.refused(id + " is not booked");
+        }
+        stated.keep(details);
         dropSurplusDate();
         return Verdict.SAVED;
     }
@@ -97,15 +165,22 @@ public final class Reports {
     public Verdict amendment(Amendment amendment) {
         ReportId id = amendment.id();
         int source = names.sources().intern(id.source());
-        int content = internAndFingerprint(amendment);
+        int content = internAndFingerprint(amendment, stated.areRead());
         Outcome seen = judge(id, source, content);
+        if (seen == Outcome.CONFLICT
+                && judge(id, source, internAndFingerprint(amendment, false)) == Outcome.DUPLICATE) {
+            return Verdict.DUPLICATE;
+        }
+        if (seen == Outcome.REFUSED && !(kept.get(id) instanceof Kept.Link)) {
+            return repeats.refuse(id, amendment, Verdict.closed(id.source()));
+        }
         if (seen != Outcome.SAVED) {
             return seen == Outcome.CONFLICT
                     ? repeats.conflict(id, amendment)
                     : Verdict.ofIdentity(seen, names.sources(), source);
         }
-        kept.requireRoom(id);
-        kept.requireRoom(amendment.target());
+        requireRoom(id, amendment);
+        requireRoom(amendment.target(), amendment);
         Verdict verdict = amendments.take(progress.position(), amendment, content);
         if (verdict.outcome() == Outcome.SAVED && id instanceof NumberedId number) {
             identities.save(source, number.sequence(), content, Original.NO_TIME);
@@ -131,6 +206,7 @@ public final class Reports {
         kept.requireRoom(alias.id());
         kept.put(alias.id(), link);
         amendments.applyThoseWaitingFor(alias.id());
+        doubtIfInBothForms(alias.id());
         return Verdict.SAVED;
     }
 
@@ -138,7 +214,7 @@ public final class Reports {
         return switch (kept.get(id)) {
             case Kept.Root _ -> new Kept.Link(0, 0, id, Rank.ORIGINAL);
             case Kept.Link link -> link;
-            case Kept.Orphan _, Kept.Upgrade _ -> null;
+            case Kept.Orphan _, Kept.Upgrade _, Kept.Note _ -> null;
             case null -> null;
         };
     }
@@ -195,7 +271,7 @@ public final class Reports {
             case null -> id instanceof NumberedId number ? judge(source, number.sequence(), content) : Outcome.SAVED;
             case Kept.Link link -> link.content() == content ? Outcome.DUPLICATE : Outcome.CONFLICT;
             case Kept.Orphan orphan -> orphan.content() == content ? Outcome.DUPLICATE : Outcome.CONFLICT;
-            case Kept.Root _, Kept.Upgrade _ -> Outcome.CONFLICT;
+            case Kept.Root _, Kept.Upgrade _, Kept.Note _ -> Outcome.CONFLICT;
         };
     }
 
@@ -219,11 +295,15 @@ public final class Reports {
                 && first.price() == second.price();
     }
 
-    /** As with a fill, times are no part of the content. */
-    private int internAndFingerprint(Amendment amendment) {
+    /**
+     * As with a fill, times are no part of the content.
+     *
+     * @param mixesText false for the fingerprint from before version 5, in which ids such as T0P and T11 are alike
+     */
+    private int internAndFingerprint(Amendment amendment, boolean mixesText) {
         names.accounts().intern(amendment.account());
         long hash = switch (amendment) {
-            case ExecutionBust bust -> mix(2, bust.refExecId().hashCode());
+            case ExecutionBust bust -> mix(2, hash(bust.refExecId(), mixesText));
             case ExecutionCorrection correction -> {
                 String instrument = correction.instrument();
                 int id = instrument.isEmpty()
@@ -231,7 +311,7 @@ public final class Reports {
                         : names.instruments().spellings().intern(instrument);
                 yield mix(
                         mix(
-                                mix(mix(3, correction.refExecId().hashCode()), id),
+                                mix(mix(3, hash(correction.refExecId(), mixesText)), id),
                                 QuantityCode.of(correction.exactSize())),
                         correction.price());
             }
@@ -242,6 +322,10 @@ public final class Reports {
                         correction.price());
         };
         return (int) hash;
+    }
+
+    private static long hash(String execId, boolean mixesText) {
+        return mixesText ? execId.chars().asLongStream().reduce(0, (hash, next) -> mix(hash, next)) : execId.hashCode();
     }
 
     private long internAndFingerprintFill(Amendment.OfFill amendment) {

@@ -43,7 +43,7 @@ public record Gaps(Sections state) {
         return Verdict.SAVED;
     }
 
-    void open(String source, String gap, Phrase cause) {
+    public void open(String source, String gap, Phrase cause) {
         state.doubts.ofGaps.raise(source, reason(gap, cause), state.progress.position(), accountsOf(source));
     }
 

@@ -1,0 +1,143 @@
+package org.shortfall.fix.reports;
+
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Charge;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Instrument;
+import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Kind;
+import org.shortfall.model.Limits;
+import org.shortfall.model.ReportDetails;
+import org.shortfall.model.Side;
+import org.shortfall.model.naming.Denomination;
+
+/**
+ * Reads a report's commission, fees and accrued interest.
+ *
+ * @param defined the instrument that was traded; null for a spread, or if it is not defined
+ * @param price as it is booked
+ */
+record ChargeFields(Heading heading, @Nullable Instrument defined, long price) {
+    /** A venue rounds each part of NetMoney to the cent. */
+    private static final BigDecimal ROUNDING = new BigDecimal("0.05");
+
+    static boolean areIn(Tags report) {
+        return report.has(Field.COMMISSION)
+                || report.has(Field.MISC_FEE_AMT)
+                || report.has(Field.ACCRUED_INTEREST_AMT)
+                || report.has(Field.NET_MONEY);
+    }
+
+    /** Throws if they can't be known exactly. */
+    List<Charge> read() {
+        Tags own = heading.own();
+        Map<String, Charge> byKind = new LinkedHashMap<>();
+        if (own.has(Field.COMMISSION)) {
+            BigDecimal amount = own.number(Field.COMMISSION);
+            amount = switch (amount.signum() == 0 ? "" : own.text(Field.COMM_TYPE)) {
+                case "", "3" -> amount;
+                case "1" -> amount.multiply(size());
+                case "2" -> amount.multiply(gross(own, Field.COMM_CURRENCY));
+                default -> throw own.invalid(Field.COMM_TYPE, "per unit, a percentage or absolute");
+            };
+            add(byKind, "commission", own.text(Field.COMM_CURRENCY), amount);
+        }
+        for (Tags fee : fees(own)) {
+            BigDecimal amount = fee.number(Field.MISC_FEE_AMT);
+            amount = switch (amount.signum() == 0 ? "" : fee.text(Field.MISC_FEE_BASIS)) {
+                case "", "0" -> amount;
+                case "1" -> amount.multiply(size());
+                case "2" -> amount.multiply(gross(fee, Field.MISC_FEE_CURR));
+                default -> throw fee.invalid(Field.MISC_FEE_BASIS, "absolute, per unit or a percentage");
+            };
+            add(byKind, ("fee " + fee.text(Field.MISC_FEE_TYPE)).strip(), fee.text(Field.MISC_FEE_CURR), amount);
+        }
+        if (own.has(Field.ACCRUED_INTEREST_AMT)) {
+            BigDecimal amount = own.number(Field.ACCRUED_INTEREST_AMT);
+            add(byKind, "accrued interest", "", amount.signum() == 0 ? amount : paidBySide(amount));
+        }
+        List<Charge> charges = new ArrayList<>(byKind.values());
+        Limits.whole("the number of charges", charges.size(), 0, ReportDetails.MOST_CHARGES);
+        requireNetMoney(charges);
+        return charges;
+    }
+
+    private static List<Tags> fees(Tags own) {
+        if (!own.has(Field.MISC_FEE_AMT)) {
+            return List.of();
+        }
+        return own.has(Field.NO_MISC_FEES)
+                ? own.group(Field.NO_MISC_FEES, Field.MISC_FEE_AMT)
+                : own.from(Field.MISC_FEE_AMT);
+    }
+
+    /** A fill that is charged nothing needs no input. A correction to nothing takes the earlier charges away. */
+    private void add(Map<String, Charge> byKind, String kind, String stated, BigDecimal amount) {
+        if (amount.signum() == 0 && heading.event() == Event.TRADE) {
+            return;
+        }
+        boolean isUnclear = Denomination.of(heading.currency()).inHundredths()
+                || (defined != null
+                        && defined.kind() == Kind.FX
+                        && !heading.currency().isEmpty());
+        if (stated.isEmpty() && isUnclear && amount.signum() != 0) {
+            throw new InvalidInputException("the " + kind + " states no currency, and may not be in that of the price");
+        }
+        Denomination unit = Denomination.of(stated);
+        BigDecimal whole = amount.scaleByPowerOfTen(unit.inHundredths() ? -2 : 0);
+        Charge charge = new Charge(kind, unit.currency(), whole.setScale(Decimals.PLACES, RoundingMode.HALF_EVEN));
+        byKind.merge(kind, charge, (first, second) -> {
+            if (!first.currency().equals(second.currency())) {
+                throw new InvalidInputException("the " + kind + " is in two currencies");
+            }
+            return new Charge(kind, first.currency(), first.amount().add(second.amount()));
+        });
+    }
+
+    /** NetMoney may include a charge that no field states. Only for a stock is it plain what else it is made of. */
+    private void requireNetMoney(List<Charge> charges) {
+        Tags own = heading.own();
+        if (!own.has(Field.NET_MONEY) || own.number(Field.NET_MONEY).signum() == 0) {
+            return;
+        }
+        boolean isComparable = defined != null
+                && defined.kind() == Kind.STOCK
+                && !Denomination.of(heading.currency()).inHundredths()
+                && isOwnCurrency(heading.report().first(Field.SETTL_CURRENCY))
+                && charges.stream().allMatch(charge -> isOwnCurrency(charge.currency()));
+        if (isComparable) {
+            BigDecimal charged = charges.stream().map(Charge::amount).reduce(BigDecimal.ZERO, BigDecimal::add);
+            BigDecimal net = gross(own, Field.NONE).add(paidBySide(charged));
+            if (net.abs().subtract(own.number(Field.NET_MONEY).abs()).abs().compareTo(ROUNDING) > 0) {
+                throw own.invalid(Field.NET_MONEY, "the price with the charges that are stated");
+            }
+        }
+    }
+
+    private boolean isOwnCurrency(String currency) {
+        return currency.isEmpty() || (defined != null && currency.equals(defined.currency()));
+    }
+
+    private BigDecimal paidBySide(BigDecimal amount) {
+        return Heading.side(heading.own(), Field.SIDE) == Side.BUY ? amount : amount.negate();
+    }
+
+    private BigDecimal size() {
+        return heading.report().number(Field.LAST_QTY);
+    }
+
+    private BigDecimal gross(Tags charge, Field currency) {
+        if (defined == null || !isOwnCurrency(charge.text(currency))) {
+            throw new InvalidInputException("a charge is a percentage of a value that is not known in its currency");
+        }
+        return size().multiply(defined.exactMultiplier().toBigDecimal())
+                .multiply(Decimals.toBigDecimal(price))
+                .abs();
+    }
+}

@@ -1,0 +1,154 @@
+package org.shortfall.ledger.backoffice.bookings;
+
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.shortfall.ledger.core.Verdict;
+import org.shortfall.ledger.doubts.Phrase;
+import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.doubts.Wording;
+import org.shortfall.ledger.reports.Kept;
+import org.shortfall.ledger.reports.Rank;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.CashMovement;
+import org.shortfall.model.Charge;
+import org.shortfall.model.ExecutionId;
+import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
+import org.shortfall.model.Trade;
+
+/**
+ * A trade's commission, fees and accrued interest. They are in the account's cash for just as long as the trade is
+ * booked. Those that stand are the ones of the highest {@link Rank}, so the order of the reports does not matter.
+ */
+final class Charges {
+    /** @param isPaid they are in the account's cash, and each names its currency */
+    record Standing(List<Charge> charges, Rank rank, boolean isPaid) {}
+
+    private static final Standing NONE = new Standing(List.of(), Rank.ORIGINAL, false);
+
+    private final Sections state;
+    private final Notes<Standing> notes;
+    private final Consumer<CashMovement> book;
+
+    Charges(Sections state, Consumer<CashMovement> book) {
+        this.state = state;
+        this.book = book;
+        notes = new Notes<>(state.reports, "charges of ", Standing.class);
+    }
+
+    /** Takes what a report of this rank states. Two of one rank, as a fill and its capture, may each state a part. */
+    Verdict take(Kept.Root root, Rank rank, List<Charge> stated) {
+        Trade trade = root.booked();
+        if (trade == null || stated.isEmpty()) {
+            return Verdict.DUPLICATE;
+        }
+        ExecutionId id = (ExecutionId) trade.id();
+        Standing before = standing(trade);
+        if (before.rank.isAbove(rank)) {
+            return Verdict.DUPLICATE;
+        }
+        boolean replaces = rank.isAbove(before.rank);
+        List<Charge> kept = replaces ? List.of() : before.charges;
+        List<Charge> added = new ArrayList<>();
+        for (Charge charge : stated) {
+            Optional<Charge> same = kept.stream()
+                    .filter(other -> other.kind().equals(charge.kind()))
+                    .findFirst();
+            if (same.isEmpty()) {
+                added.add(charge);
+            } else if (!agree(same.get(), charge)) {
+                doubt(id, charge, Wording.CHARGED_OTHERWISE);
+            }
+        }
+        if (added.isEmpty()) {
+            return Verdict.DUPLICATE;
+        }
+        boolean isBooked = !state.suspense.holdsLike(trade);
+        if (isBooked) {
+            added = inCurrencies(trade, added);
+            if (replaces && before.isPaid) {
+                pay(id, before.charges, true, state.postings.presentNs());
+            }
+            if (rank.depth() > 0) {
+                pay(id, added, false, state.postings.presentNs());
+            } else if (!state.cutOffs.coversTrade(state.names.accounts().id(id.account()), trade.timeNs())) {
+                // Otherwise the statement's cash has them.
+                pay(id, added, false, trade.timeNs());
+            }
+        }
+        added.addAll(0, kept);
+        notes.put(id, new Standing(added, rank, isBooked));
+        return Verdict.SAVED;
+    }
+
+    /** Follows the booking of a trade, which happened at this time. */
+    void booked(Trade trade, long timeNs) {
+        Standing standing = standing(trade);
+        if (!standing.isPaid && !standing.charges.isEmpty() && trade.id() instanceof ExecutionId id) {
+            List<Charge> charges = inCurrencies(trade, standing.charges);
+            pay(id, charges, false, timeNs);
+            notes.put(id, new Standing(charges, standing.rank, true));
+        }
+    }
+
+    void reversed(Trade trade) {
+        Standing standing = standing(trade);
+        if (standing.isPaid && trade.id() instanceof ExecutionId id) {
+            pay(id, standing.charges, true, state.postings.presentNs());
+            notes.put(id, new Standing(standing.charges, standing.rank, false));
+        }
+    }
+
+    private Standing standing(Trade trade) {
+        Standing standing = state.versions.has(RuleChange.FEES_WITH_THEIR_FILL) && trade.id() instanceof ExecutionId id
+                ? notes.of(id)
+                : null;
+        return standing == null ? NONE : standing;
+    }
+
+    private static boolean agree(Charge one, Charge other) {
+        return one.amount().compareTo(other.amount()) == 0
+                && (one.currency().isEmpty()
+                        || other.currency().isEmpty()
+                        || one.currency().equals(other.currency()));
+    }
+
+    /** Names each one's currency, and leaves out any whose currency is not defined. */
+    private List<Charge> inCurrencies(Trade trade, List<Charge> charges) {
+        int instrument = state.names.instruments().id(trade);
+        String own = state.instruments.isListed(instrument)
+                ? state.instruments.given(instrument).currency()
+                : "";
+        List<Charge> named = new ArrayList<>();
+        for (Charge charge : charges) {
+            String currency = charge.currency().isEmpty() ? own : charge.currency();
+            if (!currency.isEmpty() && state.instruments.isCurrency(state.instruments.currencyId(currency))) {
+                named.add(new Charge(charge.kind(), currency, charge.amount()));
+            } else {
+                doubt((ExecutionId) trade.id(), charge, Wording.CHARGED_IN_NO_CURRENCY);
+            }
+        }
+        return named;
+    }
+
+    private void pay(ExecutionId id, List<Charge> charges, boolean isRefund, long timeNs) {
+        for (Charge charge : charges) {
+            BigDecimal amount = isRefund ? charge.amount() : charge.amount().negate();
+            if (amount.signum() != 0) {
+                book.accept(new CashMovement(id.source(), 0, id.account(), amount, charge.currency(), timeNs));
+            }
+        }
+    }
+
+    void doubt(ExecutionId id, Charge charge, Wording why) {
+        String amount = charge.amount().stripTrailingZeros().toPlainString();
+        state.doubts.raise(
+                state.names.accounts().id(id.account()),
+                StoredReason.of(Reason.Cause.REJECTED_REPORT)
+                        .withInput(Phrase.of(Wording.CHARGES, id))
+                        .withDetail(why, charge.kind(), (amount + " " + charge.currency()).strip()));
+    }
+}

@@ -1,0 +1,19 @@
+package org.shortfall.ledger.backoffice.bookings;
+
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.reports.Kept;
+import org.shortfall.ledger.reports.KeptReports;
+import org.shortfall.model.ExecutionId;
+import org.shortfall.protocol.Smile;
+
+/** One kind of fact that few reports have. It is kept beside its report, under a name of its own, and dropped with it. */
+record Notes<T>(KeptReports kept, String prefix, Class<T> type) {
+    @Nullable
+    T of(ExecutionId report) {
+        return kept.get(report.derived(prefix)) instanceof Kept.Note note ? Smile.decode(note.bytes(), type) : null;
+    }
+
+    void put(ExecutionId report, T fact) {
+        kept.put(report.derived(prefix), new Kept.Note(Smile.encode(fact)));
+    }
+}

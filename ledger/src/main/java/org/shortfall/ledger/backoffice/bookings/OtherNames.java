@@ -1,0 +1,101 @@
+package org.shortfall.ledger.backoffice.bookings;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.shortfall.ledger.reports.Kept;
+import org.shortfall.ledger.reports.KeptReports;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.ExecutionId;
+import org.shortfall.model.Limits;
+import org.shortfall.model.OrderFill;
+import org.shortfall.model.RuleChange;
+import org.shortfall.model.Side;
+import org.shortfall.model.Trade;
+
+/** Finds the trades that a report may repeat although they are saved under another identity. */
+record OtherNames(Sections state) {
+    private static final long DAY_NS = TimeUnit.DAYS.toNanos(1);
+
+    /** A file may give a trade's time cut to the second. */
+    private static final long SAME_TIME_NS = TimeUnit.SECONDS.toNanos(1);
+
+    boolean areKnown() {
+        return state.versions.has(RuleChange.EVERY_NAME_OF_A_TRADE);
+    }
+
+    /**
+     * An evening's trade is dated by its time in one report, and by the next session in another. This is on the hot path,
+     * and is false for a trade that is dated by its time, unless a later date is open or it is still yesterday somewhere.
+     */
+    boolean mayHaveOtherDate(long tradeDay, long timeNs) {
+        for (long day : state.reports.days()) {
+            if (isOtherDate(day, tradeDay, timeNs)) {
+                return areKnown();
+            }
+        }
+        return false;
+    }
+
+    private static boolean isOtherDate(long day, long tradeDay, long timeNs) {
+        long ownDay = Math.floorDiv(timeNs, DAY_NS);
+        long earliest = Math.floorDiv(timeNs - DAY_NS / 2, DAY_NS);
+        return day != tradeDay && day >= earliest && day <= ownDay + ExecutionId.MOST_DAYS_AHEAD;
+    }
+
+    /** The trades with this ExecID, account, side and time under other dates. */
+    List<Trade> onOtherDates(ExecutionId id, long timeNs) {
+        List<Trade> found = new ArrayList<>();
+        for (long day : state.reports.days()) {
+            if (areKnown()
+                    && isOtherDate(day, id.tradeDate().toEpochDay(), timeNs)
+                    && state.reports.get(id.onDay(day)) instanceof Kept.Root root
+                    && Math.abs(root.original().timeNs() - timeNs) < SAME_TIME_NS) {
+                found.add(root.original());
+            }
+        }
+        return found;
+    }
+
+    /** The trades that an alias stands for: one, or each leg on its side if it is a summary's. */
+    List<Trade> behind(ExecutionId id, Kept.Link alias) {
+        List<Trade> legs = legsOf(id);
+        return legs.isEmpty() && state.reports.get(alias.root()) instanceof Kept.Root root
+                ? List.of(root.original())
+                : legs;
+    }
+
+    List<Trade> legsOf(ExecutionId summary) {
+        KeptReports kept = state.reports;
+        List<Trade> legs = new ArrayList<>();
+        for (int leg = 1; leg <= ExecutionId.MOST_LEGS; leg++) {
+            String name = ExecutionId.ofLeg(summary.execId(), leg);
+            Kept found = name.length() > Limits.MAX_NAME_LENGTH ? null : kept.get(summary.withExecId(name));
+            if ((found instanceof Kept.Link link ? kept.get(link.root()) : found) instanceof Kept.Root root) {
+                legs.add(root.original());
+            }
+        }
+        return legs;
+    }
+
+    /**
+     * Whether this identity, just saved, shows that an order is booked both from summaries and from its legs' own reports.
+     * Two sessions can each find that it has no form yet.
+     */
+    boolean showsBothForms(ExecutionId id) {
+        String name = id.execId();
+        String prefix = name.startsWith(OrderFill.LEGS) ? OrderFill.LEGS : OrderFill.FIRST_FILL;
+        if (!areKnown() || !name.startsWith(prefix) || name.length() - prefix.length() > OrderFill.MAX_ORDER_LENGTH) {
+            return false;
+        }
+        String order = name.substring(prefix.length());
+        return has(OrderFill.fromSummaries(id, order))
+                && (has(OrderFill.fromReports(id, order))
+                        || has(OrderFill.firstFill(id, order, Side.BUY))
+                        || has(OrderFill.firstFill(id, order, Side.SELL)));
+    }
+
+    private boolean has(ExecutionId id) {
+        return state.reports.get(id) != null;
+    }
+}

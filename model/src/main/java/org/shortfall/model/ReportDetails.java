@@ -1,0 +1,33 @@
+package org.shortfall.model;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a FIX report states besides its fill, bust or correction. It follows a fill, and comes before the others.
+ *
+ * @param id that of the report
+ * @param namesNoKind its instrument has only a name, which may be the root of the contract that was traded
+ * @param busted what a bust says of its trade
+ */
+public record ReportDetails(
+        ExecutionId id,
+        boolean isOfTrade,
+        List<Charge> charges,
+        boolean namesNoKind,
+        @Nullable Busted busted) implements Input.ForAccount {
+    public static final int MOST_CHARGES = 32;
+
+    /** Whatever is not stated is empty or zero. */
+    public record Busted(String instrument, Quantity size, long price) {}
+
+    public ReportDetails {
+        Limits.whole("the number of charges", charges.size(), 0, MOST_CHARGES);
+        charges = List.copyOf(charges);
+    }
+
+    @Override
+    public String account() {
+        return id.account();
+    }
+}
