@@ -55,7 +55,7 @@ final class Feed implements FeedPublisher, Dispatcher.Standing {
     @Override
     public int handle(String instrument) {
         synchronized (table) {
-            return table.slotOf(instrument, 0);
+            return table.slotOf(instrument);
         }
     }
 

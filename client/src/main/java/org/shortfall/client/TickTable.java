@@ -10,6 +10,7 @@ import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Validator;
+import org.shortfall.protocol.Corrections;
 import org.shortfall.protocol.NameSpace;
 
 /** A feed's latest tick for each instrument, in slots, and its watermark. Its lock is held while it is used. */
@@ -21,13 +22,16 @@ final class TickTable {
     private static final long NO_TIME = -1;
 
     private final Map<String, Integer> slots = new HashMap<>();
-    /**
-     * Negative prices have slots of their own. Only a node knows whether the instrument may have one, so a negative
-     * price must not overwrite the last price that is surely valid.
-     */
-    private final Map<String, Integer> negativeSlots = new HashMap<>();
 
-    private final BitSet forNegatives = new BitSet();
+    /**
+     * By an instrument's slot, a second one for its prices of zero or less. Only a node knows whether the instrument may have
+     * those, so they must not overwrite the last price that is surely valid.
+     */
+    private final Map<Integer, Integer> lowSlots = new HashMap<>();
+
+    private final BitSet withLowSlot = new BitSet();
+    private final BitSet low = new BitSet();
+    private final Corrections corrections = new Corrections();
     private final List<String> instruments = new ArrayList<>();
     private final BitSet changed = new BitSet();
 
@@ -53,7 +57,7 @@ final class TickTable {
     }
 
     void put(String instrument, long price, long timeNs) {
-        put(slotOf(instrument, price), price, timeNs);
+        put(slotOf(instrument), price, timeNs);
     }
 
     /** Each loop is short and follows one more pointer, so that the processor overlaps their waits for memory. */
@@ -64,24 +68,24 @@ final class TickTable {
             sum += names[row].hashCode();
         }
         for (int row = 0; row < count; row++) {
-            found[row] = slotsFor(prices[row]).getOrDefault(names[row], NO_SLOT);
+            found[row] = slots.getOrDefault(names[row], NO_SLOT);
         }
         fetched = sum + fetch(found, count);
         for (int row = 0; row < count; row++) {
-            put(found[row] < 0 ? slotOf(names[row], prices[row]) : found[row], prices[row], timesNs[row]);
+            put(found[row] < 0 ? slotOf(names[row]) : found[row], prices[row], timesNs[row]);
         }
     }
 
-    /** Each is an instrument's slot for prices from zero up. */
+    /** Each is an instrument's first slot. */
     void putAll(int[] given, long[] prices, long[] timesNs, int count) {
         for (int row = 0; row < count; row++) {
-            if (given[row] < 0 || given[row] >= size() || forNegatives.get(given[row])) {
+            if (given[row] < 0 || given[row] >= size() || low.get(given[row])) {
                 throw new InvalidInputException("this publisher gave no instrument the handle " + given[row]);
             }
         }
         fetched = fetch(given, count);
         for (int row = 0; row < count; row++) {
-            put(prices[row] < 0 ? slotOf(instrument(given[row]), prices[row]) : given[row], prices[row], timesNs[row]);
+            put(given[row], prices[row], timesNs[row]);
         }
     }
 
@@ -93,21 +97,45 @@ final class TickTable {
         return sum;
     }
 
-    private void put(int slot, long price, long timeNs) {
-        if (timeNs(slot) > latestAllowedNs || Tick.supersedes(timeNs, price, timeNs(slot), price(slot))) {
-            cells[2 * slot] = price;
-            cells[2 * slot + 1] = timeNs;
-            changed.set(slot);
+    /** A low price is kept only while it is the latest, as a node that refuses it takes the instrument for unpriced. */
+    private void put(int slot, long price, long sourceNs) {
+        int lowSlot = withLowSlot.get(slot) ? lowSlots.getOrDefault(slot, NO_SLOT) : NO_SLOT;
+        int latest = lowSlot != NO_SLOT && price(lowSlot) <= 0 ? lowSlot : slot;
+        long timeNs = corrections.date(slot, price, sourceNs, price(latest), timeNs(latest));
+        boolean isLatest = replaces(latest, price, timeNs);
+        if (price > 0 && replaces(slot, price, timeNs)) {
+            set(slot, price, timeNs);
+        }
+        if (isLatest && (price <= 0 || latest == lowSlot)) {
+            set(lowSlot == NO_SLOT ? addLowSlot(slot) : lowSlot, price, timeNs);
         }
     }
 
-    private Map<String, Integer> slotsFor(long price) {
-        return price < 0 ? negativeSlots : slots;
+    private boolean replaces(int slot, long price, long timeNs) {
+        return timeNs(slot) > latestAllowedNs || Tick.supersedes(timeNs, price, timeNs(slot), price(slot));
     }
 
-    int slotOf(String instrument, long price) {
-        int known = slotsFor(price).getOrDefault(instrument, NO_SLOT);
-        return known >= 0 ? known : add(instrument, price);
+    private void set(int slot, long price, long timeNs) {
+        cells[2 * slot] = price;
+        cells[2 * slot + 1] = timeNs;
+        changed.set(slot);
+    }
+
+    int slotOf(String instrument) {
+        int slot = slots.getOrDefault(instrument, NO_SLOT);
+        if (slot == NO_SLOT) {
+            slot = add(instrument);
+            slots.put(instrument, slot);
+        }
+        return slot;
+    }
+
+    private int addLowSlot(int slot) {
+        int lowSlot = add(instrument(slot));
+        lowSlots.put(slot, lowSlot);
+        withLowSlot.set(slot);
+        low.set(lowSlot);
+        return lowSlot;
     }
 
     void completeTo(long timeNs) {
@@ -154,7 +182,7 @@ final class TickTable {
         }
     }
 
-    private int add(String instrument, long price) {
+    private int add(String instrument) {
         Validator.name(NameSpace.INSTRUMENT.label(), NameSpace.INSTRUMENT.check(instrument));
         int slot = size();
         Limits.whole("the number of instruments in a feed", slot + 1, 0, MAX_INSTRUMENTS);
@@ -162,8 +190,7 @@ final class TickTable {
             cells = Arrays.copyOf(cells, 2 * cells.length);
         }
         cells[2 * slot + 1] = NO_TIME;
-        slotsFor(price).put(instrument, slot);
-        forNegatives.set(slot, price < 0);
+
         instruments.add(instrument);
         return slot;
     }

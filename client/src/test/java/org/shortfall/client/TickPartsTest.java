@@ -30,8 +30,8 @@ class TickPartsTest {
 
     @Test
     void aHandleStandsForItsNameAndIsInNoImageUntilItTicks() {
-        int quiet = table.slotOf("QUIET", 0);
-        int b = table.slotOf("B", 0);
+        int quiet = table.slotOf("QUIET");
+        int b = table.slotOf("B");
         table.putAll(new int[] {b, b, b}, new long[] {7, 8, -1}, new long[] {20, 10, 30}, 3);
 
         BitSet image = new BitSet();

@@ -211,6 +211,59 @@ class FirmOrderTest {
     }
 
     @Test
+    void aShardThatReturnsWhileTheDecidingShardIsDownVouchesForNoAnswerAndNoToken() throws Exception {
+        String holder = holdersOf("UNHEARD").getLast();
+        String secret =
+                new ApiTokens(admin).issue("unheard", Set.of(Role.READ)).join().secret();
+        stopShard(2);
+        stopShard(1);
+        startShard(2);
+        awaitReady("a2");
+
+        assertThat(cluster.get("a2", "/v1/accounts/" + holder).ok().toString()).contains("shard_behind");
+        assertThat(cluster.send(cluster.request("a2", "/v1/accounts/" + holder, secret))
+                        .status())
+                .isEqualTo(503);
+
+        startShard(1);
+        HttpCluster.await(
+                () -> !cluster.get("a2", "/v1/accounts/" + holder).text().contains("shard_behind"));
+        cluster.send(cluster.request("a2", "/v1/accounts/" + holder, secret)).ok();
+        awaitEveryNode();
+    }
+
+    @Test
+    void aShardThatKnowsItLacksARevocationVouchesForNoToken() throws Exception {
+        String holder = holdersOf("REVOKED").getLast();
+        String secret =
+                new ApiTokens(admin).issue("gone", Set.of(Role.READ)).join().secret();
+        stopShard(2);
+        try (ShortfallClient sender = open(Duration.ofSeconds(1))) {
+            new ApiTokens(sender).revoke("gone").join();
+        }
+        List.of("b1", "c1").forEach(cluster::stopNode);
+        HttpCluster.await(
+                () -> !admin.queryNode("a1", new Query.Status()).join().role().equals("leader"));
+        // Its last attempt to carry runs out.
+        Thread.sleep(3500);
+        startShard(2);
+        awaitReady("a2");
+
+        assertThat(cluster.send(cluster.request("a2", "/v1/accounts/" + holder, secret))
+                        .status())
+                .isIn(401, 503);
+
+        List.of("b1", "c1").forEach(cluster::startNode);
+        awaitEveryNode();
+    }
+
+    private static void awaitEveryNode() throws Exception {
+        for (String node : List.of("a1", "b1", "c1", "a2", "b2", "c2")) {
+            awaitReady(node);
+        }
+    }
+
+    @Test
     void aFeedThatWaitsForEachReplyIsNotHeldUpByAShardThatIsDown() throws Exception {
         stopShard(2);
         String image = "{'feed':'patient','sequence':1,'image':true,'time':'" + Instant.now() + "','ticks':[]}";

@@ -273,7 +273,8 @@ public final class Ledger {
                 state.tag().position(),
                 propagation().taken(FirmOrder.DECIDING_SHARD),
                 propagation().accepted(),
-                List.of())));
+                List.of(),
+                false)));
     }
 
     public void apiTokens(Consumer<List<ApiToken>> done) {

@@ -1,6 +1,7 @@
 package org.shortfall.node;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,13 +20,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Asks the other shards what they have accepted, so that this node knows when its shard is behind. A shard that says
- * nothing is taken to have accepted nothing new.
+ * Asks the other shards what they have accepted, so that this node knows when its shard is behind. A shard that falls
+ * silent is taken to have accepted nothing new. But a node that has been away itself assumes nothing until shard 1 has answered.
  */
 final class LagWatch implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LagWatch.class);
     private static final Duration PATIENCE = Duration.ofSeconds(1);
+    private static final Duration RETRY = Duration.ofMillis(100);
     private static final Duration GLANCE = Duration.ofMillis(5);
+
+    /** A round takes three seconds at most, so after one this long the process must have stood still. */
+    private static final Duration AWAY = PATIENCE.multipliedBy(5);
 
     private final ShortfallClient client;
     private final int shard;
@@ -40,6 +45,7 @@ final class LagWatch implements AutoCloseable {
         this.lag = lag;
         shard = node.shard();
         lag.setAwaitsOtherShards(true);
+        lag.setMayLackAnything(shard != FirmOrder.DECIDING_SHARD);
         thread = Thread.ofVirtual().name(node.name() + "-lag").start(this::run);
     }
 
@@ -53,29 +59,36 @@ final class LagWatch implements AutoCloseable {
             while (lag.taken(FirmOrder.DECIDING_SHARD).isEmpty()) {
                 Thread.sleep(GLANCE);
             }
-            ask(IntStream.rangeClosed(1, client.cluster().shardCount()).filter(other -> other != shard));
-            doubtIfBehind();
-            if (awaitTaken()) {
-                lag.endDoubts();
-            }
+            askOtherShards();
+            doubtWhatIsLacked();
+            awaitTaken();
+            doubtWhatIsLacked();
             lag.setAwaitsOtherShards(false);
-            while (shard != FirmOrder.DECIDING_SHARD) {
+            while (true) {
+                long startNs = System.nanoTime();
                 // A batch is usually taken within milliseconds, so only one that is not casts a doubt.
-                if (awaitTaken()) {
-                    lag.endDoubts();
-                    Thread.sleep(PATIENCE);
-                } else {
-                    doubtIfBehind();
+                boolean isUpToDate = awaitTaken();
+                doubtWhatIsLacked();
+                if (isUpToDate) {
+                    Thread.sleep(isUnheard() ? RETRY : PATIENCE);
                 }
-                ask(IntStream.of(FirmOrder.DECIDING_SHARD));
+                askOtherShards();
+                if (System.nanoTime() - startNs > AWAY.toNanos() && shard != FirmOrder.DECIDING_SHARD) {
+                    heard.remove(FirmOrder.DECIDING_SHARD);
+                    lag.setMayLackAnything(true);
+                    askOtherShards();
+                }
             }
         } catch (InterruptedException _) {
             LOG.debug("Stopped watching the other shards");
         }
     }
 
-    private void ask(IntStream shards) throws InterruptedException {
-        CompletableFuture<?>[] replies = shards.mapToObj(other -> client.query(
+    private void askOtherShards() throws InterruptedException {
+        CompletableFuture<?>[] replies = IntStream.rangeClosed(
+                        1, client.cluster().shardCount())
+                .filter(other -> other != shard)
+                .mapToObj(other -> client.query(
                                 other,
                                 new Query.Propagation(lag.taken(other).orElse(Long.MAX_VALUE)),
                                 Consistency.STALE_OK)
@@ -88,19 +101,31 @@ final class LagWatch implements AutoCloseable {
         }
     }
 
-    private void doubtIfBehind() {
-        PropagationStatus deciding = heard.get(FirmOrder.DECIDING_SHARD);
-        if (deciding != null) {
-            lag.doubt(deciding.awaited());
-        }
+    private void doubtWhatIsLacked() {
+        boolean isUnheard = isUnheard();
+        List<PropagationStatus> ahead = ahead();
+        lag.doubt(ahead.stream().flatMap(status -> status.awaited().stream()).toList());
+        lag.setLacksRevocation(ahead.stream().anyMatch(PropagationStatus::awaitsRevocation));
+        lag.setMayLackAnything(isUnheard);
+    }
+
+    private boolean isUnheard() {
+        return shard != FirmOrder.DECIDING_SHARD && !heard.containsKey(FirmOrder.DECIDING_SHARD);
+    }
+
+    /** What was said by the shards that have accepted more than this one has taken. */
+    private List<PropagationStatus> ahead() {
+        return heard.entrySet().stream()
+                .filter(other ->
+                        lag.taken(other.getKey()).orElse(0) < other.getValue().accepted())
+                .map(Map.Entry::getValue)
+                .toList();
     }
 
     /** Returns false if it has run out of patience. */
     private boolean awaitTaken() throws InterruptedException {
         long startNs = System.nanoTime();
-        while (heard.entrySet().stream()
-                .anyMatch(other ->
-                        lag.taken(other.getKey()).orElse(0) < other.getValue().accepted())) {
+        while (!ahead().isEmpty()) {
             if (System.nanoTime() - startNs > PATIENCE.toNanos()) {
                 return false;
             }

@@ -59,7 +59,8 @@ final class AnchoredClock {
         }
     }
 
-    void read(long nowNs) {
+    /** @param lowestNs no step takes the anchor further back than this */
+    void read(long nowNs, long lowestNs) {
         wallOffsetNs = readWallOffsetNs();
         long stepNs = wallOffsetNs - anchorNs;
         if (Math.abs(stepNs) < SMALLEST_STEP_NS) {
@@ -67,7 +68,7 @@ final class AnchoredClock {
             anchorNs += Math.clamp(stepNs, -slewNs, slewNs);
             agreedAtNs = nowNs;
         } else if (nowNs - agreedAtNs >= STEP_LASTS_NS) {
-            followStep(nowNs);
+            followStep(nowNs, lowestNs);
         }
         readAtNs = nowNs;
         if (nowNs - provingSinceNs >= EVIDENCE_LASTS_NS / 2) {
@@ -77,13 +78,15 @@ final class AnchoredClock {
         }
     }
 
-    private void followStep(long nowNs) {
+    private void followStep(long nowNs, long lowestNs) {
         boolean forward = wallOffsetNs > anchorNs;
         if (forward && nowNs - feedConfirmedAtNs >= STEP_LASTS_NS) {
             anchorNs = wallOffsetNs;
         } else {
-            anchorNs =
-                    Math.clamp(Math.max(provedNs, provedEarlierNs), Math.min(anchorNs, wallOffsetNs), lateOffsetNs());
+            anchorNs = Math.clamp(
+                    Math.max(Math.max(provedNs, provedEarlierNs), Math.min(anchorNs, lowestNs)),
+                    Math.min(anchorNs, wallOffsetNs),
+                    lateOffsetNs());
         }
     }
 

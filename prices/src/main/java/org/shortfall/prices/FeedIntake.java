@@ -32,7 +32,9 @@ final class FeedIntake {
     /** @param feeds those that have named the instrument */
     private record HeldTick(long price, long timeNs, List<String> feeds) {
         HeldTick merge(HeldTick other) {
-            HeldTick later = Tick.supersedes(timeNs, price, other.timeNs, other.price) ? this : other;
+            // Of one feed's two ticks with the same time, the second is a correction.
+            boolean isCorrected = timeNs == other.timeNs && !other.feeds.isEmpty() && feeds.containsAll(other.feeds);
+            HeldTick later = !isCorrected && Tick.supersedes(timeNs, price, other.timeNs, other.price) ? this : other;
             List<String> all = feeds.containsAll(other.feeds)
                     ? feeds
                     : Stream.concat(feeds.stream(), other.feeds.stream()).toList();
@@ -48,6 +50,7 @@ final class FeedIntake {
     }
 
     private final FeedInstruments catalogue;
+    private final MarkTable table;
     private final Consumer<Arrival> arrivals;
     private final MentionTracker mentions;
     private final Timekeeper time;
@@ -57,9 +60,15 @@ final class FeedIntake {
     /** By name, or by id where the shard has a name for the instrument but no terms yet. */
     private final Map<Object, HeldTick> held = new HashMap<>();
 
-    FeedIntake(FeedInstruments catalogue, Consumer<Arrival> arrivals, MentionTracker mentions, Timekeeper time) {
+    FeedIntake(
+            FeedInstruments catalogue,
+            MarkTable table,
+            Consumer<Arrival> arrivals,
+            MentionTracker mentions,
+            Timekeeper time) {
         this.mentions = mentions;
         this.catalogue = catalogue;
+        this.table = table;
         this.arrivals = arrivals;
         this.time = time;
     }
@@ -97,16 +106,36 @@ final class FeedIntake {
             return FeedOutcome.gap("this site may have missed messages of feed " + message.feed() + " before number "
                     + message.sequence() + ": send an image");
         }
-        if (order == LocalFeed.Order.NEXT) {
-            feeds.put(message.feed(), feed);
-            if (message.image() && message.part() == 0) {
-                mentions.forgetFeed(message.feed());
-                held.replaceAll((_, tick) -> tick.feeds.contains(message.feed()) ? tick.without(message.feed()) : tick);
-            }
-            feed.advance(message, nowNs);
-            time.feedReached(message.watermarkNs(), nowNs);
+        if (order == LocalFeed.Order.REPEAT) {
+            // An image may have dropped its instruments since, so it names none.
+            return pass(ticks, feed, List.of());
         }
-        return pass(ticks, feed, List.of(message.feed()));
+        feeds.put(message.feed(), feed);
+        if (message.image() && message.part() == 0) {
+            mentions.forgetFeed(message.feed());
+            held.replaceAll((_, tick) -> tick.feeds.contains(message.feed()) ? tick.without(message.feed()) : tick);
+        }
+        feed.advance(message, nowNs);
+        time.feedReached(message.watermarkNs(), nowNs);
+        // A publisher that conflates has dated its own corrections, but knows nothing from before its start.
+        boolean isDated = message.conflated() && !message.image();
+        return pass(
+                isDated ? ticks : withCorrectionsDated(ticks, feed, message.image()), feed, List.of(message.feed()));
+    }
+
+    private Ticks withCorrectionsDated(Ticks ticks, LocalFeed feed, boolean isImage) {
+        int[] refs = new int[ticks.size()];
+        long[] prices = new long[refs.length];
+        long[] timesNs = new long[refs.length];
+        for (int row = 0; row < refs.length; row++) {
+            int id = idOf(ticks, row);
+            refs[row] = ticks.ref(row);
+            prices[row] = ticks.price(row);
+            timesNs[row] = catalogue.isDefined(id) && catalogue.admits(id, prices[row])
+                    ? feed.latest.date(id, prices[row], ticks.timeNs(row), isImage ? table : null)
+                    : ticks.timeNs(row);
+        }
+        return new Ticks(refs, ticks.literals(), prices, timesNs);
     }
 
     /**
@@ -233,8 +262,10 @@ final class FeedIntake {
         return ref >= 0 ? ref : catalogue.id(ticks.literal(ref));
     }
 
+    /** @param sender the feed's name, or none if the ticks name no instrument */
     private FeedOutcome pass(Ticks ticks, LocalFeed feed, List<String> sender) {
-        if (areAllPossible(ticks) && (passRoutine(ticks, sender.getFirst()) || passDefined(ticks, sender))) {
+        if (areAllPossible(ticks)
+                && ((!sender.isEmpty() && passRoutine(ticks, sender.getFirst())) || passDefined(ticks, sender))) {
             feed.ticks += ticks.size();
             return FeedOutcome.ACCEPTED;
         }
@@ -245,6 +276,9 @@ final class FeedIntake {
             if (hasImpossiblePrice(ticks, row)) {
                 feed.refused++;
                 refusedRow = row;
+                for (String name : sender) {
+                    mentions.refused(name, idOf(ticks, row), ticks.timeNs(row));
+                }
                 continue;
             }
             feed.ticks++;
@@ -315,6 +349,10 @@ final class FeedIntake {
             return;
         }
         if (catalogue.admits(id, tick.price)) {
+            tick.feeds.stream()
+                    .map(feeds::get)
+                    .filter(Objects::nonNull)
+                    .forEach(feed -> feed.latest.date(id, tick.price, tick.timeNs, null));
             passDefined(
                     new Ticks(new int[] {id}, List.of(), new long[] {tick.price}, new long[] {tick.timeNs}),
                     tick.feeds);

@@ -24,6 +24,8 @@ final class LocalFeed {
     /** A tick for an undefined instrument found no room since the last image. */
     boolean droppedATick;
 
+    final FeedTicks latest = new FeedTicks();
+
     private boolean inStep;
     private long sequence = -1;
     private int part;
@@ -100,6 +102,10 @@ final class LocalFeed {
     /** Whether the watermark has moved lately enough to keep an answer fresh. */
     boolean isLive(long nowNs) {
         return watermarkNs != NEVER && nowNs - heardAtNs < Timing.FRESH_NS;
+    }
+
+    long watermarkNs() {
+        return watermarkNs;
     }
 
     boolean isComplete() {

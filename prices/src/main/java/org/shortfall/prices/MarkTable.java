@@ -67,8 +67,12 @@ final class MarkTable {
         return !Tick.supersedes(timeNs, price, cells[at(id) + JOURNALED_TIME], cells[at(id) + JOURNALED_PRICE]);
     }
 
-    boolean hasJournaledAfter(int id, long timeNs) {
-        return cells[at(id) + JOURNALED_TIME] > timeNs;
+    long journaledPrice(int id) {
+        return cells[at(id) + JOURNALED_PRICE];
+    }
+
+    long journaledTimeNs(int id) {
+        return cells[at(id) + JOURNALED_TIME];
     }
 
     boolean isJournaled(int id) {

@@ -24,6 +24,9 @@ final class MentionTracker {
     private final Map<String, BitSet> byFeed = new HashMap<>();
     private final Map<String, BitSet> routineByFeed = new HashMap<>();
     private final Map<String, BitSet> byPeers = new HashMap<>();
+    /** By feed and instrument, the time of a tick that was refused, until the feed has sent a good one since. */
+    private final Map<String, Map<Integer, Long>> refusedNs = new HashMap<>();
+
     private final BitSet everNamed = new BitSet();
     private final BitSet unreported = new BitSet();
     private final BitSet reported = new BitSet();
@@ -66,13 +69,23 @@ final class MentionTracker {
         BitSet named = namedBy(feed);
         BitSet own = routineByFeed.computeIfAbsent(feed, _ -> new BitSet());
         int bit = catalogue.feeds().getOrDefault(feed, FeedAssignments.NO_FEED);
+        Map<Integer, Long> refused = refusedNs.computeIfAbsent(feed, _ -> new HashMap<>());
         for (int row = 0; row < ticks.size(); row++) {
             int id = ticks.ref(row);
-            if (!own.get(id)) {
+            if (!own.get(id) && (refused.isEmpty() || ticks.timeNs(row) >= refused.getOrDefault(id, Long.MIN_VALUE))) {
+                refused.remove(id);
                 note(named, id);
                 own.set(id, catalogue.assignments.feedOf(id) == bit);
             }
         }
+    }
+
+    /** The feed says that the price has changed, and not to what. So it no longer vouches for the instrument here. */
+    void refused(String feed, int id, long timeNs) {
+        refusedNs.computeIfAbsent(feed, _ -> new HashMap<>()).merge(id, timeNs, Math::max);
+        namedBy(feed).clear(id);
+        routineByFeed.computeIfAbsent(feed, _ -> new BitSet()).clear(id);
+        changed = true;
     }
 
     /** From a peer, whose marks for them are in the table. It is kept only until it is journaled, as the peer's image may change. */
@@ -90,7 +103,7 @@ final class MentionTracker {
         return omitted;
     }
 
-    /** This site's copies of these feeds are dead, so what they once named must not pass under another site's watermark. */
+    /** This site's copies of these feeds are dead or late, so what they once named must not pass under another site's watermark. */
     void mute(long feeds) {
         changed |= feeds != mutedFeeds;
         mutedFeeds = feeds;
@@ -146,6 +159,7 @@ final class MentionTracker {
     void forgetFeed(String feed) {
         byFeed.remove(feed);
         routineByFeed.remove(feed);
+        refusedNs.remove(feed);
         changed = true;
     }
 

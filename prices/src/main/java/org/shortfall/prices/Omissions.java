@@ -6,13 +6,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.shortfall.model.Timing;
 import org.shortfall.prices.PeerMessage.Omitted;
 import org.shortfall.protocol.Mentions;
 
 /**
  * Finds the instruments that the journal takes for named, and that no site's latest image of their feed has. A site that
  * lacks some tells its peers, who answer with their own lists, so an ordinary day sends nothing. Only a site whose copy of the
- * feed is live has a say, since only its watermarks could vouch for the instrument.
+ * feed is live and keeps up with the journal has a say, since only its watermarks could vouch for the instrument.
  *
  * <p>A lost or late message can only drop too much. The site that has the instrument then mentions it again.
  */
@@ -21,6 +22,9 @@ final class Omissions {
 
     /** A peer that has not answered in this time is taken to be dark. */
     private static final long PATIENCE_NS = 6 * BETWEEN_REVIEWS_NS;
+
+    /** A copy that is this far behind the journal's watermark loses its say, in time for a drop before its prices are old. */
+    private static final long MOST_BEHIND_NS = 2 * Timing.ROUND_NS;
 
     private record Heard(Omitted omitted, long atNs) {}
 
@@ -81,12 +85,14 @@ final class Omissions {
         BitSet lacked = new BitSet();
         for (Map.Entry<String, Integer> feed : desk.catalogue.feeds().entrySet()) {
             LocalFeed local = intake.feeds().get(feed.getKey());
-            if (local != null && local.isLive(nowNs)) {
+            if (local != null
+                    && local.isLive(nowNs)
+                    && !desk.journaled.covers(feed.getValue(), local.watermarkNs() + MOST_BEHIND_NS)) {
                 liveFeeds |= 1L << feed.getValue();
                 if (local.isComplete()) {
                     lacked.or(desk.mentions.omitted(feed.getKey(), feed.getValue()));
                 }
-            } else if (local != null && desk.freshness.areLive(1L << feed.getValue())) {
+            } else if (desk.freshness.areLive(1L << feed.getValue())) {
                 liveOnlyElsewhere |= 1L << feed.getValue();
             }
         }

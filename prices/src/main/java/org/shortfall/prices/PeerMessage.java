@@ -23,8 +23,12 @@ sealed interface PeerMessage {
     record Ping(long boot, long sentAtNs) implements PeerMessage {}
 
     /** The offsets turn the sender's monotonic time into its wall time: see {@link AnchoredClock}. */
-    record Pong(long boot, Ping ping, long monotonicNs, long anchorNs, long lateOffsetNs, long epochIntervalNs)
-            implements PeerMessage {}
+    record Pong(long boot, Ping ping, long monotonicNs, long anchorNs, long wallOffsetNs, long epochIntervalNs)
+            implements PeerMessage {
+        long lateOffsetNs() {
+            return Math.max(anchorNs, wallOffsetNs);
+        }
+    }
 
     /**
      * Marks that the journal still lacks after the grace period, sent to the leader.
@@ -66,7 +70,7 @@ sealed interface PeerMessage {
                         .i64(pong.ping.sentAtNs)
                         .i64(pong.monotonicNs)
                         .i64(pong.anchorNs)
-                        .i64(pong.lateOffsetNs)
+                        .i64(pong.wallOffsetNs)
                         .varint(pong.epochIntervalNs);
             case Relay relay -> {
                 out.u8(RELAY).i64(relay.boot).varint(relay.number).varint(relay.needsFrom);

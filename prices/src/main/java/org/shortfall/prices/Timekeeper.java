@@ -51,9 +51,29 @@ final class Timekeeper {
     }
 
     void tick(long nowNs) {
-        own.read(nowNs);
+        own.read(nowNs, lowestBorneOutNs());
         vote(nowNs);
         pingIfDue(nowNs);
+    }
+
+    /**
+     * How far back the peers let this clock's anchor go: to where one of theirs stands, or to where all their clocks have gone.
+     * A late feed looks just like a right one beside a fast clock, so the feeds alone can't tell a correction from a fault.
+     */
+    private long lowestBorneOutNs() {
+        long lowestAnchorNs = Long.MAX_VALUE;
+        long highestWallNs = Long.MIN_VALUE;
+        for (PeerClock peer : peers) {
+            if (peer != null) {
+                lowestAnchorNs = Math.min(
+                        lowestAnchorNs,
+                        peer.vote(own.wallOffsetNs(), peer.latest().anchorNs()));
+                highestWallNs = Math.max(
+                        highestWallNs,
+                        peer.vote(own.wallOffsetNs(), peer.latest().wallOffsetNs()));
+            }
+        }
+        return Math.min(lowestAnchorNs, highestWallNs);
     }
 
     void pricesMoved(long nowNs) {
@@ -85,7 +105,7 @@ final class Timekeeper {
         }
         output.send(
                 peer,
-                new Pong(options.bootId(), ping, nowNs, own.anchorNs(), own.lateOffsetNs(), epochIntervalNs).encode());
+                new Pong(options.bootId(), ping, nowNs, own.anchorNs(), own.wallOffsetNs(), epochIntervalNs).encode());
     }
 
     void onPong(int peer, Pong pong, long nowNs) {

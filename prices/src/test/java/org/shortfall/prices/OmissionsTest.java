@@ -120,6 +120,89 @@ class OmissionsTest {
         assertThat(shard.site(A).holdersAgeMs(2)).isEqualTo(Answer.UNKNOWN_AGE);
     }
 
+    @Test
+    void aRepeatOfAMessageFromBeforeTheImageNamesNothing() {
+        FeedMessage old = FeedMessage.whole("main", ++sequences[A], false, shard.time.nowNs, ticks("OLD"));
+        shard.site(A).publish(old);
+        shard.time.runMs(10);
+        imageEverywhere("OTHER");
+        shard.time.runMs(200);
+
+        shard.site(A).publish(old);
+        shard.time.runMs(400);
+        assertDropped(true);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {A, B, C})
+    void aLateCopyDoesNotVouchForIt(int namer) {
+        IntStream.range(0, 3).filter(site -> site != namer).forEach(site -> send(site, true, "OTHER"));
+        silent.set(namer);
+        long lastNs = shard.time.nowNs;
+        shard.time.every(
+                2 * MS,
+                () -> shard.site(namer)
+                        .publish(FeedMessage.whole(
+                                "main",
+                                ++sequences[namer],
+                                false,
+                                lastNs + (shard.time.nowNs - lastNs) / 1000,
+                                ticks())));
+        shard.time.runMs(240);
+        for (int ms = 0; ms < 500; ms++, shard.time.runMs(1)) {
+            assertDropped(true);
+        }
+    }
+
+    @Test
+    void aRefusedTickLeavesItUnpricedUntilALaterOne() {
+        long refusedNs = shard.time.nowNs;
+        conflatedEverywhere(-70, refusedNs);
+        shard.time.runMs(200);
+        assertDropped(true);
+
+        conflatedEverywhere(100, refusedNs - 1);
+        shard.time.runMs(400);
+        assertDropped(true);
+
+        conflatedEverywhere(70, shard.time.nowNs);
+        shard.time.runMs(200);
+        assertDropped(false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theLastOfAFeedsPricesForOneTimeStands(boolean asImages) {
+        long timeNs = shard.time.nowNs;
+        for (long price : new long[] {100, 70, 80, 60, 60}) {
+            for (FakeSite site : shard.sites) {
+                Ticks tick = new Ticks(new int[] {OLD}, List.of(), new long[] {price}, new long[] {timeNs});
+                site.publish(FeedMessage.whole("main", ++sequences[site.number], asImages, shard.time.nowNs, tick));
+            }
+            shard.time.runMs(100);
+            assertThat(shard.sites).allMatch(site -> site.marks.get(OLD).price() == price);
+        }
+    }
+
+    @Test
+    void anImageCorrectsTheJournalsTickThatItsSiteNeverSaw() {
+        long timeNs = shard.time.nowNs;
+        conflatedEverywhere(100, timeNs);
+        shard.time.runMs(100);
+        Ticks tick = new Ticks(new int[] {OLD}, List.of(), new long[] {70}, new long[] {timeNs});
+        shard.site(B).publish(FeedMessage.whole("main", ++sequences[B], true, shard.time.nowNs, tick));
+        shard.time.runMs(200);
+        assertThat(shard.site(A).marks.get(OLD).price()).isEqualTo(70);
+    }
+
+    private void conflatedEverywhere(long price, long timeNs) {
+        Ticks tick = new Ticks(new int[] {OLD}, List.of(), new long[] {price}, new long[] {timeNs});
+        for (FakeSite site : shard.sites) {
+            site.publish(
+                    new FeedMessage("main", ++sequences[site.number], false, 0, true, shard.time.nowNs, tick, true));
+        }
+    }
+
     private void assertDropped(boolean isDropped) {
         for (FakeSite site : shard.sites.stream().filter(site -> !site.dark).toList()) {
             assertThat(site.holdersAgeMs(OLD) == Answer.UNKNOWN_AGE).isEqualTo(isDropped);

@@ -72,6 +72,17 @@ class SteppedClocksTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"0", "01", "12"})
+    void aStepBackHidesNoFeedThatWasLateFromTheStart(String sites) {
+        shard.time.runMs(3_000);
+        feed.lines.forEach(line -> line.lagNs = 2 * SECOND);
+        startAllWithError(0);
+        sites.chars().forEach(site -> shard.site(site - '0').wallErrorNs = -2 * SECOND);
+        shard.time.runMs(12_000);
+        assertThat(shard.sites).allMatch(site -> site.ageMs(0) > Limits.FRESH_MS);
+    }
+
     @Test
     void oneFastClockIsStaleItselfAndAdmitsNoFutureTick() {
         shard.site(A).wallErrorNs = HOUR;

@@ -24,6 +24,16 @@ public final class PropagationLag {
         progress.setAwaitsOtherShards(awaits);
     }
 
+    /** While it is set, every answer is stale and the replica can't vouch for an API token. */
+    public void setMayLackAnything(boolean mayLack) {
+        progress.setMayLackAnything(mayLack);
+    }
+
+    /** While it is set, the replica can't vouch for an API token. */
+    public void setLacksRevocation(boolean lacks) {
+        progress.setLacksRevocation(lacks);
+    }
+
     /** The last batch that this replica has taken from a shard. Empty while it is catching up with its own. */
     public OptionalLong taken(int origin) {
         Ledger ledger = progress.readable();
@@ -54,9 +64,5 @@ public final class PropagationLag {
                         Reason.Cause.SHARD_BEHIND,
                         Arrays.stream(doubted).filter(id -> !kept.contains(id)).toArray());
         doubted = ids;
-    }
-
-    public void endDoubts() {
-        doubt(List.of());
     }
 }

@@ -30,6 +30,8 @@ public final class ReplicaState {
     private volatile boolean paused;
     private volatile boolean mayLackForkFiles;
     private volatile boolean awaitsOtherShards;
+    private volatile boolean mayLackAnything;
+    private volatile boolean lacksRevocation;
 
     /** The newest whole ledger, or null while a snapshot loads. Its names are good even while it is too far behind to answer. */
     public @Nullable Ledger latest() {
@@ -74,7 +76,8 @@ public final class ReplicaState {
     Grant grantOf(String tokenHash, long nowNs) {
         Ledger ledger = readable();
 
-        boolean undecided = ledger == null || currentAtNs == NEVER || awaitsOtherShards;
+        boolean undecided =
+                ledger == null || currentAtNs == NEVER || awaitsOtherShards || mayLackAnything || lacksRevocation;
         Set<Role> roles = ledger == null || undecided ? Set.of() : ledger.rolesOf(tokenHash);
         if (roles.isEmpty() && revoked.test(tokenHash)) {
             return Grant.REVOKED;
@@ -108,6 +111,19 @@ public final class ReplicaState {
     /** See {@link PropagationLag}. */
     public boolean awaitsOtherShards() {
         return awaitsOtherShards;
+    }
+
+    /** Whether this node has been away, and the deciding shard has yet to say what was accepted meanwhile. */
+    public boolean mayLackAnything() {
+        return mayLackAnything;
+    }
+
+    void setMayLackAnything(boolean mayLack) {
+        mayLackAnything = mayLack;
+    }
+
+    void setLacksRevocation(boolean lacks) {
+        lacksRevocation = lacks;
     }
 
     void setAwaitsOtherShards(boolean awaits) {

@@ -51,7 +51,7 @@ public enum Wording {
     MOVE("from %s to %s"),
     ABOVE_CEILING("%s is more than the option could ever pay"),
     CARRIED_PRICE("the position in %s that is stated at %s"),
-    NOT_IN_IMAGE("it did until its latest image"),
+    NOT_IN_IMAGE("it did until its latest image, unless its latest tick was refused or only a late copy has it"),
     PRICED_AT("it is from %s"),
     QUOTED_AT("its mark goes with the underlying at %s: price it, give it a volatility, or confirm it"),
     NEEDS_MODEL_INPUT("it needs a mark above zero, a volatility or a vector"),

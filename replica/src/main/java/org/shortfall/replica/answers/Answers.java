@@ -25,6 +25,8 @@ import org.shortfall.replica.ReplicaState;
 /** Makes answers of the ledger's values, by adding the age of their prices. Safe on any thread. */
 public final class Answers {
     private static final List<Reason> OUT_OF_TOUCH = List.of(Reason.of(Reason.Cause.OUT_OF_TOUCH));
+    private static final List<Reason> SHARD_BEHIND = List.of(
+            Reason.of(Reason.Cause.SHARD_BEHIND).withDetail("shard 1 has not answered since this node returned"));
 
     private static final List<Reason> RECOVERED = List.of(Reason.of(Reason.Cause.RECOVERED));
 
@@ -215,13 +217,14 @@ public final class Answers {
             boolean isOld = ageMs > Limits.FRESH_MS;
             boolean isOutOfTouch =
                     markStale || ((isOld || freshness.withoutManual(feeds) == 0) && !progress.isInTouch(agedAtNs));
-            List<Reason> ofNode = isOutOfTouch ? Reason.join(OUT_OF_TOUCH, ofShard) : ofShard;
+            List<Reason> ofState = progress.mayLackAnything() ? Reason.join(SHARD_BEHIND, ofShard) : ofShard;
+            List<Reason> ofNode = isOutOfTouch ? Reason.join(OUT_OF_TOUCH, ofState) : ofState;
             if (!isOld) {
                 return ofNode;
             }
             List<Reason> late = reasonsByLateFeeds.computeIfAbsent(lateAmong(feeds), this::lateFeedReasons);
             // To a node that is out of touch every feed looks late.
-            List<Reason> ofFeeds = ofNode.isEmpty() ? late : ofNode;
+            List<Reason> ofFeeds = isOutOfTouch ? ofNode : Reason.join(ofNode, late);
             awaitsLateTick =
                     awaitsLateTick || (ofNode.isEmpty() && ageMs < Answer.UNKNOWN_AGE && freshness.areLive(feeds));
             if (doubts.isEmpty()) {

@@ -122,8 +122,9 @@ public final class Queries {
         Ledger ledger = call.ledger;
         switch (query) {
             case Query.Propagation(long after) ->
-                ledger.propagationStatus(call.fromApplyThread(
-                        status -> status.awaiting(ledger.propagation().instrumentsAfter(after))));
+                ledger.propagationStatus(call.fromApplyThread(status -> status.awaiting(
+                        ledger.propagation().instrumentsAfter(after),
+                        ledger.propagation().revokesAfter(after))));
             case Query.Revoked(String hash) -> call.finish(() -> ledger.isRevoked(hash));
             case Query.Tokens _ -> ledger.apiTokens(call.fromApplyThread(TokenList::new));
             case Query.Export _ ->

@@ -15,6 +15,7 @@ import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.model.FirmOrder;
 import org.shortfall.model.Input;
+import org.shortfall.model.RevokeToken;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.ByteReader;
@@ -71,6 +72,10 @@ public final class Propagation implements Section {
                 .flatMap(input -> FirmOrder.instrumentOf(input).stream())
                 .distinct()
                 .toList();
+    }
+
+    public boolean revokesAfter(long number) {
+        return after(number).stream().flatMap(batch -> batch.inputs().stream()).anyMatch(RevokeToken.class::isInstance);
     }
 
     public int undeliveredInputs() {

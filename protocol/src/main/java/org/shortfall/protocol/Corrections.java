@@ -1,0 +1,26 @@
+package org.shortfall.protocol;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Dates one copy of a feed's ticks so that, of two with the same time, the one that came later wins. Everywhere else the
+ * higher price wins such a tie, so a lower one is dated a nanosecond after the tick that it corrects.
+ */
+public final class Corrections {
+    private record Corrected(long sourceNs, long datedNs) {}
+
+    /** By instrument, its latest tick that was dated later than its source said. */
+    private final Map<Integer, Corrected> latest = new HashMap<>();
+
+    /** The time to give a tick, after the copy's latest of the same instrument as that was dated. */
+    public long date(int instrument, long price, long timeNs, long lastPrice, long lastNs) {
+        if (timeNs > lastNs || (timeNs < lastNs && !new Corrected(timeNs, lastNs).equals(latest.get(instrument)))) {
+            return timeNs;
+        } else if (price >= lastPrice) {
+            return lastNs;
+        }
+        latest.put(instrument, new Corrected(timeNs, lastNs + 1));
+        return lastNs + 1;
+    }
+}
