@@ -5,4 +5,5 @@
 - **Cause:** A page took its turn by its limit, though it costs its offset too.
 - **Fix:** It takes its turn by their sum.
 - **Test:** `LongRepliesTest.aShortPageFarDownTakesItsTurnAsALongOneDoes`.
+- **What failed:** The tester later withdrew the script: the offset was not needed for the crash, whose cause is in [many-lists-end-node](many-lists-end-node.md). This fix was never run against it.
 - **Cost:** Such pages go four at a time.

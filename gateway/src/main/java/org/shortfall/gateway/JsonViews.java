@@ -1,7 +1,9 @@
 package org.shortfall.gateway;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.shortfall.client.FirmDoubts;
@@ -22,6 +24,9 @@ import org.shortfall.protocol.service.Forecast;
 
 /** The public field names, in order, as {@link Json} writes them. */
 public final class JsonViews {
+    /** A reply with one of these is of one shard, whose tag it gives there. Any other has a tag for each shard. */
+    private static final Set<String> OF_ONE_SHARD = Set.of("position", "actual", "to", "tag");
+
     private JsonViews() {}
 
     public static JsonObject answer(Answer answer) {
@@ -81,7 +86,7 @@ public final class JsonViews {
      */
     public static <T> JsonObject enveloped(Seen<T> seen, Function<T, JsonObject> view) {
         JsonObject fields = view.apply(seen.value());
-        if (!fields.containsKey("position")) {
+        if (Collections.disjoint(fields.keySet(), OF_ONE_SHARD)) {
             fields.putIfAbsent("tags", seen.tags());
         }
         if (!Objects.equals(fields.get("stale"), true)) {

@@ -219,7 +219,10 @@ final class ReadEndpoints {
 
     private CompletableFuture<HttpReply> instruments(HttpCall call) {
         return client.query(ownShard, new Query.Instruments(), call.consistency())
-                .thenApply(replying(catalogue -> Json.object("instruments", catalogue.instruments())));
+                .thenApply(seen -> HttpReply.of(
+                        seen,
+                        catalogue -> Json.object("instruments", catalogue.instruments())
+                                .with("tag", seen.tags().getFirst())));
     }
 
     private <R> CompletableFuture<Seen<R>> askAbout(HttpCall call, Query<R> query) {

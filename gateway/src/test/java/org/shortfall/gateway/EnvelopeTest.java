@@ -62,9 +62,7 @@ class EnvelopeTest {
                             .as(route.path())
                             .contains("out_of_touch");
                     assertThat(reply.get("partial_shards")).as(route.path()).hasToString("[1]");
-                    assertThat(reply.has("tags") || reply.has("position"))
-                            .as(route.path())
-                            .isTrue();
+                    assertThat(reply.findValues("epoch")).as(route.path()).isNotEmpty();
                 }
                 cluster.get("a1", "/v1/accounts/NEW?" + query).isError(503, "out of touch");
                 cluster.get("a1", "/v1/accounts/NEW/detail?" + query).isError(503, "out of touch");
@@ -89,6 +87,9 @@ class EnvelopeTest {
             cluster.save("/v1/marks", "[{'instrument':'ELM','price':'200'}]");
 
             JsonNode whole = cluster.read("/v1/doubts?limit=2");
+            assertThat(whole.get("tags")).hasSize(2);
+            assertThat(cluster.read("/v1/accounts/" + big + "/activity?from=0").has("tags"))
+                    .isFalse();
             assertThat(whole.get("doubts")).hasSize(2);
             assertThat(whole.at("/doubts/0/at_stake").asText()).isEqualTo("1001000.00");
             assertThat(whole.at("/doubts/0/holder_count").asInt()).isEqualTo(2);

@@ -1318,9 +1318,9 @@ components:
         epoch: {type: integer, format: int64}
     Envelope:
       type: object
-      required: [tags, stale, reasons, token]
+      required: [stale, reasons, token]
       properties:
-        tags: {type: array, items: {$ref: "#/components/schemas/Tag"}, description: How far each shard that answered had come}
+        tags: {type: array, items: {$ref: "#/components/schemas/Tag"}, description: "In a reply about every shard, how far each that answered had come"}
         stale: {type: boolean}
         reasons: {type: array, items: {$ref: "#/components/schemas/Reason"}}
         partial_shards: {type: array, items: {type: integer}, description: "Shards that are left out, or spoke through a node that is out of touch. Absent if there are none."}
@@ -1655,6 +1655,7 @@ components:
       required: [instruments, token]
       properties:
         instruments: {type: array, items: {$ref: "#/components/schemas/Instrument"}}
+        tag: {$ref: "#/components/schemas/Tag"}
         token: {type: string}
     Status:
       type: object
