@@ -32,6 +32,7 @@ A hash stands until its member gives another for the same entry. Otherwise the r
 
 - The first replay found no snapshot to go back to: in the simulator, 10 s of checkpoints had pushed it out. A leader in dispute now marks them only by time.
 - A copy of the wrong state stayed in dispute for ever once its source had replayed, as it had no earlier hash by which to be outvoted. It now gives way when both peers have come to one other state.
+- A replica that started from a wrong snapshot was outvoted in its peers' eyes but not in its own, as it had forgotten its earlier hashes. It went on reporting, and on a busy machine `DivergenceIT` once found all three in dispute. Peers now name the hash that they have outvoted, and its owner rebuilds at once.
 
 ## What remains
 

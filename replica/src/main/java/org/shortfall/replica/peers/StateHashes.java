@@ -2,6 +2,7 @@ package org.shortfall.replica.peers;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.OptionalLong;
@@ -52,6 +53,13 @@ public final class StateHashes {
         final NavigableSet<Long> passed = new TreeSet<>();
 
         long outvotedThrough = -1;
+
+        /** The hash by which it was last outvoted, if any, to tell it so. */
+        Map<Long, StateDigest> outvoted = Map.of();
+
+        boolean stillHas(Map.Entry<Long, StateDigest> hash) {
+            return passed.contains(hash.getKey()) && hash.getValue().equals(said.get(hash.getKey()));
+        }
 
         void add(long index, StateDigest digest) {
             // A replica that replays values nothing, which takes nothing back.
@@ -119,6 +127,8 @@ public final class StateHashes {
     void onStart() {
         if (verdict == Verdict.DIVERGED) {
             verdict = Verdict.TRUSTED;
+            own().said.clear();
+            own().passed.clear();
         }
         judge();
     }
@@ -140,11 +150,13 @@ public final class StateHashes {
     }
 
     void onReport(int member, ByteReader in) {
-        NavigableMap<Long, StateDigest> reported = new TreeMap<>();
-        for (int left = in.count("the number of state hashes", REMEMBERED); left > 0; left--) {
-            reported.put(
-                    in.varint(),
-                    new StateDigest(in.i64(), in.bool() ? OptionalLong.of(in.i64()) : OptionalLong.empty()));
+        NavigableMap<Long, StateDigest> reported = readHashes(in);
+        for (Member judged : members) {
+            NavigableMap<Long, StateDigest> outvoted = readHashes(in);
+            // A replica that has restarted may lack the earlier hashes by which its peer could tell.
+            if (judged.equals(own()) && outvoted.entrySet().stream().anyMatch(own()::stillHas)) {
+                outvoteSelf();
+            }
         }
         members.get(member).passed.clear();
         reported.forEach(members.get(member)::add);
@@ -152,14 +164,29 @@ public final class StateHashes {
     }
 
     ByteWriter report(ByteWriter out) {
-        out.varint(own().passed.size());
-        own().said.forEach((index, hash) -> {
-            if (own().passed.contains(index)) {
-                out.varint(index).i64(hash.facts()).bool(hash.valuations().isPresent());
-                hash.valuations().ifPresent(out::i64);
-            }
-        });
+        Map<Long, StateDigest> passed = new TreeMap<>(own().said);
+        passed.keySet().retainAll(own().passed);
+        writeHashes(passed, out);
+        members.forEach(member -> writeHashes(member.outvoted, out));
         return out;
+    }
+
+    private static NavigableMap<Long, StateDigest> readHashes(ByteReader in) {
+        NavigableMap<Long, StateDigest> hashes = new TreeMap<>();
+        for (int left = in.count("the number of state hashes", REMEMBERED); left > 0; left--) {
+            hashes.put(
+                    in.varint(),
+                    new StateDigest(in.i64(), in.bool() ? OptionalLong.of(in.i64()) : OptionalLong.empty()));
+        }
+        return hashes;
+    }
+
+    private static void writeHashes(Map<Long, StateDigest> hashes, ByteWriter out) {
+        out.varint(hashes.size());
+        hashes.forEach((index, hash) -> {
+            out.varint(index).i64(hash.facts()).bool(hash.valuations().isPresent());
+            hash.valuations().ifPresent(out::i64);
+        });
     }
 
     /** Whether any two differ, so that this replica's next hash may be the one that they wait for. */
@@ -202,31 +229,41 @@ public final class StateHashes {
     private void judge() {
         for (Part part : Part.values()) {
             for (int odd = 0; odd < Settings.VOTERS; odd++) {
-                if (isOutvoted(part, member(odd), member(odd + 1), member(odd + 2))) {
-                    member(odd).outvotedThrough = member(odd).said.lastKey();
-                    verdict = odd == self ? Verdict.DIVERGED : verdict;
-                }
+                Member judged = member(odd);
+                outvotedAt(part, judged, member(odd + 1), member(odd + 2)).ifPresent(index -> {
+                    judged.outvotedThrough = judged.said.lastKey();
+                    judged.outvoted = Map.copyOf(judged.said.subMap(index, true, index, true));
+                    if (judged.equals(own())) {
+                        outvoteSelf();
+                    }
+                });
             }
         }
         if (unfoundedIndex.isPresent() && bothPeersCameToAnother(unfoundedIndex.getAsLong())) {
-            own().outvotedThrough = own().said.lastKey();
-            unfoundedIndex = OptionalLong.empty();
-            verdict = Verdict.DIVERGED;
+            outvoteSelf();
         }
         if (verdict != Verdict.DIVERGED) {
             verdict = Arrays.stream(Part.values()).anyMatch(this::isDisputed) ? Verdict.DISPUTED : Verdict.TRUSTED;
         }
     }
 
-    private static boolean isOutvoted(Part part, Member odd, Member one, Member other) {
-        return odd.differs(part, other)
-                && !one.differs(part, other)
-                && odd.differences(part, one)
-                        .anyMatch(index -> one.passed.contains(index)
-                                && other.passed.contains(index)
-                                && one.agrees(part, other, index)
-                                && one.partedFrom(part, odd, index)
-                                && other.partedFrom(part, odd, index));
+    private void outvoteSelf() {
+        own().outvotedThrough = own().said.lastKey();
+        unfoundedIndex = OptionalLong.empty();
+        verdict = Verdict.DIVERGED;
+    }
+
+    private static OptionalLong outvotedAt(Part part, Member odd, Member one, Member other) {
+        if (!odd.differs(part, other) || one.differs(part, other)) {
+            return OptionalLong.empty();
+        }
+        return odd.differences(part, one)
+                .filter(index -> one.passed.contains(index)
+                        && other.passed.contains(index)
+                        && one.agrees(part, other, index)
+                        && one.partedFrom(part, odd, index)
+                        && other.partedFrom(part, odd, index))
+                .findFirst();
     }
 
     private boolean bothPeersCameToAnother(long index) {

@@ -87,6 +87,21 @@ class StateHashesTest {
         assertThat(alone.verdict()).isEqualTo(Verdict.DISPUTED);
     }
 
+    @Test
+    void aReplicaThatHasForgottenItsEarlierHashesIsToldThatItIsOutvoted() {
+        StateHashes peer = compared("00 17", "00 17", "00");
+        tell(peer, 2, ". 2-");
+        StateHashes restarted = of(2, ". 2-");
+        StateHashes rebuilt = of(2, ". 1-");
+
+        restarted.onReport(0, new ByteReader(peer.report(new ByteWriter()).toArray()));
+        rebuilt.onReport(0, new ByteReader(peer.report(new ByteWriter()).toArray()));
+
+        assertThat(peer.verdict()).isEqualTo(Verdict.TRUSTED);
+        assertThat(restarted.verdict()).isEqualTo(Verdict.DIVERGED);
+        assertThat(rebuilt.verdict()).isEqualTo(Verdict.TRUSTED);
+    }
+
     private static StateHashes compared(String own, String first, String second) {
         StateHashes hashes = of(0, own);
         tell(hashes, 1, first);
