@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.backoffice.bookings.RepeatedBatch;
 import org.shortfall.ledger.backoffice.bookings.Suspended;
 import org.shortfall.ledger.backoffice.definitions.PastMeanings;
+import org.shortfall.ledger.backoffice.firm.NumberExchange;
 import org.shortfall.ledger.backoffice.firm.Ownership;
 import org.shortfall.ledger.backoffice.firm.Propagation;
 import org.shortfall.ledger.backoffice.firm.Recoveries;
@@ -275,6 +276,11 @@ public final class Ledger {
                 propagation().accepted(),
                 List.of(),
                 false)));
+    }
+
+    /** Lends the exchange on the apply thread, to be read. */
+    public void withExchange(Consumer<NumberExchange> reader) {
+        applyThread.execute(() -> reader.accept(state.sections.exchange));
     }
 
     public void apiTokens(Consumer<List<ApiToken>> done) {

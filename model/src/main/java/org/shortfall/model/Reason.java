@@ -93,7 +93,8 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
         RECOVERED(
                 Flag.STALE,
                 false,
-                "the shard was recovered from a loss, and may lack saved inputs until the gap 'recovery' is dismissed");
+                "the shard was recovered from a loss, and may lack saved inputs until the gap 'recovery' is dismissed"),
+        BOOKED_TWICE(Flag.INCOMPLETE, true, "an account in another shard has an input with the same number");
 
         private final Flag flag;
         private final boolean dismissible;

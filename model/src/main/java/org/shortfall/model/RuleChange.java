@@ -25,6 +25,7 @@ public enum RuleChange {
     DROPPED_DATES_STAY_CLOSED(
             V5, "A dropped trade date is never opened again, and one that is still ahead drops none."),
 
+    SHARDS_EXCHANGE_NUMBERS(V5, "Shards tell each other the numbers that they save, and flag one that two have saved."),
     // Copies and limits.
     RECOVERIES_ARE_JOURNALED(
             V5, "A recovery that may have lost inputs is journaled, ends all tokens and marks every answer."),

@@ -16,6 +16,7 @@ public sealed interface Body
                 Postings,
                 Records,
                 Restoration,
+                SharedNumbers,
                 Timed,
                 Translated,
                 Epoch {
@@ -41,6 +42,7 @@ public sealed interface Body
     int FORK = 14;
     int ENTRY_TIME = 15;
     int RESTORATION = 50;
+    int SHARED_NUMBERS = 51;
 
     /** Added to the code of postings whose quantities are in millionths, as one of them is not whole. */
     int FRACTIONAL = 64;
@@ -146,6 +148,7 @@ public sealed interface Body
             case FORK -> Fork.read(in);
             case ENTRY_TIME -> new EntryTime(in.i64());
             case RESTORATION -> new Restoration(in.i64());
+            case SHARED_NUMBERS -> SharedNumbers.read(in);
             case DELIVERED -> new Delivered(in.varint());
             default -> throw new UnknownFormatException("a body has the unknown code " + code);
         };

@@ -318,6 +318,11 @@ public final class Replica {
         return ledPropagation;
     }
 
+    /** Null unless this replica leads and serves. Safe on any thread. */
+    public @Nullable Ledger ledgerIfLeading() {
+        return ledPropagation == null ? null : progress.readable();
+    }
+
     /** {@code ask} puts a query to each of the other shards. Safe on any thread. */
     public void reachOtherShardsBy(Function<Query.Vet, List<CompletableFuture<Objections>>> ask) {
         vetting.reachOtherShardsBy(ask);

@@ -18,6 +18,7 @@ public final class Identities {
 
     private final BooleanSupplier keepsOriginals;
     private final Sequences sequences = new Sequences();
+    private final NumberLog log = new NumberLog();
     private final Originals originals;
     private RecentContents contents = new RecentContents();
 
@@ -60,7 +61,13 @@ public final class Identities {
         return original(source, sequence) instanceof Original.Saved saved ? saved.timeNs() : Original.NO_TIME;
     }
 
-    /** Takes an identity that was judged new. */
+    /** Takes an identity that was judged new, for an input that only the account's shard has. */
+    public void save(int source, long sequence, int fingerprint, long timeNs, int account) {
+        save(source, sequence, fingerprint, timeNs);
+        log.add(source, sequence, account);
+    }
+
+    /** The same for an input that every shard has. */
     public void save(int source, long sequence, int fingerprint, long timeNs) {
         Invariants.check(sequences.of(source).add(sequence), "a number is saved once");
         if (keepsOriginals.getAsBoolean()) {
@@ -71,17 +78,19 @@ public final class Identities {
     }
 
     /**
-     * Saves rows for as long as each has the highest number that its source has had, and returns the row at which it stopped.
+     * Saves rows for as long as each is new, and returns the row at which it stopped.
      *
      * @param fingerprints in the low halves
      */
-    public int saveWhileHighest(int[] sources, long[] numbers, long[] fingerprints, long[] timesNs, int from, int to) {
+    public int saveWhileNew(
+            int[] sources, long[] numbers, long[] fingerprints, long[] timesNs, int[] accounts, int from, int to) {
         if (!keepsOriginals.getAsBoolean()) {
             return from;
         }
         int row = from;
-        for (; row < to && sequences.addIfHighest(sources[row], numbers[row]); row++) {
+        for (; row < to && sequences.addIfNew(sources[row], numbers[row]); row++) {
             originals.add(sources[row], numbers[row], (int) fingerprints[row], timesNs[row]);
+            log.add(sources[row], numbers[row], accounts[row]);
         }
         return row;
     }
@@ -124,6 +133,15 @@ public final class Identities {
             return Outcome.REFUSED;
         }
         return sequences.of(source).settle(first, last) ? Outcome.SAVED : Outcome.DUPLICATE;
+    }
+
+    /** Notes a number that another shard has saved. Returns false if it was taken already. */
+    public boolean takeForAnother(int source, long sequence) {
+        return sequences.isClosed(source) || sequences.of(source).add(sequence);
+    }
+
+    public NumberLog log() {
+        return log;
     }
 
     public Outcome close(int source) {

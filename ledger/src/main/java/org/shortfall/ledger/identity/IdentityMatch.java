@@ -5,7 +5,7 @@ public enum IdentityMatch {
     NEW,
     SAME,
     DIFFERENT,
-    /** The number is known only from a settled range, so another shard has it. */
+    /** The number is known only from another shard, or from a settled range. */
     ELSEWHERE,
     /** The number is taken, and only a fill index can say by what. */
     INDEXED,

@@ -49,9 +49,9 @@ final class SequenceSet {
         return (block != null && block.contains((char) number)) || settled.contains(number);
     }
 
-    /** Does nothing and returns false unless the number is above all so far. */
-    boolean addIfHighest(long number) {
-        if (number <= highest) {
+    /** Returns false if the set had it. */
+    boolean add(long number) {
+        if (contains(number)) {
             return false;
         }
         if ((number & -Long.SIZE) != wordStart) {
@@ -59,20 +59,7 @@ final class SequenceSet {
             wordStart = number & -Long.SIZE;
         }
         word |= 1L << number;
-        highest = number;
-        return true;
-    }
-
-    /** Returns false if the set had it. */
-    boolean add(long number) {
-        if (addIfHighest(number)) {
-            return true;
-        } else if (contains(number)) {
-            return false;
-        }
-        flush();
-        wordStart = number & -Long.SIZE;
-        word = 1L << number;
+        highest = Math.max(highest, number);
         return true;
     }
 

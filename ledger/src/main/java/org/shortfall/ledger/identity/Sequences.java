@@ -32,9 +32,9 @@ final class Sequences implements Section {
     }
 
     /** False also for a source that is new or closed. */
-    boolean addIfHighest(int source, long sequence) {
+    boolean addIfNew(int source, long sequence) {
         SequenceSet seen = source < bySource.size() ? bySource.get(source) : null;
-        return seen != null && seen.addIfHighest(sequence);
+        return seen != null && seen.add(sequence);
     }
 
     SequenceSet of(int source) {

@@ -11,6 +11,7 @@ import org.shortfall.ledger.backoffice.bookings.Suspense;
 import org.shortfall.ledger.backoffice.definitions.Accounts;
 import org.shortfall.ledger.backoffice.definitions.ExpiredInstruments;
 import org.shortfall.ledger.backoffice.firm.IssuedTokens;
+import org.shortfall.ledger.backoffice.firm.NumberExchange;
 import org.shortfall.ledger.backoffice.firm.Ownership;
 import org.shortfall.ledger.backoffice.firm.Propagation;
 import org.shortfall.ledger.backoffice.firm.Recoveries;
@@ -64,6 +65,7 @@ public final class Sections {
     public final TagCounter progress;
     public final Versions versions;
     public final Recoveries recoveries;
+    public final NumberExchange exchange;
     public final Accounts accounts;
     public final InstrumentTable instruments;
     public final Doubts doubts;
@@ -108,10 +110,11 @@ public final class Sections {
     Sections(int shard, Effects effects, IdentityStore store) {
         progress = new TagCounter(shard, effects);
         versions = new Versions(progress, effects);
-        recoveries = new Recoveries(versions, tokens);
+        recoveries = new Recoveries(this);
         ownership = new Ownership(shard, this, effects);
         recentFills = new RecentFills(ownership::owns);
         identities = new Identities(() -> versions.has(RuleChange.KEPT_ORIGINALS));
+        exchange = new NumberExchange(this, shard);
         versions.onActivation(RuleChange.KEPT_ORIGINALS, identities::startKeepingOriginals);
         reports = new KeptReports(names, store, versions::has, progress::entryTimeNs);
         versions.onActivation(RuleChange.DROPPED_DATES_STAY_CLOSED, reports::startKeepingFloor);
@@ -169,6 +172,8 @@ public final class Sections {
         sections.put(Part.FORGOTTEN, identities.forgotten());
         sections.put(Part.ORIGINALS, identities.originals());
         sections.put(Part.REACH, identities.reach());
+        sections.put(Part.NUMBER_LOG, identities.log());
+        sections.put(Part.NUMBER_EXCHANGE, exchange);
         sections.put(Part.REPORT_SEGMENTS, reports.segments());
         sections.put(Part.REPORTS, reports);
         sections.put(Part.OLDEST_TRADE_DATE, reports.floor());

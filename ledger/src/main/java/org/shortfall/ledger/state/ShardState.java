@@ -46,6 +46,7 @@ import org.shortfall.protocol.HeldDeliveries;
 import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Records;
 import org.shortfall.protocol.Restoration;
+import org.shortfall.protocol.SharedNumbers;
 import org.shortfall.protocol.StampRequest;
 import org.shortfall.protocol.Timed;
 import org.shortfall.protocol.Translated;
@@ -230,6 +231,7 @@ public final class ShardState {
             case EntryTime(long timeNs) -> sections.progress.nextEntry(timeNs);
             case Fork fork -> sections.ownership.begin(fork);
             case Restoration restoration -> sections.recoveries.take(restoration);
+            case SharedNumbers numbers -> verdicts.setNumber(sections.exchange.take(numbers));
             case Delivered(long number) -> sections.propagation.delivered(number);
             case Comparisons comparisons -> recordsApplier.apply(comparisons, verdicts);
             case HeldDeliveries held -> deliveries.book(held, verdicts);

@@ -49,7 +49,7 @@ class SequenceSetTest {
         SequenceSet rising = new SequenceSet();
         for (long number = 0; number < SPAN; number += 1 + random.nextInt(mostStep)) {
             assertThat(rising.contains(number)).isFalse();
-            assertThat(rising.addIfHighest(number)).isTrue();
+            assertThat(rising.add(number)).isTrue();
             numbers.add(number);
             assertThat(rising.add(numbers.get(Math.max(0, numbers.size() - 1 - random.nextInt(100)))))
                     .isFalse();
@@ -66,9 +66,9 @@ class SequenceSetTest {
         SequenceSet set = new SequenceSet();
         set.settle(10, 20);
 
-        assertThat(set.addIfHighest(20)).isFalse();
-        assertThat(read(bytes(set)).addIfHighest(20)).isFalse();
-        assertThat(set.addIfHighest(21)).isTrue();
+        assertThat(set.add(20)).isFalse();
+        assertThat(read(bytes(set)).add(20)).isFalse();
+        assertThat(set.add(21)).isTrue();
     }
 
     @Test

@@ -21,6 +21,7 @@ import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.NameSpace;
 import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Records;
+import org.shortfall.protocol.SharedNumbers;
 import org.shortfall.protocol.StampRequest;
 import org.shortfall.protocol.Translated;
 import org.shortfall.protocol.service.AccountRefs;
@@ -128,7 +129,7 @@ final class Translator {
                         cluster.shardCount() > 1 && records.inputs().stream().anyMatch(FirmOrder::isCarried);
                 return new Records(records.requestId(), records.stamp(), toCarry, records.inputs());
             }
-            case StampRequest _, Carried _ -> {}
+            case StampRequest _, Carried _, SharedNumbers _ -> {}
             default -> throw new InvalidInputException("only a leader may cut an epoch");
         }
         return body;

@@ -123,7 +123,7 @@ public final class Bookings {
             Fill fill = named(source, sequence, account, book, spelling, millionths, price, timeNs);
             suspense.add(progress.position(), toPlace(fill, instrument), need);
         }
-        identities.save(source, sequence, fingerprint, timeNs);
+        identities.save(source, sequence, fingerprint, timeNs, account);
         return Verdict.SAVED;
     }
 
@@ -173,7 +173,7 @@ public final class Bookings {
         if (suspense.isFull() && needOfCash(account, currency, timeOf(cash)) != null) {
             return repeats.refuse(new NumberedId(cash.source(), cash.sequence()), cash, Suspense.FULL);
         }
-        identities.save(source, cash.sequence(), fingerprint, Original.NO_TIME);
+        identities.save(source, cash.sequence(), fingerprint, Original.NO_TIME, account);
         place(progress.position(), cash);
         return Verdict.SAVED;
     }

@@ -37,8 +37,14 @@ public final class NumberedRows implements FillJudge {
     public int saveFirsts(int from, int to) {
         return suspense.awaitsAnyNumber()
                 ? from
-                : identities.saveWhileHighest(
-                        rows.sources, rows.postings.sequences(), fingerprints, rows.postings.timesNs(), from, to);
+                : identities.saveWhileNew(
+                        rows.sources,
+                        rows.postings.sequences(),
+                        fingerprints,
+                        rows.postings.timesNs(),
+                        rows.accounts,
+                        from,
+                        to);
     }
 
     @Override
@@ -47,7 +53,7 @@ public final class NumberedRows implements FillJudge {
         long sequence = rows.postings.sequence(row);
         IdentityMatch seen = identities.judge(source, sequence, (int) fingerprints[row]);
         if (seen == IdentityMatch.NEW && !suspense.awaitsNumber(sequence)) {
-            identities.save(source, sequence, (int) fingerprints[row], rows.postings.timeNs(row));
+            identities.save(source, sequence, (int) fingerprints[row], rows.postings.timeNs(row), rows.accounts[row]);
             return Sight.FIRST;
         }
         return seen == IdentityMatch.SAME ? Sight.REPEAT : Sight.UNSURE;

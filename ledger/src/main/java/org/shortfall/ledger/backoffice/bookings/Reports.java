@@ -183,7 +183,12 @@ public final class Reports {
         requireRoom(amendment.target(), amendment);
         Verdict verdict = amendments.take(progress.position(), amendment, content);
         if (verdict.outcome() == Outcome.SAVED && id instanceof NumberedId number) {
-            identities.save(source, number.sequence(), content, Original.NO_TIME);
+            identities.save(
+                    source,
+                    number.sequence(),
+                    content,
+                    Original.NO_TIME,
+                    names.accounts().id(amendment.account()));
         }
         dropSurplusDate();
         return verdict;

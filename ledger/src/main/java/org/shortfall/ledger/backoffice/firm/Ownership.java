@@ -122,6 +122,7 @@ public final class Ownership implements Section {
             state.propagation.forkFrom(fork.parent());
             state.splitAgreement.forkFrom(fork.parent());
         }
+        state.exchange.onFork(fork);
         state.progress.nextInput();
         for (int account = 0; account < state.names.accounts().size(); account++) {
             if (!owns(account)) {

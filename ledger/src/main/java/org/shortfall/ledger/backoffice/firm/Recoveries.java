@@ -2,9 +2,9 @@ package org.shortfall.ledger.backoffice.firm;
 
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import org.shortfall.ledger.core.Versions;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
+import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.RuleChange;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.Restoration;
@@ -17,19 +17,18 @@ public final class Recoveries implements Section {
     /** An operator dismisses what a recovery lost as a gap of this name. */
     public static final String GAP = "recovery";
 
-    private final Versions versions;
-    private final IssuedTokens tokens;
+    private final Sections state;
     private final List<Long> ids = new CopyOnWriteArrayList<>();
     private volatile boolean open;
 
-    public Recoveries(Versions versions, IssuedTokens tokens) {
-        this.versions = versions;
-        this.tokens = tokens;
+    public Recoveries(Sections state) {
+        this.state = state;
     }
 
     public void take(Restoration restoration) {
-        if (versions.has(RuleChange.RECOVERIES_ARE_JOURNALED) && !has(restoration.id())) {
-            tokens.revokeAll();
+        if (state.versions.has(RuleChange.RECOVERIES_ARE_JOURNALED) && !has(restoration.id())) {
+            state.tokens.revokeAll();
+            state.exchange.onRecovery();
             open = true;
             ids.add(restoration.id());
         }

@@ -75,7 +75,7 @@ public final class Deliveries {
         if (state.suspense.isFull() && (isChecked() || need(state.progress.position(), delivery) != null)) {
             return Suspense.FULL;
         }
-        state.identities.save(source, delivery.sequence(), fingerprint, delivery.timeNs());
+        state.identities.save(source, delivery.sequence(), fingerprint, delivery.timeNs(), account);
         place(state.progress.position(), delivery);
         return Verdict.SAVED;
     }

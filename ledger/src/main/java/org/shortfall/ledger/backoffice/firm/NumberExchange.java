@@ -1,0 +1,189 @@
+package org.shortfall.ledger.backoffice.firm;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.agrona.collections.LongArrayList;
+import org.shortfall.ledger.doubts.StoredReason;
+import org.shortfall.ledger.identity.NumberLog;
+import org.shortfall.ledger.snapshot.Items;
+import org.shortfall.ledger.snapshot.Section;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.NumberedId;
+import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
+import org.shortfall.protocol.ByteReader;
+import org.shortfall.protocol.Fork;
+import org.shortfall.protocol.SharedNumbers;
+
+/**
+ * Shards tell each other the numbers that they save, so a number that is used again for an account in another shard is a conflict.
+ * They don't wait for each other, so two may save one number before either has heard. Each then finds that number in the other's
+ * next message, and flags its own account. For that it keeps each number until every shard has said, after all that it had saved by
+ * then, that it has heard it.
+ */
+public final class NumberExchange implements Section {
+    /** A shard that knows of no other keeps enough for the moment before its node tells it. */
+    private static final int ROWS_KEPT_ALONE = 1 << 16;
+
+    /** What this shard knows of one other. */
+    private static final class Peer {
+        /** How far this shard has heard the other's numbers. */
+        long taken;
+
+        /** How far the other has heard this shard's. */
+        long heard;
+    }
+
+    private final Sections state;
+    private final int shard;
+    private final NumberLog log;
+
+    /** By shard, from 1. This shard's own is unused. */
+    private final List<Peer> peers = new ArrayList<>();
+
+    public NumberExchange(Sections state, int shard) {
+        this.state = state;
+        this.shard = shard;
+        log = state.identities.log();
+        state.versions.onActivation(RuleChange.SHARDS_EXCHANGE_NUMBERS, () -> knowOf(shard));
+    }
+
+    /** Whether the shard should be told of so many. */
+    public boolean awaits(int shardCount) {
+        return !peers.isEmpty() && peers.size() < shardCount;
+    }
+
+    /** Returns how far this shard has now heard the sender. */
+    public long take(SharedNumbers message) {
+        if (peers.isEmpty()) {
+            return 0;
+        }
+        knowOf(message.shardCount());
+        if (message.shard() == shard) {
+            return 0;
+        }
+        Peer sender = peers.get(message.shard() - 1);
+        int[] sources = message.sources().stream()
+                .mapToInt(state.names.sources()::intern)
+                .toArray();
+        long[] numbers = message.numbers();
+        Set<NumberedId> takenBefore = new HashSet<>();
+        for (int row = Math.clamp(sender.taken - message.from(), 0, numbers.length); row < numbers.length; row++) {
+            int source = (int) message.rowSources()[row];
+            if (!state.identities.takeForAnother(sources[source], numbers[row])) {
+                takenBefore.add(new NumberedId(message.sources().get(source), numbers[row]));
+            }
+            sender.taken = message.from() + row + 1;
+        }
+        if (!takenBefore.isEmpty()) {
+            flagOwn(takenBefore, sender.heard);
+        }
+        // After a recovery the other may have heard more than this shard still has.
+        sender.heard = message.heard() <= log.end() ? Math.max(sender.heard, message.heard()) : sender.heard;
+        dropWhatAllHaveHeard();
+        return sender.taken;
+    }
+
+    /** A number may also have been taken by a third shard, or by a settled range. */
+    private void flagOwn(Set<NumberedId> numbers, long from) {
+        long before = state.progress.position();
+        var _ = log.forEachFrom(from, (_, source, number, account) -> {
+            NumberedId id = new NumberedId(state.names.sources().name(source), number);
+            if (numbers.contains(id) && state.ownership.owns(account)) {
+                // An answer changes, so it needs a new tag.
+                if (state.progress.position() == before) {
+                    state.progress.nextInput();
+                }
+                state.doubts.raise(
+                        account, StoredReason.of(Reason.Cause.BOOKED_TWICE).withInput(id));
+            }
+            return true;
+        });
+    }
+
+    /** The next message for a shard, which is known to have heard so far. It changes nothing. */
+    public SharedNumbers messageFor(int receiver, int shardCount, long known) {
+        if (receiver > peers.size()) {
+            return SharedNumbers.none(shard, shardCount);
+        }
+        Peer peer = peers.get(receiver - 1);
+        Map<Integer, Integer> places = new LinkedHashMap<>();
+        LongArrayList rowSources = new LongArrayList();
+        LongArrayList numbers = new LongArrayList();
+        long[] first = {0};
+        boolean isAll = log.forEachFrom(Math.max(known, peer.heard), (ordinal, source, number, _) -> {
+            first[0] = numbers.isEmpty() ? ordinal : first[0];
+            boolean fits = ordinal == first[0] + numbers.size()
+                    && numbers.size() < SharedNumbers.MOST_ROWS
+                    && places.size() < SharedNumbers.MOST_SOURCES;
+            if (fits) {
+                rowSources.addLong(places.computeIfAbsent(source, _ -> places.size()));
+                numbers.addLong(number);
+            }
+            return fits;
+        });
+        return new SharedNumbers(
+                shard,
+                shardCount,
+                isAll ? peer.taken : 0,
+                first[0],
+                places.keySet().stream().map(state.names.sources()::name).toList(),
+                rowSources.toLongArray(),
+                numbers.toLongArray());
+    }
+
+    /** A parent and its children begin with the same numbers, and count on from the same place. */
+    void onFork(Fork fork) {
+        if (!peers.isEmpty()) {
+            knowOf(Collections.max(fork.owners()));
+            Stream.concat(Stream.of(fork.parent()), fork.children().stream())
+                    .map(kin -> peers.get(kin - 1))
+                    .forEach(kin -> {
+                        kin.taken = log.end();
+                        kin.heard = log.end();
+                    });
+            dropWhatAllHaveHeard();
+        }
+    }
+
+    /** Other shards may have heard numbers that were lost, so the count goes on from beyond any that it can have reached. */
+    void onRecovery() {
+        log.skipTo(state.progress.entryTimeNs());
+    }
+
+    private void dropWhatAllHaveHeard() {
+        IntStream.range(0, peers.size())
+                .filter(index -> index + 1 != shard)
+                .mapToLong(index -> peers.get(index).heard)
+                .min()
+                .ifPresent(log::dropBefore);
+    }
+
+    private void knowOf(int shardCount) {
+        while (peers.size() < shardCount) {
+            peers.add(new Peer());
+        }
+        log.keepAtMost(peers.size() > 1 ? Long.MAX_VALUE : ROWS_KEPT_ALONE);
+    }
+
+    @Override
+    public Items freeze() {
+        List<long[]> frozen =
+                peers.stream().map(peer -> new long[] {peer.taken, peer.heard}).toList();
+        return Items.of(frozen, (peer, out) -> out.varint(peer[0]).varint(peer[1]));
+    }
+
+    @Override
+    public void restore(ByteReader item) {
+        knowOf(peers.size() + 1);
+        peers.getLast().taken = item.varint();
+        peers.getLast().heard = item.varint();
+    }
+}

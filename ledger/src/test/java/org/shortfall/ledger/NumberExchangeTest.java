@@ -1,0 +1,178 @@
+package org.shortfall.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.ledger.Inputs.account;
+import static org.shortfall.ledger.Inputs.cash;
+import static org.shortfall.ledger.Inputs.fill;
+import static org.shortfall.ledger.Inputs.stock;
+import static org.shortfall.model.Outcome.CONFLICT;
+import static org.shortfall.model.Outcome.DUPLICATE;
+import static org.shortfall.model.Outcome.SAVED;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.shortfall.model.Outcome;
+import org.shortfall.model.Reason;
+import org.shortfall.model.SettledRange;
+import org.shortfall.model.Version;
+import org.shortfall.protocol.Activation;
+import org.shortfall.protocol.EntryTime;
+import org.shortfall.protocol.Restoration;
+import org.shortfall.protocol.SharedNumbers;
+
+/** Three shards, with the test as their courier. */
+class NumberExchangeTest {
+    private static final int SHARDS = 3;
+
+    private final Rig[] rigs = new Rig[SHARDS + 1];
+
+    NumberExchangeTest() {
+        for (int shard = 1; shard <= SHARDS; shard++) {
+            rigs[shard] = Rig.restored(shard, new Rig(1, 1, Version.V4).snapshot().chunks, 1, 1);
+            rigs[shard].apply(new Activation(Version.V5));
+            rigs[shard].apply(SharedNumbers.none(shard, SHARDS));
+            rigs[shard].apply(stock("X", 1), account("A", 0), account("B", 0));
+        }
+    }
+
+    @Test
+    void aNumberThatAnotherShardHasSavedIsAConflict() {
+        assertThat(save(1, 5, "A")).isEqualTo(SAVED);
+        rigs[1].apply(cash(6, "A", 1, "USD"));
+        exchangeAll();
+        assertThat(save(2, 5, "B")).isEqualTo(CONFLICT);
+        assertThat(rigs[3].apply(cash(6, "B", 1, "USD")).outcomes()).containsExactly(CONFLICT);
+        assertThat(save(1, 5, "A")).isEqualTo(DUPLICATE);
+        assertThat(causes(1, "A")).isEmpty();
+    }
+
+    @Test
+    void twoThatSaveItAtOnceBothFlagTheirAccountsUnderANewTag() {
+        save(1, 5, "A");
+        save(2, 5, "B");
+        long before = rigs[1].ledger.applied().position();
+        exchangeAll();
+        assertThat(causes(1, "A")).containsExactly(Reason.Cause.BOOKED_TWICE);
+        assertThat(causes(2, "B")).containsExactly(Reason.Cause.BOOKED_TWICE);
+        assertThat(causes(1, "B")).isEmpty();
+        assertThat(rigs[1].ledger.applied().position()).isEqualTo(before + 1);
+    }
+
+    @Test
+    void aSettledRangeThatComesFirstFlagsNobody() {
+        save(1, 5, "A");
+        save(2, 6, "B");
+        rigs[2].apply(new SettledRange("venue", 5, 6));
+        exchangeAll();
+        assertThat(causes(2, "B")).isEmpty();
+    }
+
+    @Test
+    void aShardThatWasDownGetsAllThatWasSavedMeanwhile() {
+        save(2, 7, "B");
+        for (long from = 0; from < 3L * SharedNumbers.MOST_ROWS; from += 4096) {
+            rigs[1].apply(Inputs.fills(LongStream.range(from, from + 4096)
+                    .mapToObj(n -> fill(n, "A", "X", 1, 1))
+                    .toList()));
+        }
+        restart(1);
+        exchangeAll();
+        assertThat(causes(1, "A")).containsExactly(Reason.Cause.BOOKED_TWICE);
+        assertThat(save(3, 3L * SharedNumbers.MOST_ROWS - 1, "B")).isEqualTo(CONFLICT);
+        assertThat(message(1, 2, 0).numbers()).isEmpty();
+    }
+
+    @Test
+    void aShardThatLostNumbersInARecoveryIsHeardAgain() {
+        Rig backup = Rig.restored(1, rigs[1].snapshot().chunks, 1, 1);
+        save(1, 5, "A");
+        exchangeAll();
+        rigs[1] = backup;
+        backup.ledger.apply(Rig.bytes(new EntryTime(1_000_000_000L)));
+        backup.apply(new Restoration(1));
+        save(1, 6, "A");
+        exchangeAll();
+        assertThat(save(2, 6, "B")).isEqualTo(CONFLICT);
+    }
+
+    /** Messages come late, twice and out of order, and shards restart. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void exactlyThoseThatShareANumberAreFlagged(int seed) {
+        record Saved(int shard, String account) {}
+        record Letter(int to, SharedNumbers message) {}
+        Random random = new Random(seed);
+        Map<Long, List<Saved>> byNumber = new HashMap<>();
+        List<Letter> post = new ArrayList<>();
+        for (int step = 0; step < 400; step++) {
+            int shard = 1 + random.nextInt(SHARDS);
+            long number = step / 8 + random.nextInt(3);
+            String account = "N" + step;
+            rigs[shard].apply(account(account, 0));
+            if (save(shard, number, account) == SAVED) {
+                byNumber.computeIfAbsent(number, _ -> new ArrayList<>()).add(new Saved(shard, account));
+            }
+            int to = 1 + (shard + random.nextInt(SHARDS - 1)) % SHARDS;
+            post.add(new Letter(to, message(shard, to, 0)));
+            Letter letter = post.get(Math.max(0, post.size() - 1 - random.nextInt(4)));
+            rigs[letter.to].apply(letter.message);
+            if (step % 50 == 0) {
+                restart(shard);
+            }
+        }
+        exchangeAll();
+        assertThat(byNumber.values()).anyMatch(all -> all.size() > 1).anyMatch(all -> all.size() == 1);
+        byNumber.values()
+                .forEach(all -> all.forEach(
+                        saved -> assertThat(causes(saved.shard, saved.account).contains(Reason.Cause.BOOKED_TWICE))
+                                .isEqualTo(all.size() > 1)));
+    }
+
+    private void restart(int shard) {
+        Rig.Saved saved = rigs[shard].snapshot();
+        rigs[shard] = Rig.restored(shard, saved.chunks, 1, 1);
+        assertThat(rigs[shard].snapshot().hash).isEqualTo(saved.hash);
+    }
+
+    private void exchangeAll() {
+        for (int round = 0; round < 2; round++) {
+            for (int from = 1; from <= SHARDS; from++) {
+                for (int step = 1; step < SHARDS; step++) {
+                    carry(from, 1 + (from + step - 1) % SHARDS);
+                }
+            }
+        }
+    }
+
+    private void carry(int from, int to) {
+        SharedNumbers message;
+        long taken = 0;
+        do {
+            message = message(from, to, taken);
+            taken = rigs[to].apply(message).number();
+        } while (message.isFull());
+    }
+
+    private SharedNumbers message(int from, int to, long taken) {
+        return rigs[from].await(done ->
+                rigs[from].ledger.withExchange(exchange -> done.accept(exchange.messageFor(to, SHARDS, taken))));
+    }
+
+    private Outcome save(int shard, long number, String account) {
+        return rigs[shard]
+                .apply(Inputs.fills(List.of(fill(number, account, "X", 1, 1))))
+                .outcomes()
+                .getFirst();
+    }
+
+    private List<Reason.Cause> causes(int shard, String account) {
+        return rigs[shard].margin(account).reasons().stream().map(Reason::cause).toList();
+    }
+}

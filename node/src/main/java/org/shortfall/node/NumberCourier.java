@@ -1,0 +1,115 @@
+package org.shortfall.node;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.shortfall.client.ShardSender;
+import org.shortfall.cluster.NodeConfig;
+import org.shortfall.ledger.Ledger;
+import org.shortfall.ledger.backoffice.firm.NumberExchange;
+import org.shortfall.protocol.SharedNumbers;
+import org.shortfall.protocol.service.Reply;
+import org.shortfall.replica.Replica;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * While this node leads, carries its shard's side of the {@link NumberExchange} to each other shard. It keeps nothing that matters: a
+ * shard takes a number once however often it comes.
+ */
+final class NumberCourier implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(NumberCourier.class);
+
+    /** Each message costs its receiver a journal entry. */
+    private static final Duration PACE = Duration.ofMillis(100);
+
+    /** A ledger that has been replaced never answers. */
+    private static final long LEDGER_PATIENCE_S = 5;
+
+    private final ShardSender sender;
+    private final Replica replica;
+    private final int shard;
+    private final int shardCount;
+    private final List<Thread> threads;
+
+    NumberCourier(ShardSender sender, NodeConfig node, Replica replica) {
+        this.sender = sender;
+        this.replica = replica;
+        shard = node.shard();
+        shardCount = sender.client().cluster().shardCount();
+        threads = IntStream.rangeClosed(1, shardCount)
+                .mapToObj(to ->
+                        Thread.ofVirtual().name(node.name() + "-numbers-" + to).start(new Round(to)::run))
+                .toList();
+    }
+
+    @Override
+    public void close() {
+        threads.forEach(Thread::interrupt);
+    }
+
+    /** The way to one shard. The way to this node's own only tells it how many there are. */
+    private final class Round {
+        private final int to;
+
+        /** How far that shard is known to have heard this one, and how far it knows this one to have heard it. */
+        private long taken;
+
+        private long told;
+
+        Round(int to) {
+            this.to = to;
+        }
+
+        void run() {
+            try {
+                while (true) {
+                    if (!tryToCarry()) {
+                        Thread.sleep(PACE);
+                    }
+                }
+            } catch (InterruptedException _) {
+                LOG.debug("Stopped carrying numbers to shard {}", to);
+            }
+        }
+
+        /** Returns whether a backlog is moving. */
+        private boolean tryToCarry() throws InterruptedException {
+            Ledger ledger = replica.ledgerIfLeading();
+            try {
+                return ledger != null && carry(ledger);
+            } catch (ExecutionException | TimeoutException e) {
+                LOG.debug("Numbers are waiting for shard {}", to, e);
+                return false;
+            }
+        }
+
+        private boolean carry(Ledger ledger) throws InterruptedException, ExecutionException, TimeoutException {
+            if (to == shard) {
+                if (read(ledger, exchange -> exchange.awaits(shardCount))) {
+                    replica.service().submit(SharedNumbers.none(shard, shardCount), false, Reply.of(_ -> {}, _ -> {}));
+                }
+                return false;
+            }
+            SharedNumbers message = read(ledger, exchange -> exchange.messageFor(to, shardCount, taken));
+            if (message.numbers().length == 0 && message.heard() <= told) {
+                return false;
+            }
+            taken = sender.send(to, message).get().number();
+            told = Math.max(told, message.heard());
+            return message.isFull() && taken > message.from();
+        }
+
+        private static <T> T read(Ledger ledger, Function<NumberExchange, T> reading)
+                throws InterruptedException, ExecutionException, TimeoutException {
+            CompletableFuture<T> result = new CompletableFuture<>();
+            ledger.withExchange(exchange -> result.complete(reading.apply(exchange)));
+            return result.get(LEDGER_PATIENCE_S, TimeUnit.SECONDS);
+        }
+    }
+}
