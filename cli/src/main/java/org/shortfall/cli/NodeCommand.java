@@ -74,6 +74,7 @@ final class NodeCommand extends Subcommand {
                         FixGateway.start(folder, folder.config().node(name), node.access(), node::vouchesForTerms);
                 Gateway http = Gateway.start(folder, folder.config().node(name), node.access(), node::agreedTimeNs)) {
             http.includeMetrics(fix.metrics());
+            http.includeCertificateExpiry(node.certificateExpiry());
             http.includeFixHealth(fix::health);
             http.refuseInputsBy(node::lackOfRoom);
             return node.awaitEndOrReshard();

@@ -1,16 +1,19 @@
 package org.shortfall.cli;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.client.ApiTokens;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.commands.Subcommand;
 import org.shortfall.model.ApiToken;
 import org.shortfall.model.RevokeToken;
 import org.shortfall.model.Role;
+import org.shortfall.model.Scope;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -49,10 +52,22 @@ final class TokenCommand {
                 description = "Any of read, fills, prices and admin.")
         private List<String> roles;
 
+        @Option(
+                names = "--sources",
+                split = ",",
+                paramLabel = "SOURCE",
+                description = "The only sources that it may use and close. 'venue-*' names all that start so.")
+        private List<String> sources = new ArrayList<>();
+
+        @Option(names = "--feeds", split = ",", paramLabel = "FEED", description = "The only feeds that it may price.")
+        private List<String> feeds = new ArrayList<>();
+
         @Override
         protected void run(ApiTokens tokens) {
             Set<Role> granted = roles.stream().map(Role::named).collect(Collectors.toSet());
-            out().println(tokens.issue(name, granted).join().secret());
+            out().println(tokens.issue(name, granted, new Scope(sources, feeds))
+                    .join()
+                    .secret());
         }
     }
 
@@ -68,12 +83,23 @@ final class TokenCommand {
                 printJson(Map.of("tokens", all));
                 return;
             }
-            TextTable table = new TextTable().add("NAME", "ROLES", "STATE");
+            TextTable table = new TextTable().add("NAME", "ROLES", "STATE", "SCOPE");
             for (ApiToken token : all) {
                 String roles = token.roles().stream().map(Role::label).collect(Collectors.joining(","));
-                table.add(token.name(), roles, token.state().name().toLowerCase(Locale.ROOT));
+                table.add(token.name(), roles, token.state().name().toLowerCase(Locale.ROOT), describe(token.scope()));
             }
             table.print(out());
+        }
+
+        private static String describe(@Nullable Scope scope) {
+            if (scope == null) {
+                return "no scope: any source or feed";
+            }
+            return "sources %s; feeds %s".formatted(describe(scope.sources()), describe(scope.feeds()));
+        }
+
+        private static String describe(List<String> names) {
+            return names.isEmpty() ? "not named" : String.join(",", names);
         }
     }
 

@@ -18,6 +18,7 @@ import org.shortfall.model.IssueToken;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.RevokeToken;
 import org.shortfall.model.Role;
+import org.shortfall.model.Scope;
 import org.shortfall.protocol.service.Query;
 import org.shortfall.protocol.service.TokenList;
 
@@ -33,12 +34,21 @@ public record ApiTokens(ShortfallClient client) {
 
     /** Completes once every node that answers admits the token. */
     public CompletableFuture<Issued> issue(String name, Set<Role> roles) {
+        return issue(name, roles, Scope.UNNAMED);
+    }
+
+    /** The same, for a token that may touch only these sources and feeds. */
+    public CompletableFuture<Issued> issue(String name, Set<Role> roles, Scope scope) {
         if (name.startsWith(RevokeToken.ADMIN_TOKEN)) {
             throw new InvalidInputException(
                     "names that start with " + RevokeToken.ADMIN_TOKEN + " are the cluster's own");
         }
+        if (roles.contains(Role.ADMIN) && !scope.equals(Scope.UNNAMED)) {
+            throw new InvalidInputException(
+                    "the role admin may touch every source and feed, so its token can't name any");
+        }
         String secret = IssueToken.newSecret();
-        return client.submit(new IssueToken(name, IssueToken.hashOf(secret), roles))
+        return client.submit(new IssueToken(name, IssueToken.hashOf(secret), roles, scope))
                 .thenAccept(ApiTokens::requireNotRefused)
                 .thenCompose(_ -> nodesWithout(token -> token.name().equals(name)))
                 .thenApply(_ -> new Issued(name, secret));
@@ -74,7 +84,7 @@ public record ApiTokens(ShortfallClient client) {
     private static ApiToken merge(List<ApiToken> views, int shards) {
         ApiToken first = views.getFirst();
         boolean agreed = views.size() == shards && views.stream().allMatch(view -> view.state() == first.state());
-        return agreed ? first : new ApiToken(first.name(), first.roles(), ApiToken.State.PARTIAL);
+        return agreed ? first : new ApiToken(first.name(), first.roles(), ApiToken.State.PARTIAL, first.scope());
     }
 
     private CompletableFuture<Boolean> requireIssued(String name) {

@@ -44,7 +44,7 @@ public record ClientOptions(
 
     /** It needs the node's private key, or in a cluster without TLS the admin token's file. */
     public static ClientOptions ofNode(ClusterFolder folder, NodeConfig node) {
-        String token = folder.config().tls() ? "" : folder.nodeToken();
+        String token = folder.nodeToken();
         return new ClientOptions(folder, node.site(), token, false, DEFAULT_TIMEOUT, MAX_IN_FLIGHT, true, 0, node);
     }
 

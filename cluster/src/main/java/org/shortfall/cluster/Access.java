@@ -32,13 +32,25 @@ public interface Access {
         };
     }
 
+    default boolean isNodesSecret(String apiToken) {
+        return false;
+    }
+
     /** The same, and the cluster's own nodes if they have no certificates to be known by. */
     default Access withNodesOf(ClusterFolder cluster) {
-        if (cluster.config().tls()) {
-            return this;
-        }
         String nodeHash = IssueToken.hashOf(cluster.nodeToken());
-        return apiToken -> IssueToken.hashOf(apiToken).equals(nodeHash) ? () -> ADMIN : grantOf(apiToken);
+        Access others = this;
+        return new Access() {
+            @Override
+            public Supplier<Grant> grantOf(String apiToken) {
+                return !cluster.config().tls() && isNodesSecret(apiToken) ? () -> ADMIN : others.grantOf(apiToken);
+            }
+
+            @Override
+            public boolean isNodesSecret(String apiToken) {
+                return IssueToken.hashOf(apiToken).equals(nodeHash);
+            }
+        };
     }
 
     static Access only(String adminToken) {

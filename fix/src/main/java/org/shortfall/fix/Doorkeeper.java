@@ -149,7 +149,9 @@ final class Doorkeeper implements IoFilterChainBuilder {
                 return session.getTargetCompID() + " gave no API token in tag 554 or 96";
             }
             Supplier<Grant> claimed = access.grantOf(password);
-            Grant.Refusal refusal = claimed.get().refusalOf(Role.FILLS);
+            Grant held = claimed.get();
+            Grant.Refusal ofRole = held.refusalOf(Role.FILLS);
+            Grant.Refusal refusal = ofRole != null ? ofRole : held.holder().refusalOfSource(dropCopy.source());
             grant = refusal == null ? claimed : null;
             return refusal == null ? null : session.getTargetCompID() + " may not log on: " + refusal.message();
         }

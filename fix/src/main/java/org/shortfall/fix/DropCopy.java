@@ -141,4 +141,8 @@ final class DropCopy implements AutoCloseable {
         reporter.close();
         store.flush();
     }
+
+    String source() {
+        return config.source();
+    }
 }

@@ -23,6 +23,7 @@ import org.shortfall.cluster.FixSession;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Role;
+import org.shortfall.model.Scope;
 import quickfix.Group;
 import quickfix.Message;
 import quickfix.field.ContraBroker;
@@ -126,6 +127,10 @@ class DropCopyTest {
                 .issue("reader", Set.of(Role.READ))
                 .join()
                 .secret();
+        String ofAnotherSource = new ApiTokens(cluster.client)
+                .issue("another", Set.of(Role.FILLS), new Scope(List.of("another"), List.of()))
+                .join()
+                .secret();
         try (Counterparty venue = cluster.logOn(GUARDED)) {
             venue.send(buy.fill("1", 1, "49"));
             venue.awaitSaved();
@@ -135,8 +140,12 @@ class DropCopyTest {
         cluster.startGateway();
         Bookmark before = bookmarkOfGuarded();
         String admin = cluster.folder.adminToken();
-        for (String logon :
-                List.of("49=GUARDED|554=wrong", "49=GUARDED|554=" + reader, "49=GUARDED", "49=STRANGER|554=" + admin)) {
+        for (String logon : List.of(
+                "49=GUARDED|554=wrong",
+                "49=GUARDED|554=" + reader,
+                "49=GUARDED|554=" + ofAnotherSource,
+                "49=GUARDED",
+                "49=STRANGER|554=" + admin)) {
             Message message =
                     with(new Message(), "35=A|52=20270101-00:00:00|98=0|108=30|141=Y|34=1|56=SHORTFALL|" + logon);
             message.getHeader().setString(8, "FIX.4.4");

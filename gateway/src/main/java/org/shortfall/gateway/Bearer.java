@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.shortfall.cluster.Access;
 import org.shortfall.model.Grant;
+import org.shortfall.model.Holder;
 import org.shortfall.model.Role;
 
 /** The API token that one request showed. It can be revoked at any moment, so a stream asks again and again. */
@@ -12,6 +13,7 @@ final class Bearer {
     private final Role needed;
     private final Supplier<Grant> grant;
     private final Revocations revocations;
+    private volatile Holder holder = Holder.UNBOUND;
     private CompletableFuture<?> checked = CompletableFuture.completedFuture(true);
 
     Bearer(String apiToken, Role needed, Access access, Revocations revocations) {
@@ -28,7 +30,13 @@ final class Bearer {
         if (refusal != null) {
             throw HttpFailure.of(refusal);
         }
+        holder = held.holder();
         return held.mayMissRevocation();
+    }
+
+    /** As of the last time that the call was allowed. */
+    Holder holder() {
+        return holder;
     }
 
     CompletableFuture<HttpReply> whenAllowed(Supplier<CompletableFuture<HttpReply>> answer) {

@@ -7,7 +7,9 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import io.prometheus.metrics.model.registry.Collector;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -67,11 +69,13 @@ public final class Gateway implements AutoCloseable {
     private volatile Supplier<List<FixHealth>> fixHealth = List::of;
     private volatile Function<List<Input>, Optional<String>> lackOfRoom = _ -> Optional.empty();
     private final Pauses pauses;
+    private volatile Instant certificateExpiry;
 
     private Gateway(ClusterFolder folder, NodeConfig node, Access access, Supplier<OptionalLong> agreedNs) {
         ClusterConfig cluster = folder.config();
         tls = cluster.tls() ? Tls.forGateway(folder, node) : null;
-        metrics.includeCertificateExpiry(Tls.expiry(folder, node));
+        certificateExpiry = Tls.expiry(folder, node);
+        metrics.includeCertificateExpiry(() -> certificateExpiry);
         ClientOptions options = ClientOptions.ofNode(folder, node).failingWhenFull();
         ownSite = ShortfallClient.open(options.pinnedToSiteFor(node.shard()).withTimeout(READ_TIMEOUT));
         streams = ShortfallClient.open(options.pinnedToSiteFor(node.shard()).withTimeout(READ_TIMEOUT));
@@ -116,6 +120,11 @@ public final class Gateway implements AutoCloseable {
         ownSite.close();
         streams.close();
         loops.forEach(NetworkLoop::close);
+    }
+
+    /** Another port of this process may still show a certificate that the folder no longer has. */
+    public void includeCertificateExpiry(Instant expiry) {
+        certificateExpiry = Collections.min(List.of(certificateExpiry, expiry));
     }
 
     /** Serves these too at {@code /metrics}. */

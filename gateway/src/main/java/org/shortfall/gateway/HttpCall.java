@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.client.Consistency;
 import org.shortfall.model.Clock;
 import org.shortfall.model.Decimals;
+import org.shortfall.model.Holder;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Moment;
@@ -181,5 +182,9 @@ final class HttpCall {
         }
         Consistency ordered = Consistency.after(after());
         return stale == null ? ordered : ordered.orStale();
+    }
+
+    Holder holder() {
+        return bearer == null ? Holder.UNBOUND : bearer.holder();
     }
 }

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.client.Ack;
@@ -22,6 +23,8 @@ import org.shortfall.client.ShortfallException;
 import org.shortfall.client.TradeColumns;
 import org.shortfall.model.CloseSource;
 import org.shortfall.model.CutOff;
+import org.shortfall.model.Grant;
+import org.shortfall.model.Holder;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
@@ -111,6 +114,7 @@ record InputEndpoints(
             if (unknownTimes.isEmpty()) {
                 return submit(client, call, inputs);
             }
+            require(call.holder().refusalOf(inputs));
             // A row must never be booked without its flag, so the flags are saved first.
             ListChecks.requireSendable(inputs);
             requireRoom(inputs);
@@ -197,8 +201,24 @@ record InputEndpoints(
     }
 
     private CompletableFuture<HttpReply> submit(ShortfallClient client, HttpCall call, List<Input> inputs) {
+        Holder holder = call.holder();
+        boolean arePlain = inputs instanceof TradeColumns;
+        if (!arePlain || holder.isBoundToSources()) {
+            require(holder.refusalOf(inputs));
+        }
         requireRoom(inputs);
-        return reply(call, send(client, call, inputs));
+        return reply(
+                call,
+                send(
+                        client,
+                        call,
+                        arePlain ? inputs : inputs.stream().map(holder::signed).toList()));
+    }
+
+    private static void require(Grant.@Nullable Refusal refusal) {
+        if (refusal != null) {
+            throw HttpFailure.of(refusal);
+        }
     }
 
     private CompletableFuture<HttpReply> reply(HttpCall call, CompletableFuture<List<Ack>> sent) {
@@ -229,12 +249,19 @@ record InputEndpoints(
         FeedBody plain = plainRows(bytes, call).feedMessage();
         FeedBody body = plain != null ? plain : JsonBody.read(bytes, call.room, call.agreedNs(), FeedBody::read);
         JsonRow message = body.header();
+        String feed = message.name("feed", Instrument.MAIN_FEED);
+        Holder holder = call.holder();
+        require(holder.refusalOfFeed(feed));
+        Predicate<Tick> isOwn = tick -> holder.mayPrice(tick.instrument(), feed);
+        boolean areAllOwn = !holder.isBoundToFeeds() || body.ticks().stream().allMatch(isOwn);
         return ownSite.publish(
-                        message.name("feed", Instrument.MAIN_FEED),
+                        feed,
                         message.whole("sequence"),
                         message.flag("image"),
                         message.timeNs("time"),
-                        body.ticks())
+                        areAllOwn
+                                ? body.ticks()
+                                : body.ticks().stream().filter(isOwn).toList())
                 .thenApply(outcome -> replyTo(outcome, after));
     }
 

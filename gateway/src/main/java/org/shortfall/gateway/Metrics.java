@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import org.shortfall.model.Answer;
 import org.shortfall.model.FeedStatus;
@@ -47,11 +48,11 @@ final class Metrics {
         others.addAll(collectors);
     }
 
-    void includeCertificateExpiry(Instant expiry) {
+    void includeCertificateExpiry(Supplier<Instant> expiry) {
         others.add(GaugeWithCallback.builder()
                 .name(PREFIX + "certificate_expiry_timestamp_seconds")
                 .help("When this node's certificate or its authority's expires")
-                .callback(sample -> sample.call((double) expiry.getEpochSecond()))
+                .callback(sample -> sample.call((double) expiry.get().getEpochSecond()))
                 .build());
     }
 

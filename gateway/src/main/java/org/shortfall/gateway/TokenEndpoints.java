@@ -2,6 +2,7 @@ package org.shortfall.gateway;
 
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.shortfall.client.ApiTokens;
 import org.shortfall.model.RevokeToken;
 import org.shortfall.model.Role;
+import org.shortfall.model.Scope;
 
 /** The calls that issue, list and revoke API tokens. */
 record TokenEndpoints(ApiTokens tokens, String adminToken) {
@@ -30,9 +32,17 @@ record TokenEndpoints(ApiTokens tokens, String adminToken) {
     private CompletableFuture<HttpReply> issue(HttpCall call) {
         Set<Role> roles = EnumSet.noneOf(Role.class);
         JsonBody.Reading<?> readRoles = body -> roles.addAll(rolesIn(body));
-        JsonRow request =
-                JsonBody.read(call, body -> body.object(List.of("name", "roles"), Map.of("roles", readRoles)));
-        return tokens.issue(request.name("name"), roles).thenApply(HttpReply::ok);
+        List<String> sources = new ArrayList<>();
+        List<String> feeds = new ArrayList<>();
+        JsonBody.Reading<?> readSources = body -> sources.addAll(body.strings());
+        JsonBody.Reading<?> readFeeds = body -> feeds.addAll(body.strings());
+        JsonRow request = JsonBody.read(
+                call,
+                body -> body.object(
+                        List.of("name", "roles", "sources", "feeds"),
+                        Map.of("roles", readRoles, "sources", readSources, "feeds", readFeeds)));
+        return tokens.issue(request.name("name"), roles, new Scope(sources, feeds))
+                .thenApply(HttpReply::ok);
     }
 
     private static List<Role> rolesIn(JsonBody body) throws IOException {

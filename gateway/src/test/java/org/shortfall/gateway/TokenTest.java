@@ -59,7 +59,8 @@ class TokenTest {
             cluster.send(cluster.request(node, READ, secret)).isError(401, "revoked");
         }
         assertThat(cluster.get("c2", "/v1/tokens").text())
-                .contains("{\"name\":\"desk\",\"roles\":[\"read\"],\"state\":\"revoked\"}");
+                .contains(
+                        "{\"name\":\"desk\",\"roles\":[\"read\"],\"state\":\"revoked\",\"scope\":{\"sources\":[],\"feeds\":[]}}");
         cluster.post("b1", "/v1/tokens", "{'name':'desk','roles':['read']}").isError(400, "used for a token before");
         String journal = Files.readString(
                 cluster.folder.path().resolve("data/a1/journal-000000000001"), StandardCharsets.ISO_8859_1);

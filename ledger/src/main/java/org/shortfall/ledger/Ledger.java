@@ -33,8 +33,10 @@ import org.shortfall.model.ActionList;
 import org.shortfall.model.ApiToken;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.FirmOrder;
+import org.shortfall.model.Holder;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
+import org.shortfall.model.IssueToken;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Role;
 import org.shortfall.model.SessionCopy;
@@ -237,6 +239,16 @@ public final class Ledger {
      */
     public Set<Role> rolesOf(String tokenHash) {
         return state.sections.tokens.rolesOf(tokenHash);
+    }
+
+    public Holder holderOf(String tokenHash) {
+        IssueToken issue = state.sections.tokens.issueOf(tokenHash);
+        return issue == null
+                ? Holder.UNBOUND
+                : Holder.of(issue, instrument -> {
+                    Instrument terms = terms(names().instruments().id(instrument));
+                    return terms == null ? null : terms.feed();
+                });
     }
 
     /** Whether the token with this hash is revoked, as far as the apply thread has applied. */

@@ -113,7 +113,7 @@ class NumberExchangeTest {
         List<Letter> post = new ArrayList<>();
         for (int step = 0; step < 400; step++) {
             int shard = 1 + random.nextInt(SHARDS);
-            long number = step / 8 + random.nextInt(3);
+            long number = step / 8L + random.nextInt(3);
             String account = "N" + step;
             rigs[shard].apply(account(account, 0));
             if (save(shard, number, account) == SAVED) {

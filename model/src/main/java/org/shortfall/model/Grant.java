@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param roles none if the token is unknown or revoked
  */
-public record Grant(Set<Role> roles, Knowledge knowledge) {
+public record Grant(Set<Role> roles, Knowledge knowledge, Holder holder) {
 
     public static final Grant REVOKED = new Grant(Set.of(), Knowledge.REVOKED);
 
@@ -39,6 +39,10 @@ public record Grant(Set<Role> roles, Knowledge knowledge) {
     private static final Refusal UNKNOWN = new Refusal(Cause.UNKNOWN_TOKEN, "the API token is unknown or revoked");
     private static final Refusal CANNOT_TELL = new Refusal(
             Cause.UNDECIDED, "this node is catching up or cut off, and can't tell whether the API token is revoked");
+
+    public Grant(Set<Role> roles, Knowledge knowledge) {
+        this(roles, knowledge, Holder.UNBOUND);
+    }
 
     public static Grant of(Set<Role> roles) {
         return new Grant(roles, Knowledge.CURRENT);

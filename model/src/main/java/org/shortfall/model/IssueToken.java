@@ -9,13 +9,19 @@ import java.util.EnumSet;
 import java.util.HexFormat;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes an API token known. Its name can never be given to another, so a delayed copy can't undo a revocation.
  *
  * @param hash the secret's SHA-256. A secret is 256 random bits, so it needs no salt or slow hash
+ * @param scope null in a token from before there were scopes
  */
-public record IssueToken(String name, String hash, Set<Role> roles) implements Input.ForEveryShard {
+public record IssueToken(
+        String name,
+        String hash,
+        Set<Role> roles,
+        @Added @Nullable Scope scope) implements Input.ForEveryShard {
     private static final int SECRET_BYTES = 32;
     private static final Pattern HASH = Pattern.compile("[0-9a-f]{64}");
 
@@ -28,6 +34,10 @@ public record IssueToken(String name, String hash, Set<Role> roles) implements I
             throw new InvalidInputException("a token needs at least one role");
         }
         roles = Collections.unmodifiableSet(EnumSet.copyOf(roles));
+    }
+
+    public IssueToken(String name, String hash, Set<Role> roles) {
+        this(name, hash, roles, null);
     }
 
     public static String newSecret() {

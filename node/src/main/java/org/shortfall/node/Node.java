@@ -30,6 +30,7 @@ public final class Node implements AutoCloseable {
     private final SlotWatch slots = new SlotWatch();
     private final NodeConfig config;
     private final Disputes disputes;
+    private final Instant certificateExpiry;
     private final CertificateWatch certificates;
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
     private final AtomicBoolean rebuilding = new AtomicBoolean();
@@ -44,7 +45,8 @@ public final class Node implements AutoCloseable {
         synchronized (this) {
             running = startReplica();
         }
-        certificates = new CertificateWatch(Tls.expiry(cluster, config));
+        certificateExpiry = Tls.expiry(cluster, config);
+        certificates = new CertificateWatch(certificateExpiry);
         LOG.info("{} runs Shortfall {}", config.name(), Build.VERSION);
     }
 
@@ -56,6 +58,11 @@ public final class Node implements AutoCloseable {
     /** Makes the data folder of a node of a forked shard. Such a node first fetches its parent's state. */
     public static void initialiseForked(ClusterFolder cluster, NodeConfig node) {
         DataFolders.initialiseForked(cluster, node);
+    }
+
+    /** Of the certificates that the node started with, which its links to its peers keep. */
+    public Instant certificateExpiry() {
+        return certificateExpiry;
     }
 
     /** The configuration that the node has now. */

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.Ledger;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Grant;
+import org.shortfall.model.Holder;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Role;
 import org.shortfall.model.Timing;
@@ -82,7 +83,10 @@ public final class ReplicaState {
         if (roles.isEmpty() && revoked.test(tokenHash)) {
             return Grant.REVOKED;
         }
-        return new Grant(roles, undecided || isCutOff(nowNs) ? Grant.Knowledge.BEHIND : Grant.Knowledge.CURRENT);
+        return new Grant(
+                roles,
+                undecided || isCutOff(nowNs) ? Grant.Knowledge.BEHIND : Grant.Knowledge.CURRENT,
+                ledger == null ? Holder.UNBOUND : ledger.holderOf(tokenHash));
     }
 
     /** Whether the shard may still lack inputs that a recovery lost. */

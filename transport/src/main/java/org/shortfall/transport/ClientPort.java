@@ -73,6 +73,6 @@ public final class ClientPort implements AutoCloseable {
             throw new ProtocolException("this is the client port of " + node.name() + ", not its peer port");
         }
         Handshake.greet(channel, hello.reply(0));
-        Connection.open(channel, loop, memory, listeners);
+        Connection.open(channel, loop, tls.credentialOf(channel), memory, listeners);
     }
 }

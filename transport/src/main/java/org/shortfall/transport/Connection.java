@@ -31,6 +31,14 @@ public final class Connection {
 
     private static final String CLOSED_BY_OTHER_END = "closed by the other end";
 
+    /** The certificate that a caller has shown. */
+    public enum Credential {
+        NONE,
+        /** A node's, from before the latest renewal that this node knows of. */
+        REPLACED,
+        PRESENT
+    }
+
     public interface Listener {
         /** The listener may keep the array. If it throws, the connection closes with that reason. */
         void onMessage(byte[] message);
@@ -51,7 +59,10 @@ public final class Connection {
 
     private final CallerMemory.@Nullable Share share;
 
-    private Connection(Channel channel, NetworkLoop loop, @Nullable CallerMemory memory) {
+    private final Credential credential;
+
+    private Connection(Channel channel, NetworkLoop loop, Credential credential, @Nullable CallerMemory memory) {
+        this.credential = credential;
         this.channel = channel;
         this.loop = loop;
         share = memory == null ? null : memory.open(this::cutOff);
@@ -61,9 +72,10 @@ public final class Connection {
     static Connection open(
             Channel channel,
             NetworkLoop loop,
+            Credential credential,
             @Nullable CallerMemory memory,
             Function<Connection, Listener> listeners) {
-        Connection connection = new Connection(channel, loop, memory);
+        Connection connection = new Connection(channel, loop, credential, memory);
         channel.config().setWriteBufferWaterMark(WATER_MARK);
         channel.pipeline().addFirst(new FlushConsolidationHandler(MAX_WRITES_PER_FLUSH, true));
         channel.pipeline().addLast(connection.new Inbound(listeners.apply(connection)));
@@ -151,9 +163,8 @@ public final class Connection {
         return loop;
     }
 
-    /** Whether the other end showed a node's certificate. */
-    public boolean isWithNode() {
-        return Tls.subjectOf(channel).isPresent();
+    public Credential credential() {
+        return credential;
     }
 
     public String remoteAddress() {

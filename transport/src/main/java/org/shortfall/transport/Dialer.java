@@ -51,7 +51,7 @@ public final class Dialer {
                     channel,
                     _ -> {
                         Frames.trust(channel);
-                        result.complete(Connection.open(channel, loop, null, listeners));
+                        result.complete(Connection.open(channel, loop, Connection.Credential.NONE, null, listeners));
                     },
                     failed);
             Handshake.greet(

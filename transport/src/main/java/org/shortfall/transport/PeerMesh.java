@@ -150,7 +150,8 @@ public final class PeerMesh implements AutoCloseable {
         }
         NodeConfig claimed = config.members(self.shard()).get(hello.from());
         if (!accepting.vouchesFor(channel, claimed)) {
-            throw new ProtocolException("the caller's certificate is not that of " + claimed.name());
+            throw new ProtocolException(
+                    "the caller's certificate is not that of " + claimed.name() + ", or has been replaced");
         }
         if (!port.isOpen()) {
             throw new ProtocolException(self.name() + " is stopping");

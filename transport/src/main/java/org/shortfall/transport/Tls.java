@@ -24,6 +24,8 @@ import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
@@ -41,7 +43,7 @@ public final class Tls {
     /** Checking a certificate takes milliseconds, which the loop can't spare. */
     private static final Executor HANDSHAKES = Thread::startVirtualThread;
 
-    private static final Tls NONE = new Tls(null);
+    private static final Tls NONE = new Tls(null, Instant.MIN);
 
     static {
         // Otherwise the JDK's TLS 1.2 lets a client with no password order any number of handshakes on one connection.
@@ -51,8 +53,15 @@ public final class Tls {
 
     private final @Nullable SslContext context;
 
-    private Tls(@Nullable SslContext context) {
+    /** When the certificates in this host's folder were made, which is when its authority's was. */
+    private final Instant renewed;
+
+    /** The peers that have shown a certificate of that renewal, or a later one. */
+    private final Set<String> renewedPeers = ConcurrentHashMap.newKeySet();
+
+    private Tls(@Nullable SslContext context, Instant renewed) {
         this.context = context;
+        this.renewed = renewed;
     }
 
     /** For the HTTP gateway of a cluster that uses TLS. It also admits TLS 1.2, for older HTTP clients. */
@@ -112,19 +121,21 @@ public final class Tls {
 
     private static Tls askingForCertificate(ClusterFolder folder, NodeConfig node, ClientAuth auth) {
         return folder.config().tls()
-                ? of(server(folder, node)
-                        .trustManager(file(folder.caCertificate()))
-                        .clientAuth(auth))
+                ? of(
+                        folder,
+                        server(folder, node)
+                                .trustManager(file(folder.caCertificate()))
+                                .clientAuth(auth))
                 : NONE;
     }
 
     static Tls forClient(ClusterFolder folder) {
-        return folder.config().tls() ? of(client(folder)) : NONE;
+        return folder.config().tls() ? of(folder, client(folder)) : NONE;
     }
 
     static Tls forDialingPeer(ClusterFolder folder, NodeConfig node) {
         return folder.config().tls()
-                ? of(client(folder).keyManager(key(folder, node), certificates(folder, node)))
+                ? of(folder, client(folder).keyManager(key(folder, node), certificates(folder, node)))
                 : NONE;
     }
 
@@ -142,21 +153,37 @@ public final class Tls {
         }
     }
 
-    /** Whether the other end's certificate was issued to the node that it claims to be. */
+    /** Whether the other end's certificate was issued to the node that it claims to be, and that node has shown no renewed one. */
     boolean vouchesFor(Channel channel, NodeConfig claimed) {
-        return context == null || subjectOf(channel).equals(Optional.of("CN=" + claimed.name()));
+        if (context == null) {
+            return true;
+        } else if (certificateOf(channel)
+                .filter(shown -> shown.getSubjectX500Principal().getName().equals("CN=" + claimed.name()))
+                .isEmpty()) {
+            return false;
+        } else if (credentialOf(channel) == Connection.Credential.PRESENT) {
+            renewedPeers.add(claimed.name());
+            return true;
+        }
+        return !renewedPeers.contains(claimed.name());
     }
 
-    /** Empty if the other end showed no certificate. The cluster's authority issues them only to its nodes. */
-    static Optional<String> subjectOf(Channel channel) {
+    /** The cluster's authority issues certificates only to its nodes. */
+    Connection.Credential credentialOf(Channel channel) {
+        return certificateOf(channel)
+                .map(shown -> shown.getNotBefore().toInstant().isBefore(renewed)
+                        ? Connection.Credential.REPLACED
+                        : Connection.Credential.PRESENT)
+                .orElse(Connection.Credential.NONE);
+    }
+
+    private static Optional<X509Certificate> certificateOf(Channel channel) {
         SslHandler tls = channel.pipeline().get(SslHandler.class);
         if (tls == null) {
             return Optional.empty();
         }
         try {
-            var chain = tls.engine().getSession().getPeerCertificates();
-            return Optional.of(
-                    ((X509Certificate) chain[0]).getSubjectX500Principal().getName());
+            return Optional.of((X509Certificate) tls.engine().getSession().getPeerCertificates()[0]);
         } catch (SSLPeerUnverifiedException e) {
             return Optional.empty();
         }
@@ -195,8 +222,10 @@ public final class Tls {
                 .endpointIdentificationAlgorithm("HTTPS");
     }
 
-    private static Tls of(SslContextBuilder builder) {
-        return new Tls(build(builder.protocols(TLS_13)));
+    private static Tls of(ClusterFolder folder, SslContextBuilder builder) {
+        return new Tls(
+                build(builder.protocols(TLS_13)),
+                certificate(folder.caCertificate()).getNotBefore().toInstant());
     }
 
     private static SslContext build(SslContextBuilder builder) {

@@ -159,6 +159,21 @@ class ConnectionTest {
     }
 
     @Test
+    void tellsAReplacedCertificateFromThePresentOne() throws Exception {
+        ClusterFolder folder = create("served", true);
+        ClusterFolder old = OldCertificates.renew(folder, temp.resolve("old"));
+        NodeConfig a1 = folder.config().node("a1");
+        ClientPort.listen(folder, a1, List.of(serverLoop), server::open);
+        for (ClusterFolder holder : List.of(old, folder)) {
+            new Dialer(holder, "b", folder.config().node("b1"))
+                    .dial(a1, clientLoop, client::open)
+                    .join();
+            assertThat(server.opened.take().credential())
+                    .isEqualTo(holder.equals(old) ? Connection.Credential.REPLACED : Connection.Credential.PRESENT);
+        }
+    }
+
+    @Test
     void namesANodeThatIsDown() {
         assertThatThrownBy(() -> dial(create("down", false))).hasMessageContaining("can't reach a1 at 127.0.0.1:");
     }

@@ -147,6 +147,18 @@ class PeerMeshTest {
     }
 
     @Test
+    void aReplacedCertificateWorksOnlyUntilItsNodeHasShownTheNewOne() throws Exception {
+        ClusterFolder folder = create("cluster", true);
+        NodeConfig a1 = folder.config().node("a1");
+        ClusterFolder old = OldCertificates.renew(folder, temp.resolve("old"));
+        new Member(folder, "c1", true);
+        Hello hello = new Hello(folder.config().id(), 1, 0, 2, 0, 5, 0);
+        assertThat(answer(old, a1, hello)).isEqualTo("admitted");
+        assertThat(answer(folder, a1, hello)).isEqualTo("admitted");
+        assertThat(answer(old, a1, hello)).contains("has been replaced");
+    }
+
+    @Test
     void namesAPortInUse() {
         ClusterFolder folder = create("cluster", false);
         new Member(folder, "a1", true);

@@ -134,6 +134,12 @@ paths:
                         name: {type: string}
                         roles: {$ref: "#/components/schemas/Roles"}
                         state: {type: string, enum: [active, revoked, partial]}
+                        scope:
+                          type: [object, "null"]
+                          description: Null for a token from before there were scopes, which may touch any source or feed.
+                          properties:
+                            sources: {type: array, items: {type: string}}
+                            feeds: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: issueToken
@@ -149,6 +155,8 @@ paths:
               properties:
                 name: {$ref: "#/components/schemas/Name"}
                 roles: {$ref: "#/components/schemas/Roles"}
+                sources: {type: array, items: {type: string}, description: "The only sources that it may use and close. A name that ends in * stands for all that start so."}
+                feeds: {type: array, items: {type: string}, description: The only feeds that it may price.}
       responses:
         "200":
           description: The secret, which can't be shown again

@@ -7,6 +7,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Grant;
+import org.shortfall.model.Holder;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.FeedMessage;
@@ -76,7 +78,10 @@ final class Calls {
 
     /** Throws {@link InvalidInputException} for a call that is wrong, before it has changed anything. */
     void start(Request request, int messageBytes) {
-        Failure refusal = permissions.refusalOf(request);
+        Grant grant = permissions.grant().get();
+        Holder holder = grant.holder();
+        Failure ofRole = Permissions.refusalOf(request, grant);
+        Failure refusal = ofRole != null ? ofRole : Permissions.refusalOfScope(request, holder, translator);
         if (refusal != null) {
             outbox.send(new Response.Failed(request.id(), refusal));
             return;
@@ -84,10 +89,10 @@ final class Calls {
         // A call is kept both decoded and encoded.
         long bytes = 2L * messageBytes + CALL_OVERHEAD_BYTES;
         switch (request) {
-            case Request.Submit submit -> submit(submit, bytes);
+            case Request.Submit submit -> submit(submit, holder, bytes);
             case Request.Read read -> read(read, bytes);
-            case Request.Publish publish -> publish(publish, bytes);
-            case Request.Ask ask -> ask(ask, ask.query(), bytes);
+            case Request.Publish publish -> publish(publish, holder, bytes);
+            case Request.Ask ask -> ask(ask, holder.signed(ask.query()), bytes);
             case Request.Subscribe subscribe -> subscribe(subscribe);
             default -> throw new IllegalArgumentException(request + " is not a call");
         }
@@ -108,9 +113,9 @@ final class Calls {
         List.copyOf(subscribers.keySet()).forEach(this::unsubscribe);
     }
 
-    private void submit(Request.Submit submit, long bytes) {
+    private void submit(Request.Submit submit, Holder holder, long bytes) {
         long id = submit.id();
-        Body body = translator.translate(submit.body());
+        Body body = translator.translate(submit.body(), holder);
         Reply<Receipt> counted =
                 new Counted<>(id, new InFlight(body.inputCount(), bytes), (it, _) -> new Response.Acked(id, it));
         Reply<Receipt> reply =
@@ -132,9 +137,9 @@ final class Calls {
                         (it, agedAtNs) -> new Response.Answered(id, it, agedAtNs)));
     }
 
-    private void publish(Request.Publish publish, long bytes) {
+    private void publish(Request.Publish publish, Holder holder, long bytes) {
         long id = publish.id();
-        FeedMessage message = translator.translate(publish.message());
+        FeedMessage message = translator.translate(publish.message(), holder);
         Reply<FeedOutcome> reply = new Counted<>(
                 id, new InFlight(message.ticks().size(), bytes), (it, _) -> new Response.Published(id, it));
         service.publish(message, reply::succeed);

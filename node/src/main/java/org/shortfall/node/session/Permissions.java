@@ -1,10 +1,12 @@
 package org.shortfall.node.session;
 
 import java.util.EnumSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Grant;
+import org.shortfall.model.Holder;
 import org.shortfall.model.Role;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.Postings;
@@ -18,22 +20,24 @@ record Permissions(Supplier<Grant> grant) {
     /** Null if the token has any role. */
     @Nullable
     Failure refusalOfToken() {
-        Grant.Refusal refusal = grant.get().refusal();
-        return refusal == null ? null : failure(refusal);
+        return failure(grant.get().refusal());
     }
 
     /** Null if the call is allowed. */
     @Nullable
     Failure refusalOf(Request request) {
-        Grant held = grant.get();
+        return refusalOf(request, grant.get());
+    }
+
+    static @Nullable Failure refusalOf(Request request, Grant held) {
         // Whoever may send a firm-wide input waits for it to arrive.
         if (request instanceof Request.Ask ask && ask.query() instanceof Query.Propagation) {
-            return refusalOfToken();
+            return failure(held.refusal());
         }
         // Whoever sends fills or prices checks them against the instruments first.
         if (request instanceof Request.Ask ask
                 && (ask.query() instanceof Query.Instruments || ask.query() instanceof Query.Terms)) {
-            return refusalOfToken();
+            return failure(held.refusal());
         }
         for (Role role : neededFor(request)) {
             Grant.Refusal refusal = held.refusalOf(role);
@@ -44,7 +48,29 @@ record Permissions(Supplier<Grant> grant) {
         return null;
     }
 
-    private static Failure failure(Grant.Refusal refusal) {
+    /** Null if the call is within its token's scope. */
+    static @Nullable Failure refusalOfScope(Request request, Holder holder, Translator names) {
+        return failure(
+                switch (request) {
+                    case Request.Publish publish ->
+                        holder.refusalOfFeed(publish.message().feed());
+                    case Request.Submit submit
+                    when submit.body() instanceof Records records -> holder.refusalOf(records.inputs());
+                    case Request.Submit submit
+                    when holder.isBoundToSources() && submit.body() instanceof Postings trades ->
+                        names.sourcesOf(trades)
+                                .map(holder::refusalOfSource)
+                                .filter(Objects::nonNull)
+                                .findFirst()
+                                .orElse(null);
+                    default -> null;
+                });
+    }
+
+    private static @Nullable Failure failure(Grant.@Nullable Refusal refusal) {
+        if (refusal == null) {
+            return null;
+        }
         boolean undecided = refusal.cause() == Grant.Cause.UNDECIDED;
         return new Failure(undecided ? Failure.Cause.UNAVAILABLE : Failure.Cause.FORBIDDEN, refusal.message());
     }

@@ -86,8 +86,14 @@ final class Session implements Connection.Listener {
                 || !(RequestCodec.read(RequestCodec.readId(in), in) instanceof Request.Hello hello)) {
             throw new InvalidInputException("the first frame must be a hello of at most " + MAX_HELLO_BYTES + " bytes");
         }
-        Permissions permissions =
-                new Permissions(connection.isWithNode() ? () -> Access.ADMIN : access.grantOf(hello.apiToken()));
+        // A node that has yet to be restarted with its new certificate also knows the nodes' secret, which a thief of
+        // its key does not.
+        boolean isNode = switch (connection.credential()) {
+            case NONE -> false;
+            case REPLACED -> access.isNodesSecret(hello.apiToken());
+            case PRESENT -> true;
+        };
+        Permissions permissions = new Permissions(isNode ? () -> Access.ADMIN : access.grantOf(hello.apiToken()));
         Failure refusal = hello.slotsVersion() == translator.slotsVersion()
                 ? permissions.refusalOfToken()
                 : refusalOfTable(hello.slotsVersion());
@@ -95,7 +101,7 @@ final class Session implements Connection.Listener {
             refuse(Wire.CONNECTION, refusal);
             return;
         }
-        connection.trust(connection.isWithNode() ? NODES : IssueToken.hashOf(hello.apiToken()));
+        connection.trust(isNode ? NODES : IssueToken.hashOf(hello.apiToken()));
         calls = new Calls(connection, outbox, service, permissions, translator, streamEncoder);
         pong(hello.clientNs());
     }

@@ -2,14 +2,18 @@ package org.shortfall.node.session;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.model.Fill;
 import org.shortfall.model.FirmOrder;
+import org.shortfall.model.Holder;
 import org.shortfall.model.Input;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Limits;
@@ -113,8 +117,17 @@ final class Translator {
         }
     }
 
+    /** Of trades that have not been translated yet. */
+    Stream<String> sourcesOf(Postings trades) {
+        Table table = tables.get(NameSpace.SOURCE.index());
+        return IntStream.range(0, trades.size())
+                .map(row -> trades.ref(NameSpace.SOURCE, row))
+                .distinct()
+                .mapToObj(ref -> ref < 0 ? trades.literal(ref) : table.name(ref));
+    }
+
     /** Changes postings in place. */
-    Body translate(Body body) {
+    Body translate(Body body, Holder holder) {
         switch (body) {
             case Postings postings -> {
                 Limits.whole("the number of rows in a frame", postings.size(), 0, Wire.MAX_POSTINGS);
@@ -127,7 +140,11 @@ final class Translator {
                 records.inputs().forEach(this::check);
                 boolean toCarry =
                         cluster.shardCount() > 1 && records.inputs().stream().anyMatch(FirmOrder::isCarried);
-                return new Records(records.requestId(), records.stamp(), toCarry, records.inputs());
+                return new Records(
+                        records.requestId(),
+                        records.stamp(),
+                        toCarry,
+                        records.inputs().stream().map(holder::signed).toList());
             }
             case StampRequest _, Carried _, SharedNumbers _ -> {}
             default -> throw new InvalidInputException("only a leader may cut an epoch");
@@ -135,7 +152,30 @@ final class Translator {
         return body;
     }
 
-    FeedMessage translate(FeedMessage message) {
+    FeedMessage translate(FeedMessage message, Holder holder) {
+        return translate(holder.isBoundToFeeds() ? withoutOthersTicks(message, holder) : message);
+    }
+
+    private FeedMessage withoutOthersTicks(FeedMessage message, Holder holder) {
+        FeedMessage.Ticks ticks = message.ticks();
+        Table table = tables.get(NameSpace.INSTRUMENT.index());
+        BitSet own = new BitSet();
+        for (int row = 0; row < ticks.size(); row++) {
+            int ref = ticks.ref(row);
+            own.set(row, holder.mayPrice(ref < 0 ? ticks.literal(ref) : table.name(ref), message.feed()));
+        }
+        return new FeedMessage(
+                message.feed(),
+                message.sequence(),
+                message.image(),
+                message.part(),
+                message.last(),
+                message.watermarkNs(),
+                ticks.only(own),
+                message.conflated());
+    }
+
+    private FeedMessage translate(FeedMessage message) {
         followGeneration();
         FeedMessage.Ticks ticks = message.ticks();
         Table table = tables.get(NameSpace.INSTRUMENT.index());
@@ -213,7 +253,7 @@ final class Translator {
         }
     }
 
-    /** One kind of name. A name is dropped once its id is known, unless it is an instrument's, whose id can change. */
+    /** One kind of name. A name is dropped once its id is known, unless it is an instrument's, whose id can change, or a source's, which a token may be bound to. */
     private final class Table {
         private final NameSpace space;
         private int[] ids = new int[0];
@@ -259,15 +299,17 @@ final class Translator {
         }
 
         String name(int ref) {
-            return Objects.requireNonNull(names[ref]);
+            String name = ref < names.length ? names[ref] : null;
+            if (name == null) {
+                throw new InvalidInputException(space.label() + " " + ref + " is not in the connection's dictionary");
+            }
+            return name;
         }
 
         private int lookUp(int ref) {
-            if (ref >= ids.length || names[ref] == null) {
-                throw new InvalidInputException(space.label() + " " + ref + " is not in the connection's dictionary");
-            }
-            ids[ref] = service.names().idOf(space, name(ref));
-            if (ids[ref] != NameIds.UNKNOWN && space != NameSpace.INSTRUMENT) {
+            String name = name(ref);
+            ids[ref] = service.names().idOf(space, name);
+            if (ids[ref] != NameIds.UNKNOWN && space != NameSpace.INSTRUMENT && space != NameSpace.SOURCE) {
                 drop(ref);
             }
             return ids[ref];

@@ -16,7 +16,9 @@ import org.shortfall.model.ApiToken;
 import org.shortfall.model.IssueToken;
 import org.shortfall.model.RevokeToken;
 import org.shortfall.model.Role;
+import org.shortfall.model.Scope;
 import org.shortfall.protocol.ByteReader;
+import org.shortfall.protocol.Smile;
 
 /** The API tokens that were ever issued or revoked. Only hashes are kept. */
 public final class IssuedTokens implements Section {
@@ -36,6 +38,12 @@ public final class IssuedTokens implements Section {
     public Set<Role> rolesOf(String hash) {
         Entry entry = byHash.get(hash);
         return entry == null || entry.revoked || entry.issue == null ? Set.of() : entry.issue.roles();
+    }
+
+    /** Safe on any thread. Null if the token is unknown. */
+    public @Nullable IssueToken issueOf(String hash) {
+        Entry entry = byHash.get(hash);
+        return entry == null ? null : entry.issue;
     }
 
     /** Safe on any thread. */
@@ -76,7 +84,10 @@ public final class IssuedTokens implements Section {
     public List<ApiToken> list() {
         return byName.values().stream()
                 .map(entry -> new ApiToken(
-                        entry.name, entry.roles(), entry.revoked ? ApiToken.State.REVOKED : ApiToken.State.ACTIVE))
+                        entry.name,
+                        entry.roles(),
+                        entry.revoked ? ApiToken.State.REVOKED : ApiToken.State.ACTIVE,
+                        entry.issue == null ? null : entry.issue.scope()))
                 .toList();
     }
 
@@ -98,6 +109,9 @@ public final class IssuedTokens implements Section {
             if (entry.issue != null) {
                 out.string(entry.issue.hash())
                         .string(entry.roles().stream().map(Role::label).collect(Collectors.joining(",")));
+                if (entry.issue.scope() != null) {
+                    out.bytes(Smile.encode(entry.issue.scope()));
+                }
             }
         });
     }
@@ -106,7 +120,13 @@ public final class IssuedTokens implements Section {
     public void restore(ByteReader item) {
         String name = item.string();
         boolean revoked = item.bool();
-        IssueToken issue = item.bool() ? new IssueToken(name, item.string(), roles(item.string())) : null;
+        IssueToken issue = item.bool()
+                ? new IssueToken(
+                        name,
+                        item.string(),
+                        roles(item.string()),
+                        item.remaining() == 0 ? null : Smile.decode(item.bytes(), Scope.class))
+                : null;
         var _ = put(new Entry(name, issue, revoked));
     }
 

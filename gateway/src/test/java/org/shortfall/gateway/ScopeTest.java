@@ -1,0 +1,146 @@
+package org.shortfall.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.net.http.HttpRequest;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.shortfall.client.ClientOptions;
+import org.shortfall.client.ShortfallClient;
+import org.shortfall.model.CloseSource;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Fill;
+import org.shortfall.model.FillBust;
+import org.shortfall.model.Input;
+import org.shortfall.model.Outcome;
+import org.shortfall.model.PriceOverride;
+import org.shortfall.model.Tick;
+
+@Timeout(120)
+class ScopeTest {
+    @TempDir
+    static Path folder;
+
+    private static HttpCluster cluster;
+
+    @BeforeAll
+    static void start() throws Exception {
+        cluster = new HttpCluster(folder.resolve("cluster"), 1, false);
+        cluster.save(
+                "/v1/instruments",
+                "[{'instrument':'ELM','kind':'stock','price':'100'},{'instrument':'OAK','kind':'stock','price':'100','feed':'bonds'}]");
+        cluster.save("/v1/accounts", "[{'account':'A'},{'account':'B'}]");
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void aTokenTouchesOnlyItsSourcesOverHttp() throws Exception {
+        String secret = issue("{'name':'http','roles':['fills'],'sources':['own-*']}");
+        String fill = "[{'source':'%s','sequence':1,'account':'A','instrument':'ELM','quantity':1,'price':'100'%s}]";
+        for (String time : List.of("", ",'time':'" + Instant.now() + "'")) {
+            post(secret, "/v1/fills", fill.formatted("own-1", time)).ok();
+            post(secret, "/v1/fills", fill.formatted("other", time)).isError(403, "source other");
+        }
+        post(secret, "/v1/cash", "[{'source':'other','sequence':2,'account':'A','amount':'1'}]")
+                .isError(403, "source other");
+        post(secret, "/v1/sources/other/close", "").isError(403, "source other");
+        post(secret, "/v1/sources/own-1/close", "").ok();
+    }
+
+    @Test
+    void aTokenTouchesOnlyItsSourcesThroughTheClient() throws Exception {
+        try (ShortfallClient client = open(issue("{'name':'java','roles':['fills'],'sources':['mine']}"))) {
+            for (long sequence = 1; sequence < 4; sequence++) {
+                assertThat(client.submit(fill("mine", sequence)).join().outcome())
+                        .isEqualTo(Outcome.SAVED);
+            }
+            for (Input input :
+                    List.of(fill("theirs", 1), new FillBust("mine", 9, fill("theirs", 1)), new CloseSource("theirs"))) {
+                assertThatThrownBy(client.submit(input)::join).hasMessageContaining("does not name the source theirs");
+            }
+        }
+    }
+
+    @Test
+    void aTokenThatNamesNoSourceClosesNone() throws Exception {
+        post(issue("{'name':'any','roles':['fills']}"), "/v1/sources/some/close", "")
+                .isError(403, "source some");
+    }
+
+    @Test
+    void aFeedsTokenPricesOnlyItsInstruments() throws Exception {
+        cluster.save(
+                "/v1/positions",
+                "[{'account':'B','instrument':'ELM','quantity':100},{'account':'B','instrument':'OAK','quantity':1}]");
+        String secret = issue("{'name':'bonds','roles':['prices'],'feeds':['bonds']}");
+        String message =
+                "{'feed':'%s','sequence':1,'image':true,'time':'%2$s','ticks':[{'instrument':'ELM','price':'90','time':'%2$s'},{'instrument':'OAK','price':'101','time':'%2$s'}]}";
+        post(secret, "/v1/prices", message.formatted("main", Instant.now())).isError(403, "feed main");
+        post(secret, "/v1/marks", "[{'instrument':'ELM','price':'90'}]").isError(403, "feed main");
+
+        post(secret, "/v1/prices", message.formatted("bonds", Instant.now())).ok();
+        assertThat(equityOnceItLeaves("10100.00")).isEqualTo("10101.00");
+        try (ShortfallClient client = open(secret)) {
+            long nowNs = System.currentTimeMillis() * 1_000_000;
+            client.publish(
+                            "bonds",
+                            2,
+                            true,
+                            nowNs,
+                            List.of(
+                                    new Tick("ELM", 90 * Decimals.ONE, nowNs),
+                                    new Tick("OAK", 102 * Decimals.ONE, nowNs)))
+                    .join();
+        }
+        assertThat(equityOnceItLeaves("10101.00")).isEqualTo("10102.00");
+    }
+
+    @Test
+    void anOperatorsInputCarriesItsTokensName() throws Exception {
+        cluster.save("/v1/instruments", "[{'instrument':'FIR','kind':'stock','price':'100'}]");
+        String secret = issue("{'name':'desk','roles':['admin']}");
+        post(secret, "/v1/overrides", "[{'instrument':'FIR','price':'99','operator':'ann','reason':'halted'}]")
+                .ok();
+        assertThat(cluster.get("a1", "/v1/actions").text()).contains("ann (token desk)");
+        try (ShortfallClient client = open(secret)) {
+            client.submit(new PriceOverride("FIR", 98 * Decimals.ONE, "bob", "halted", 0))
+                    .join();
+        }
+        assertThat(cluster.get("a1", "/v1/actions").text()).contains("bob (token desk)");
+    }
+
+    private static String equityOnceItLeaves(String before) throws Exception {
+        HttpCluster.await(
+                () -> !cluster.read("/v1/accounts/B").get("equity").asText().equals(before));
+        return cluster.read("/v1/accounts/B").get("equity").asText();
+    }
+
+    private static Fill fill(String source, long sequence) {
+        return new Fill(
+                source, sequence, "A", "", "ELM", 1, 100 * Decimals.ONE, System.currentTimeMillis() * 1_000_000);
+    }
+
+    private static ShortfallClient open(String secret) {
+        return ShortfallClient.open(ClientOptions.of(cluster.folder, "a", secret));
+    }
+
+    private static String issue(String request) throws Exception {
+        return cluster.post("a1", "/v1/tokens", request).ok().get("secret").asText();
+    }
+
+    private static HttpCluster.Result post(String secret, String path, String body) throws Exception {
+        return HttpCluster.patiently(() -> cluster.send(cluster.request("a1", path, secret)
+                .POST(HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')))));
+    }
+}

@@ -1,0 +1,118 @@
+package org.shortfall.model;
+
+import java.lang.reflect.RecordComponent;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whoever shows an issued API token, and what its {@link Scope} allows. Each check gives null, or a refusal.
+ *
+ * @param feedOf an instrument's feed, or null if it is not defined
+ */
+public record Holder(String name, Scope scope, Function<String, @Nullable String> feedOf) {
+    /** For the cluster's own token, and its nodes. */
+    public static final Holder UNBOUND = new Holder("", Scope.EVERYTHING, _ -> null);
+
+    private static final String OPERATOR = "operator";
+
+    public static Holder of(IssueToken token, Function<String, @Nullable String> feedOf) {
+        boolean isBound = token.scope() != null && !token.roles().contains(Role.ADMIN);
+        return new Holder(token.name(), isBound ? Objects.requireNonNull(token.scope()) : Scope.EVERYTHING, feedOf);
+    }
+
+    /** If not, no trade needs to be looked at. */
+    public boolean isBoundToSources() {
+        return !scope.sources().isEmpty() && !scope.sources().contains("*");
+    }
+
+    public boolean isBoundToFeeds() {
+        return !scope.feeds().contains("*");
+    }
+
+    public Grant.@Nullable Refusal refusalOf(List<? extends Input> inputs) {
+        return inputs.stream()
+                .map(this::refusalOf)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private Grant.@Nullable Refusal refusalOf(Input input) {
+        return switch (input) {
+            case CloseSource close -> scope.namesSource(close.source()) ? null : lacks("source", close.source());
+            case Amendment amendment -> {
+                Grant.Refusal own = refusalOfSource(amendment.id().source());
+                yield own != null ? own : refusalOfSource(amendment.target().source());
+            }
+            case Report report -> refusalOfSource(report.id().source());
+            case OrderFill fill -> refusalOf(fill.execution());
+            case ExecutionAlias alias -> refusalOfSource(alias.id().source());
+            case StatedTerms terms -> refusalOfSource(terms.id().source());
+            case CashMovement cash -> refusalOfSource(cash.source());
+            case Delivery delivery -> refusalOfSource(delivery.source());
+            case SettledRange range -> refusalOfSource(range.source());
+            case SourceGap gap -> refusalOfSource(gap.source());
+            case UnbookedReport report -> refusalOfSource(report.source());
+            case Tick tick -> {
+                String feed = feedOf.apply(tick.instrument());
+                yield feed == null ? null : refusalOfFeed(feed);
+            }
+            default -> null;
+        };
+    }
+
+    public Grant.@Nullable Refusal refusalOfSource(String source) {
+        return scope.sources().isEmpty() || scope.namesSource(source) ? null : lacks("source", source);
+    }
+
+    public Grant.@Nullable Refusal refusalOfFeed(String feed) {
+        return scope.feeds().isEmpty() || scope.namesFeed(feed) ? null : lacks("feed", feed);
+    }
+
+    /** A tick that fails this is passed over. Refusing its message would stop a feed whenever an instrument moves to another. */
+    public boolean mayPrice(String instrument, String inFeed) {
+        String feed = feedOf.apply(instrument);
+        return feed == null || feed.equals(inFeed) || scope.namesFeed(feed);
+    }
+
+    /** The input with the token's name after that of its operator, if it has one. An operator's name is only the sender's word. */
+    @SuppressWarnings("unchecked")
+    public <T> T signed(T input) {
+        RecordComponent[] components = name.isEmpty() ? null : input.getClass().getRecordComponents();
+        if (components == null
+                || Arrays.stream(components).noneMatch(each -> each.getName().equals(OPERATOR))) {
+            return input;
+        }
+        try {
+            @Nullable Object[] values = new Object[components.length];
+            for (int i = 0; i < values.length; i++) {
+                Object value = components[i].getAccessor().invoke(input);
+                values[i] = components[i].getName().equals(OPERATOR) && value instanceof String operator
+                        ? sign(operator)
+                        : value;
+            }
+            Class<?>[] types =
+                    Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new);
+            return (T) input.getClass().getConstructor(types).newInstance(values);
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException("can't sign " + input, e);
+        }
+    }
+
+    /** A blank name stays so, to be refused. One that is too long gives way to the token's. */
+    private String sign(String operator) {
+        String signed = operator + " (token " + name + ")";
+        return operator.isBlank()
+                ? operator
+                : Reason.storable(signed.substring(Math.max(0, signed.length() - Limits.MAX_NAME_LENGTH)));
+    }
+
+    private Grant.Refusal lacks(String kind, String what) {
+        return new Grant.Refusal(
+                Grant.Cause.LACKS_ROLE,
+                "the API token does not name the %s %s: issue one with --%1$ss".formatted(kind, what));
+    }
+}
