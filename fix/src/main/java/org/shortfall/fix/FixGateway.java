@@ -40,9 +40,10 @@ public final class FixGateway implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FixGateway.class);
     private static final int MOST_UNHANDLED_MESSAGES = 4096;
     private static final long TICK_MS = 50;
+    private static final long HEARSAY_MS = 1000;
 
     /** A stop waits this long to tell the cluster how far its sessions came, which spares their next node a resend. */
-    private static final long LAST_WORD_MS = 300;
+    private static final long LAST_WORD_MS = 1000;
 
     private final ClusterFolder folder;
     private final NodeConfig node;
@@ -79,6 +80,7 @@ public final class FixGateway implements AutoCloseable {
                     gateway.dial(session, session.dial());
                 }
             }
+            gateway.listenToOtherShards();
             return gateway;
         } catch (ConfigError | RuntimeError e) {
             gateway.close();
@@ -102,7 +104,7 @@ public final class FixGateway implements AutoCloseable {
                 (id, _) -> requireNonNull(byId.get(id)).session(), settings, MOST_UNHANDLED_MESSAGES);
         Doorkeeper doorkeeper = new Doorkeeper(byId, access, counts, tls);
         port.setIoFilterChainBuilder(doorkeeper);
-        repeat(doorkeeper::tick);
+        repeat(doorkeeper::tick, TICK_MS);
         connectors.add(port);
         port.start();
     }
@@ -128,9 +130,9 @@ public final class FixGateway implements AutoCloseable {
 
     private DropCopy open(FixSession session, SessionSettings settings, Map<Integer, String> fields)
             throws ConfigError {
-        if (sender == null || directory == null) {
-            sender = new ShardSender(ClientOptions.ofNode(folder, node));
-            directory = new ClusterDirectory(sender.client(), node.shard(), replica);
+        ShardSender cluster = sender();
+        if (directory == null) {
+            directory = new ClusterDirectory(cluster.client(), node.shard(), replica);
         }
         DropCopy dropCopy = new DropCopy(
                 session,
@@ -138,16 +140,32 @@ public final class FixGateway implements AutoCloseable {
                 settings,
                 fields,
                 folder.dataFolder(node).resolve("fix"),
-                new Booker(session, sender.client(), directory),
-                new Reporter(session, node.name(), sender),
+                new Booker(session, cluster.client(), directory),
+                new Reporter(session, node.name(), cluster),
                 counts);
         dropCopies.add(dropCopy);
-        repeat(dropCopy::tick);
+        repeat(dropCopy::tick, TICK_MS);
         return dropCopy;
     }
 
-    private void repeat(Runnable task) {
-        var _ = ticker.scheduleWithFixedDelay(() -> tick(task), 0, TICK_MS, MILLISECONDS);
+    private ShardSender sender() {
+        if (sender == null) {
+            sender = new ShardSender(ClientOptions.ofNode(folder, node));
+        }
+        return sender;
+    }
+
+    /** For every session, since the only node that dials one may be the one that has gone. */
+    private void listenToOtherShards() {
+        if (folder.config().shardCount() > 1) {
+            for (FixSession session : folder.config().fixSessions()) {
+                repeat(new Hearsay(new CopyFinder(session, sender()), sender(), node.shard())::tick, HEARSAY_MS);
+            }
+        }
+    }
+
+    private void repeat(Runnable task, long periodMs) {
+        var _ = ticker.scheduleWithFixedDelay(() -> tick(task), 0, periodMs, MILLISECONDS);
     }
 
     /** An exception would cancel all later ticks. */

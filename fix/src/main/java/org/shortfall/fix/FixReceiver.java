@@ -42,6 +42,7 @@ final class FixReceiver {
     /** Whether the handshake has been let through to the engine. */
     private boolean isAtEngine;
 
+    private CompletableFuture<?> abandoned = CompletableFuture.completedFuture(true);
     private boolean isStopped;
     private int nextOutBeforeLogon;
     private @Nullable Link link;
@@ -109,10 +110,10 @@ final class FixReceiver {
         Link ended = link;
         link = null;
         if (ended == null) {
-            return CompletableFuture.completedFuture(true);
+            return abandoned;
         }
         last = ended.end();
-        return ended.whenTold();
+        return CompletableFuture.allOf(abandoned, ended.whenTold());
     }
 
     /** Called many times a second. */
@@ -210,7 +211,7 @@ final class FixReceiver {
         if (handshake == null) {
             return;
         }
-        handshake.abandon();
+        abandoned = handshake.abandon();
         if (isAtEngine) {
             store.setNextSenderMsgSeqNum(Math.max(nextOutBeforeLogon, store.getNextSenderMsgSeqNum()));
             refusal = "its Logon was refused: the node's log says why";
@@ -240,15 +241,20 @@ final class FixReceiver {
     }
 
     /** The node's own file counts only while the journal has nothing, as just after an upgrade. */
-    private List<Earlier> earlier(List<SessionCopy> copies) {
+    private List<Earlier> earlier(CopyFinder.Copies answers) {
+        List<SessionCopy> copies = answers.newest();
         List<Earlier> all = new ArrayList<>();
         for (SessionCopy copy : copies) {
             SessionProgress latest = copy.latest();
+            boolean isHere = latest.node().equals(node);
             if (latest.connection() == last.connection() && copy.isOpen()) {
                 all.add(last);
+            } else if (latest.state() == SessionProgress.State.OPENING && !isHere) {
+                // Another node may only be dialling too.
+                all.add(new Earlier(latest.connection(), false, Bookmark.NEW, List.of()));
             } else if (!last.continues().contains(latest.connection())) {
-                all.add(new Earlier(
-                        latest.connection(), latest.node().equals(node), Bookmark.of(copy), latest.continues()));
+                boolean isOurs = isHere || !answers.isKnownEverywhere(latest.connection());
+                all.add(new Earlier(latest.connection(), isOurs, Bookmark.of(copy), latest.continues()));
             }
         }
         boolean isJournaled = copies.stream().anyMatch(copy -> copy.latest().state() != SessionProgress.State.OPENING);

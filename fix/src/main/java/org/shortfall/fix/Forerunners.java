@@ -16,8 +16,12 @@ import org.shortfall.model.SessionProgress;
  * separate numberings, so a Logon's number only suggests where to go on from. A report that comes again is the proof.
  */
 final class Forerunners {
-    /** One earlier connection. It is open unless its bookmark says that it logged out. */
-    record Earlier(long connection, boolean wasHere, Bookmark bookmark, List<Long> continues) {
+    /**
+     * One earlier connection. It is open unless its bookmark says that it logged out.
+     *
+     * @param isOurs its loss is this node's to tell, as it was here, or some shard may not know of it
+     */
+    record Earlier(long connection, boolean isOurs, Bookmark bookmark, List<Long> continues) {
         boolean isOpen() {
             return !bookmark.loggedOut();
         }
@@ -37,14 +41,14 @@ final class Forerunners {
         this.logonNumber = reset ? 1 : logonNumber;
         basis = earlier.reversed().stream()
                 .filter(each -> this.logonNumber > 1 && each.bookmark.next() <= logonNumber)
-                .max(comparingInt((Earlier each) -> each.bookmark.next()).thenComparing(Earlier::wasHere))
+                .max(comparingInt((Earlier each) -> each.bookmark.next()).thenComparing(Earlier::isOurs))
                 .orElse(null);
     }
 
     /** Where the numbering goes on from. One that the Logon ends is given too, so that its loss can be described. */
     Bookmark start() {
         Bookmark start = Optional.ofNullable(basis)
-                .or(() -> openHere().stream().reduce((_, later) -> later))
+                .or(() -> openAndOurs().stream().reduce((_, later) -> later))
                 .map(Earlier::bookmark)
                 .orElse(Bookmark.NEW);
         return start.resendingReports(earlier.stream().anyMatch(each -> each.bookmark.resendsReports()));
@@ -73,17 +77,17 @@ final class Forerunners {
         if (basis != null && basis.isOpen() && continued.contains(basis.connection)) {
             return true;
         }
-        List<Earlier> lost = openHere();
+        List<Earlier> lost = openAndOurs();
         takeUp(lost::contains);
         return !lost.isEmpty();
     }
 
-    /** Those that are open and not accounted for, if all of them were at this node. */
-    private List<Earlier> openHere() {
+    /** Those that are open and not accounted for, if all of them are ours. */
+    private List<Earlier> openAndOurs() {
         List<Earlier> open = earlier.stream()
                 .filter(each -> each.isOpen() && !continued.contains(each.connection))
                 .toList();
-        return open.stream().allMatch(Earlier::wasHere) ? open : List.of();
+        return open.stream().allMatch(Earlier::isOurs) ? open : List.of();
     }
 
     /** A shard that was down may know only a connection that they took up in their turn. */

@@ -1,5 +1,6 @@
 package org.shortfall.fix;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.time.Duration;
@@ -11,7 +12,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.SessionBookmark;
-import org.shortfall.model.SessionCopy;
 import org.shortfall.model.SessionProgress.State;
 
 /**
@@ -37,7 +37,7 @@ final class Handshake {
 
     private final Reporter reporter;
     private final CompletableFuture<Boolean> known = new CompletableFuture<>();
-    private @Nullable CompletableFuture<Optional<List<SessionCopy>>> copies;
+    private @Nullable CompletableFuture<Optional<CopyFinder.Copies>> copies;
     private long serial;
     private long firstToldNs;
     private long toldNs;
@@ -83,18 +83,17 @@ final class Handshake {
         return !known.getNow(true);
     }
 
-    List<SessionCopy> copies() {
-        return copies == null ? List.of() : copies.join().orElseThrow();
+    CopyFinder.Copies copies() {
+        return requireNonNull(copies).join().orElseThrow();
     }
 
     long serial() {
         return serial;
     }
 
-    void abandon() {
-        if (serial > 0) {
-            tell(State.ABANDONED);
-        }
+    /** Completes once every shard knows. */
+    CompletableFuture<?> abandon() {
+        return serial > 0 ? tell(State.ABANDONED).everywhere() : CompletableFuture.completedFuture(true);
     }
 
     private Reporter.Told tell(State state) {
@@ -105,6 +104,7 @@ final class Handshake {
                 SessionBookmark.START,
                 List.of(),
                 System.nanoTime(),
+                cameNs,
                 OptionalLong.empty(),
                 0));
     }

@@ -74,7 +74,6 @@ final class Link {
     private long wholeNs = System.nanoTime();
     private OptionalLong provedNs = OptionalLong.empty();
     private boolean hasToldLoss;
-    private int writtenOffBefore;
 
     /** What the shards have said of dismissals, on another thread. */
     private final Queue<Integer> writeOffs = new ConcurrentLinkedQueue<>();
@@ -217,8 +216,7 @@ final class Link {
     /** Called many times a second, after {@link #askOrAnswer}. Returns the TestReqID of a probe that is due. */
     Optional<String> tick() {
         for (Integer before; (before = writeOffs.poll()) != null; ) {
-            if (before != writtenOffBefore) {
-                writtenOffBefore = before;
+            if (before > 0 && before <= numbering.next()) {
                 numbering.writeOff(before);
             }
         }
@@ -245,7 +243,8 @@ final class Link {
     private void askForDismissal() {
         var _ = parts.reporter
                 .copies(Reporter.SHARD_PATIENCE)
-                .thenAccept(copies -> copies.orElse(List.of()).stream()
+                .thenAccept(copies -> copies.stream()
+                        .flatMap(each -> each.newest().stream())
                         .filter(copy -> copy.latest().connection() == connection)
                         .map(SessionCopy::writtenOffBefore)
                         .forEach(writeOffs::add));
@@ -284,6 +283,7 @@ final class Link {
                 bookmark().toJournaled(),
                 forerunners.continued(),
                 System.nanoTime(),
+                pulse.heardNs(),
                 provedNs,
                 logonNumber);
     }

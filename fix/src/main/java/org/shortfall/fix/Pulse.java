@@ -59,6 +59,10 @@ final class Pulse {
         return answersProbes;
     }
 
+    long heardNs() {
+        return heardNs;
+    }
+
     Duration silentFor(long nowNs) {
         return Duration.ofNanos(nowNs - heardNs);
     }

@@ -92,6 +92,7 @@ final class ShardLine implements AutoCloseable {
                 : new SessionProgress.Timing(
                         before.status.serial(),
                         status.madeNs() - before.atNs,
+                        status.heardNs() - before.atNs,
                         status.provedNs().isPresent() ? status.provedNs().getAsLong() - before.atNs : null);
         boolean isTaken = save(new SessionProgress(
                 source,

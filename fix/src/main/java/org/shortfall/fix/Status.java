@@ -18,6 +18,7 @@ record Status(
         SessionBookmark bookmark,
         List<Long> continues,
         long madeNs,
+        long heardNs,
         OptionalLong provedNs,
         int logonNumber) {
     boolean isLast() {

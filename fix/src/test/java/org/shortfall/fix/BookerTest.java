@@ -269,6 +269,15 @@ class BookerTest {
     }
 
     @Test
+    void anExecIdInUtf8IsKnownAsAFileSpellsItAndAsEarlierReleasesSavedIt() {
+        load("\u00c3\u00a9-old", 0, Side.BUY, "ACME", 10, 50);
+        load("\u00e9-file", 0, Side.BUY, "ACME", 10, 50);
+        assertThat(book(report("17=\u00c3\u00a9-old"), report("17=\u00c3\u00a9-file")))
+                .containsOnly(DUPLICATE);
+        assertHolds("ACME 20");
+    }
+
+    @Test
     void anEveningTradeIsBookedOnceUnderEitherDate() {
         book(report("17=1"));
         assertThat(load("1", 1, Side.BUY, "ACME", 10, 50)).isEqualTo(Outcome.DUPLICATE);

@@ -144,6 +144,25 @@ class FailoverTest {
     }
 
     @Test
+    void aDismissalWritesOffNothingOfALaterNumbering() throws Exception {
+        try (RawVenue venue = trading(SESSION)) {
+            venue.send(5, "0", "");
+            awaitFlag("from 4");
+            cluster.client.submit(new GapDismissal("V", "ann", "loaded")).join();
+            venue.awaitSaved(6);
+            venue.send(1, "A", "98=0|108=30|141=Y|");
+            venue.await("A");
+            venue.send(3, "0", "");
+            venue.send(4, "8", fill("A", "X"));
+            venue.send(5, "8", fill("A", "Y"));
+            venue.send(6, "1", "112=sync|");
+            awaitFlag("from 2");
+            Thread.sleep(3000);
+            assertThat(flags()).isNotEmpty();
+        }
+    }
+
+    @Test
     void eachOfOneSendersSessionsHasItsOwnLoss() throws Exception {
         for (FixSession session : List.of(SESSION, TWIN)) {
             trading(session).close();

@@ -34,7 +34,11 @@ final class FixCluster implements AutoCloseable {
     String gatewayNode = "a1";
 
     FixCluster(Path path, boolean tls, List<FixSession> sessions) {
-        ClusterConfig config = Topologies.local(1, Topologies.freeBasePort(), tls);
+        this(path, tls, sessions, 1);
+    }
+
+    FixCluster(Path path, boolean tls, List<FixSession> sessions, int shards) {
+        ClusterConfig config = Topologies.local(shards, Topologies.freeBasePort(), tls);
         for (FixSession session : sessions) {
             config = config.withFixSession(session);
         }

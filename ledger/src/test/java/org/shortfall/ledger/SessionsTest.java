@@ -41,6 +41,8 @@ class SessionsTest {
         final String node;
         List<Long> continues = List.of();
         long serial;
+        long silentFromS = Long.MAX_VALUE;
+        SessionBookmark bookmark = SessionBookmark.START;
         long acknowledgedS;
 
         Link(String node) {
@@ -64,9 +66,12 @@ class SessionsTest {
         void reportMadeAt(long madeS, SessionProgress.State state, @Nullable Long provedS) {
             SessionProgress.Timing timing = serial == 0
                     ? null
-                    : new SessionProgress.Timing(serial, since(madeS), provedS == null ? null : since(provedS));
-            desk.send(new SessionProgress(
-                    "drop", "V", node, id, ++serial, state, SessionBookmark.START, continues, timing));
+                    : new SessionProgress.Timing(
+                            serial,
+                            since(madeS),
+                            since(Math.min(madeS, silentFromS)),
+                            provedS == null ? null : since(provedS));
+            desk.send(new SessionProgress("drop", "V", node, id, ++serial, state, bookmark, continues, timing));
             acknowledgedS = nowS;
             gapsAt(nowS);
         }
@@ -153,6 +158,41 @@ class SessionsTest {
             renumbered.vouch();
         }
         assertThat(gapsAt(120)).containsExactly("reset-V");
+    }
+
+    @Test
+    void aCopyThatIsOnlyPresumedAliveDoesNotCoverForANewNumbering() {
+        first.silentFromS = nowS;
+        gapsAt(101);
+        Link renumbered = new Link("b1");
+        gapsAt(102);
+        first.vouch();
+        renumbered.vouch();
+        first.report(DROPPED, null);
+        assertThat(gapsAt(103)).containsExactly("reset-V");
+    }
+
+    @Test
+    void nodesThatAreOnlyDiallingFlagNobody() {
+        first.report(LOGGED_OUT, nowS);
+        List<Link> callers = List.of(new Link("a1"), new Link("b1"));
+        for (long timeS = 101; timeS < 110; timeS++) {
+            assertThat(gapsAt(timeS)).isEmpty();
+            callers.forEach(caller -> caller.report(OPENING, null));
+        }
+    }
+
+    @Test
+    void aNewNumberingAfterTheUpgradeIsJudgedByItsLogon() {
+        first.report(LOGGED_OUT, nowS);
+        desk.send(new SessionReport("drop", "V", "a1", SessionReport.State.CAUGHT_UP, 20, List.of(Long.MAX_VALUE)));
+        gapsAt(101);
+        gapsAt(110);
+        Link renumbered = new Link("b1");
+        renumbered.report(LOGGED_ON, null);
+        renumbered.bookmark = new SessionBookmark(50, 50, 49, 1, List.of(), true, false);
+        renumbered.vouch();
+        assertThat(gapsAt(111)).containsExactly("reset-V");
     }
 
     @Test

@@ -26,6 +26,9 @@ public record SessionProgress(
         implements Input.ForEveryShard {
     public static final int MOST_CONTINUED = 32;
 
+    /** No report has this serial, so it dates nothing. */
+    private static final Timing SECOND_HAND = new Timing(0, 0, 0, null);
+
     /** Journals hold these names. */
     public enum State {
         /** The node is about to send its Logon, or awaits the counterparty's. */
@@ -46,10 +49,23 @@ public record SessionProgress(
      * report that was held up nor a wrong clock at the node can pass for news.
      *
      * @param madeNs when this report was made
+     * @param heardNs when the counterparty's last message came
      * @param provedNs all that the counterparty had sent by then is saved; null if that can't be said of any time yet
      */
     public record Timing(
-            long sinceSerial, long madeNs, @Nullable Long provedNs) {}
+            long sinceSerial,
+            long madeNs,
+            long heardNs,
+            @Nullable Long provedNs) {}
+
+    /** The same report as another node passes it on, to a shard that its own node never told. */
+    public SessionProgress secondHand() {
+        return new SessionProgress(source, session, node, connection, serial, state, bookmark, continues, SECOND_HAND);
+    }
+
+    public boolean isSecondHand() {
+        return SECOND_HAND.equals(timing);
+    }
 
     public SessionProgress {
         Limits.name("source", source);

@@ -32,6 +32,13 @@ final class FieldTable {
                 .forEach(DATA::set);
     }
 
+    /** The ids of trades, reports and orders. Saved identities have one character for each of their bytes. */
+    private static final BitSet IDS = new BitSet();
+
+    static {
+        Set.of(17, 19, 37, 70, 571, 572, 664, 755, 820, 1003).forEach(IDS::set);
+    }
+
     private static final int SIGNATURE = 89;
     private static final int SIGNATURE_LENGTH = 93;
 
@@ -155,7 +162,18 @@ final class FieldTable {
         if (length == 1 && bytes[start] >= 0) {
             return CHARACTERS[bytes[start]];
         }
-        String text = new String(bytes, start, length, DATA.get(tag(place)) ? ISO_8859_1 : UTF_8);
+        return DATA.get(tag(place)) || IDS.get(tag(place))
+                ? new String(bytes, start, length, ISO_8859_1)
+                : text(bytes, start, length);
+    }
+
+    /** An id as a file spells it. */
+    static String asText(String id) {
+        return text(id.getBytes(ISO_8859_1), 0, id.length());
+    }
+
+    private static String text(byte[] bytes, int start, int length) {
+        String text = new String(bytes, start, length, UTF_8);
         return text.indexOf(NOT_UTF_8) < 0 ? text : new String(bytes, start, length, ISO_8859_1);
     }
 

@@ -155,9 +155,8 @@ final class Heading {
 
     /** The ExecID that it gives a trade, if the report is saved under another name. Otherwise empty. */
     String otherExecId() {
-        boolean mayDiffer =
-                form == Form.WRAPPED_EXECUTION_REPORT || (form == Form.TRADE_CAPTURE && event() != Event.TRADE);
-        String given = mayDiffer ? report.text(Field.EXEC_ID) : "";
+        boolean mayDiffer = form == Form.TRADE_CAPTURE || event() == Event.TRADE;
+        String given = mayDiffer ? FieldTable.asText(report.text(Field.EXEC_ID)) : "";
         return given.isEmpty() || given.equals(execId()) ? "" : Limits.name("exec_id", given);
     }
 

@@ -47,6 +47,9 @@ final class Connection {
     /** All that it had sent by then is saved. Its lease runs from here. */
     long provedNs = NEVER;
 
+    /** It was still alive then: that is proved, and its counterparty has been heard since. */
+    long aliveNs = NEVER;
+
     /** When it was closed, or its gap dismissed. */
     long settledNs = NEVER;
 
@@ -62,10 +65,17 @@ final class Connection {
             heardNs = Math.max(heardNs, sinceNs + timing.madeNs());
             if (timing.provedNs() != null) {
                 provedNs = Math.max(provedNs, sinceNs + timing.provedNs());
+                aliveNs = Math.max(aliveNs, sinceNs + Math.min(timing.provedNs(), timing.heardNs()));
                 hasCaughtUp = true;
             }
         }
         openedNs = latest.state() == State.OPENING ? UNDATED : openedNs;
+        boolean isWrittenOff =
+                report.state() != State.MISSING_MESSAGES && report.bookmark().firstMissing() >= writtenOffBefore;
+        if (isWrittenOff || report.bookmark().next() < writtenOffBefore) {
+            // The number would mean something else in a later numbering.
+            writtenOffBefore = 0;
+        }
         latest = report;
         takenNs = UNDATED;
     }
@@ -76,6 +86,7 @@ final class Connection {
         takenNs = Math.min(takenNs, nowNs);
         heardNs = Math.min(heardNs, nowNs);
         provedNs = Math.min(provedNs, nowNs);
+        aliveNs = Math.min(aliveNs, nowNs);
         settledNs = Math.min(settledNs, nowNs);
     }
 
@@ -87,7 +98,7 @@ final class Connection {
     /** One that was given up may prove to be alive, as a second copy with the very same numbers does. */
     void reopenIfAlive() {
         boolean isConnected = latest.state() == State.LOGGED_ON || latest.state() == State.MISSING_MESSAGES;
-        if (!isOpen() && isConnected && (standing == Standing.REPLACED ? provedNs : heardNs) > settledNs) {
+        if (!isOpen() && isConnected && (standing == Standing.REPLACED ? aliveNs : heardNs) > settledNs) {
             standing = standing == Standing.CLOSED ? Standing.UNPROVEN : Standing.WHOLE;
             openedNs = heardNs;
         }
@@ -114,6 +125,11 @@ final class Connection {
         return latest.state() != State.DROPPED && heardNs > nowNs - LEASE_NS;
     }
 
+    /** Nothing is sent before the Logons are exchanged, so a connection counts once that is so, or its node is silent. */
+    boolean mayHaveSentAt(long nowNs) {
+        return isOpen() && !(latest.state() == State.OPENING && isConnectedAt(nowNs));
+    }
+
     boolean lacksMessages() {
         return isOpen() && latest.state() == State.MISSING_MESSAGES && heardNs - DISMISSAL_NS > settledNs;
     }
@@ -132,7 +148,7 @@ final class Connection {
                 .string(standing.name())
                 .bool(hasCaughtUp)
                 .signed(writtenOffBefore);
-        out.i64(openedNs).i64(takenNs).i64(heardNs).i64(provedNs).i64(settledNs);
+        out.i64(openedNs).i64(takenNs).i64(heardNs).i64(provedNs).i64(aliveNs).i64(settledNs);
     }
 
     static Connection read(ByteReader in) {
@@ -144,6 +160,7 @@ final class Connection {
         connection.takenNs = in.i64();
         connection.heardNs = in.i64();
         connection.provedNs = in.i64();
+        connection.aliveNs = in.i64();
         connection.settledNs = in.i64();
         return connection;
     }

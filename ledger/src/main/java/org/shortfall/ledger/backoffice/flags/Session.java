@@ -47,6 +47,7 @@ final class Session {
         List<Long> continuedBefore = own == null ? List.of() : own.latest.continues();
         if (own == null) {
             own = new Connection(report);
+            own.heardNs = report.isSecondHand() ? epochNs - Connection.LEASE_NS : own.heardNs;
             connections.add(own);
         } else {
             own.take(report, epochNs);
@@ -95,15 +96,10 @@ final class Session {
     void judge(long nowNs) {
         connections.forEach(each -> each.date(nowNs));
         if (!any(Connection::isWhole)) {
-            first(Connection::isOpen).ifPresent(oldest -> {
+            first(each -> each.mayHaveSentAt(nowNs)).ifPresent(oldest -> {
                 oldest.standing = Standing.WHOLE;
-                oldest.provedNs = Math.max(oldest.provedNs, oldest.openedNs);
+                oldest.provedNs = Math.max(oldest.provedNs, Math.min(oldest.openedNs, oldest.heardNs));
             });
-        }
-        List<Connection> open = all(Connection::isOpen);
-        if (open.size() == 1 && open.getFirst().latest.state() == State.OPENING) {
-            // Nothing is sent before the Logons are exchanged.
-            open.getFirst().provedNs = open.getFirst().heardNs;
         }
         if (!any(each -> each.isWhole() && each.isConnectedAt(nowNs))) {
             first(each -> each.standing == Standing.UNPROVEN && each.hasCaughtUp)
@@ -126,7 +122,7 @@ final class Session {
         for (Connection other : all(Connection::isOpen)) {
             if (!other.isConnectedAt(nowNs)) {
                 other.close(other.isWhole() ? Standing.COVERED : Standing.CLOSED);
-            } else if (copy.provedNs > other.openedNs && other.latest.state() != State.OPENING) {
+            } else if (copy.aliveNs > other.openedNs && other.latest.state() != State.OPENING) {
                 other.standing = Standing.WHOLE;
             }
         }
@@ -134,7 +130,7 @@ final class Session {
 
     private void setGap(long nowNs) {
         Connection lacking = first(Connection::lacksMessages).orElse(null);
-        if (lacking == null && (!any(Connection::isOpen) || any(each -> each.vouchesAt(nowNs)))) {
+        if (lacking == null && (!any(each -> each.mayHaveSentAt(nowNs)) || any(each -> each.vouchesAt(nowNs)))) {
             closeGap();
         } else if (!isGapOpen) {
             isGapOpen = true;

@@ -150,11 +150,17 @@ public final class SessionLeases implements Section {
         boolean isCaughtUp = report.state() == SessionProgress.State.LOGGED_OUT
                 || (report.state() == SessionProgress.State.LOGGED_ON && timing != null && timing.provedNs() != null);
         Session session = sessions.get(report.session());
-        if (session == null || !isCaughtUp) {
+        if (session == null
+                || report.state() == SessionProgress.State.OPENING
+                || report.state() == SessionProgress.State.ABANDONED) {
             return;
         }
+        // A connection's first report follows its Logon at once, so it has the Logon's number.
         if (session.overtakenNs.isEmpty()) {
             logOn(session, report.session(), report.node(), report.bookmark().next());
+        }
+        if (!isCaughtUp) {
+            return;
         }
         session.renewedNs.clear();
         closeGap(report.session(), session);

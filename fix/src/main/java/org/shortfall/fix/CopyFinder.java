@@ -1,0 +1,84 @@
+package org.shortfall.fix;
+
+import static java.util.Comparator.comparingLong;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
+import org.shortfall.client.Consistency;
+import org.shortfall.client.ShardSender;
+import org.shortfall.cluster.FixSession;
+import org.shortfall.model.SessionCopy;
+import org.shortfall.protocol.service.Query;
+
+/** Asks every shard how far one session has come, at any node. */
+final class CopyFinder {
+    private final String name;
+    private final ShardSender sender;
+
+    CopyFinder(FixSession config, ShardSender sender) {
+        this.sender = sender;
+        name = Reporter.nameOf(config);
+    }
+
+    /** Each shard's answer. One that has not answered in time is empty. */
+    record Copies(List<Optional<List<SessionCopy>>> byShard) {
+        /** The newest that any shard knows of each connection. */
+        List<SessionCopy> newest() {
+            BinaryOperator<SessionCopy> newer = BinaryOperator.maxBy(
+                    comparingLong((SessionCopy copy) -> copy.latest().serial())
+                            .thenComparingInt(SessionCopy::writtenOffBefore));
+            Map<Long, SessionCopy> byConnection = new LinkedHashMap<>();
+            byShard.stream()
+                    .flatMap(Optional::stream)
+                    .flatMap(List::stream)
+                    .forEach(copy -> byConnection.merge(copy.latest().connection(), copy, newer));
+            return List.copyOf(byConnection.values());
+        }
+
+        boolean isKnownEverywhere(long connection) {
+            return byShard.stream()
+                    .allMatch(answer -> answer.orElse(List.of()).stream()
+                            .anyMatch(copy -> copy.latest().connection() == connection));
+        }
+    }
+
+    /** Empty if no shard has answered in time. */
+    CompletableFuture<Optional<Copies>> copies(Duration patience) {
+        List<CompletableFuture<List<SessionCopy>>> answers = new ArrayList<>();
+        CompletableFuture<Boolean> enough = new CompletableFuture<>();
+        for (int shard = 1; shard <= sender.client().cluster().shardCount(); shard++) {
+            answers.add(ask(shard));
+            var _ = answers.getLast()
+                    .thenRun(() -> enough.completeOnTimeout(true, Reporter.SHARD_PATIENCE.toNanos(), NANOSECONDS));
+        }
+        var _ = CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+                .whenComplete((_, _) -> enough.complete(true));
+        return enough.completeOnTimeout(true, patience.toNanos(), NANOSECONDS).thenApply(_ -> merge(answers));
+    }
+
+    /** A node of an older release refuses the question, and knows of no connection. */
+    private CompletableFuture<List<SessionCopy>> ask(int shard) {
+        return sender.client()
+                .query(shard, new Query.SessionCopies(name), Consistency.CONFIRMED)
+                .thenApply(seen -> seen.value().copies())
+                .exceptionallyCompose(failure -> ShardLine.isInvalid(failure)
+                        ? CompletableFuture.completedFuture(List.of())
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private static Optional<Copies> merge(List<CompletableFuture<List<SessionCopy>>> answers) {
+        List<Optional<List<SessionCopy>>> given = answers.stream()
+                .map(answer -> Optional.of(answer)
+                        .filter(each -> each.isDone() && !each.isCompletedExceptionally())
+                        .map(CompletableFuture::join))
+                .toList();
+        return given.stream().allMatch(Optional::isEmpty) ? Optional.empty() : Optional.of(new Copies(given));
+    }
+}

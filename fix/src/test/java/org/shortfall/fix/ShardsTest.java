@@ -1,0 +1,76 @@
+package org.shortfall.fix;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.shortfall.client.ClientOptions;
+import org.shortfall.client.Consistency;
+import org.shortfall.client.ShardSender;
+import org.shortfall.cluster.FixDial;
+import org.shortfall.cluster.FixSession;
+import org.shortfall.model.SessionBookmark;
+import org.shortfall.model.SessionProgress;
+import org.shortfall.protocol.Records;
+import org.shortfall.protocol.service.Query;
+
+/** What the shards are told of a connection whose node goes away. */
+class ShardsTest {
+    private static final FixSession SESSION = FixSession.of("venue", "4.4", "V");
+
+    @Test
+    void aShardThatMissedALogonHearsOfItFromTheOthers(@TempDir Path folder) throws Exception {
+        try (FixCluster cluster = new FixCluster(folder, false, List.of(SESSION), 2);
+                ShardSender gone = new ShardSender(ClientOptions.ofNode(
+                        cluster.folder, cluster.folder.config().node("b2")))) {
+            String account = IntStream.range(0, 99)
+                    .mapToObj(number -> "A" + number)
+                    .filter(name -> cluster.folder.config().shardOf(name) == 1)
+                    .findFirst()
+                    .orElseThrow();
+            cluster.buyer(SESSION, account);
+            SessionProgress logon = new SessionProgress(
+                    "venue", "V", "b2", 1, 1, SessionProgress.State.LOGGED_ON, SessionBookmark.START, List.of(), null);
+            gone.send(2, new Records(1, List.of(logon))).join();
+            FixCluster.await(() -> cluster.margin(account).incomplete());
+        }
+    }
+
+    @Test
+    void aNodeThatStopsWhileItsLogonWaitsLeavesNoSession(@TempDir Path folder) throws Exception {
+        try (ServerSocket mute = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            FixDial dial = new FixDial(
+                    "127.0.0.1",
+                    mute.getLocalPort(),
+                    List.of("a1"),
+                    null,
+                    null,
+                    30,
+                    1,
+                    false,
+                    false,
+                    null,
+                    null,
+                    null,
+                    Map.of());
+            try (FixCluster cluster = new FixCluster(folder, false, List.of(SESSION.withDial(dial)));
+                    Socket call = mute.accept()) {
+                assertThat(call.getInputStream().read()).isEqualTo('8');
+                cluster.gateway.close();
+                assertThat(cluster.client
+                                .query(1, new Query.SessionCopies("V"), Consistency.CONFIRMED)
+                                .join()
+                                .value()
+                                .copies())
+                        .isEmpty();
+            }
+        }
+    }
+}

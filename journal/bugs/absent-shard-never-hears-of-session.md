@@ -1,0 +1,11 @@
+# A shard that was down at a Logon never heard of the session
+
+- **Found by:** a tester of that day's fixes (a model).
+- **How it showed:** Its account lacked 900 shares, unflagged, after the session's node had died.
+- **Cause:** Only that node's memory owed the shard the news.
+- **Fix:** Each node compares its shard's connections with the others' every second, and passes on what it lacks (`Hearsay`). A node that finds a new
+  numbering tells of the loss itself if some shard may not know the old one.
+- **Test:** `ShardsTest.aShardThatMissedALogonHearsOfItFromTheOthers`.
+- **What failed:** Refusing the Logon would leave the live shards without the venue's fills, and unflagged. A firm-wide input can't be saved while
+  shard 1 is the one that is down.
+- **Cost:** With several shards, each node asks each shard once a second for each session. The shard that returns is unflagged for 2 or 3 s.
