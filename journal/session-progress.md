@@ -19,7 +19,7 @@ The shard has one rule for each outcome (`Session`): a gap while some connection
 | What dates a renewal? | Its arrival; the node's clock; the positions that its sender had seen; an offset from the last acknowledged report | The offset. Arrival let a held-up renewal lengthen a lease, and positions have no time on a quiet shard |
 | How does a Logon wait for a dead shard? | For ever; not at all; 1 s, and then for a fresh acknowledgement from another shard | The last. It tells a dead shard from a site that has just gone dark |
 | Who is flagged? | Accounts with kept reports from the source; every account | Every account. Nothing says whom a source may trade for |
-| Is a GapFill over an absence a loss? | Always; never; unless the venue resends the last saved report, or has resent any | The last. The first would flag every missed heartbeat |
+| Is a GapFill over an absence a loss? | Always; never; unless the venue resends the last saved report, or with none its next | The last. The first would flag every missed heartbeat |
 
 ## Wrong guesses
 
@@ -40,4 +40,5 @@ The shard has one rule for each outcome (`Session`): a gap while some connection
 ## What is left
 
 - A venue that has never answered a TestRequest is still judged by its heartbeats. Judging it by silence would flag it whenever it is idle.
+- A venue that keeps no messages, and loses a numbering's first report with its connection, is found out only by its next report on the next connection.
 - A venue that never logs on, or discards what it queued after its Logout, gives the cluster no sign.

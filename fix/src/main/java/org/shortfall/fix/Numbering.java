@@ -3,6 +3,7 @@ package org.shortfall.fix;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.fix.Bookmark.Landmark;
 import org.shortfall.model.SessionBookmark;
 
@@ -60,6 +61,9 @@ final class Numbering {
 
     private Landmark latest;
     private Recovery recovery = new Recovery();
+
+    /** What was skipped before the counterparty had any report by which to show that it resends them. */
+    private @Nullable Recovery unproven;
 
     /** What has been learnt since nothing was last owed. */
     private static final class Recovery {
@@ -183,6 +187,12 @@ final class Numbering {
             latest = message;
         }
         conclude();
+        if (unproven != null && message.equals(landmark) && message.isKnown() && firstOwed() == Integer.MAX_VALUE) {
+            recovery.skipped = unproven.skipped;
+            recovery.firstSkipped = unproven.firstSkipped;
+            unproven = null;
+            unconfirmed.add(number, number + 1);
+        }
         return !known;
     }
 
@@ -351,7 +361,7 @@ final class Numbering {
 
     /**
      * A GapFill over an absence is believed unless the counterparty has shown that it skips reports too. If the absence
-     * began with no Logout, the counterparty must have shown that it resends them.
+     * began with no Logout, and it has never resent one, its next report is asked for again to find out.
      */
     private void conclude() {
         if (!unconfirmed.isEmpty()) {
@@ -364,9 +374,9 @@ final class Numbering {
         if (!missing.isEmpty()) {
             return;
         }
-        boolean mayKeepNoReports =
-                recovery.landmarkGone ? !recovery.reportResent : recovery.afterDrop && !resendsReports;
-        if (mayKeepNoReports && recovery.skipped > 0) {
+        if (!recovery.landmarkGone && recovery.afterDrop && !resendsReports && recovery.skipped > 0) {
+            unproven = recovery;
+        } else if (recovery.landmarkGone && !recovery.reportResent && recovery.skipped > 0) {
             resendsReports = false;
             listener.onLoss(
                     recovery.firstSkipped,

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.fix.Numbering.Request;
 
 class NumberingTest {
@@ -195,13 +197,18 @@ class NumberingTest {
         assertThat(losses).containsExactly("it began a new numbering with 1 message missing, from 2");
     }
 
-    @Test
-    void aSessionThatHadNoReportYetIsNotBelievedEither() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aGapFillBeforeAnyReportIsJudgedByTheNextReport(boolean keepsReports) {
         logOn();
-        make(true);
+        make(!keepsReports);
         logOn();
-        resend(100, false);
-        assertThat(losses).containsExactly("it resends no reports, and skipped 1 message, from 2");
+        resend(100, keepsReports);
+        assertThat(losses).isEmpty();
+        deliver(make(true));
+        resend(100, keepsReports);
+        assertThat(losses)
+                .isEqualTo(keepsReports ? List.of() : List.of("it resends no reports, and skipped 1 message, from 2"));
     }
 
     @Test
