@@ -55,7 +55,7 @@ final class CsvOptions {
     @Option(
             names = "--debit-sign",
             paramLabel = "plus|minus",
-            description = "The sign of an ordinary figure under Debit or Short, if the file is unclear.")
+            description = "The sign of an ordinary figure under Debit, if the file is unclear.")
     private Spelling.@Nullable Sign debitSign;
 
     @Option(

@@ -161,6 +161,11 @@ class OptionSymbolsTest {
                         .apply(new OpeningPosition("A", "", C300, -5), new OpeningPosition("B", "", C150, -5))
                         .outcomes())
                 .containsOnly(Outcome.REFUSED);
+        desk.rig.apply(CutOff.ofOpening("A", 1), CutOff.ofOpening("B", 1));
+        assertThat(desk.rig
+                        .apply(new OpeningPosition("A", "", C300, -5), new OpeningPosition("B", "", C150, -5))
+                        .outcomes())
+                .containsOnly(DUPLICATE);
         assertThat(desk.equity("A")).isEqualByComparingTo("90000");
         assertThat(desk.equity("B")).isEqualByComparingTo("24000");
     }

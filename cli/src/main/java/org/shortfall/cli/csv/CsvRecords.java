@@ -33,6 +33,7 @@ final class CsvRecords implements AutoCloseable {
     private final char separator;
     private int line = 1;
     private long separatorsAcrossLines;
+    private int placeAcrossLines;
     private boolean broken;
 
     /** The text is not CSV with this separator. */
@@ -79,9 +80,9 @@ final class CsvRecords implements AutoCloseable {
         return line;
     }
 
-    /** How many separators the latest record has inside cells that run over a line's end. */
-    long separatorsAcrossLines() {
-        return separatorsAcrossLines;
+    /** Whether a cell of the latest record runs over a line's end, with the separators of a row that reaches this place. */
+    boolean mayHideARow(int lastPlace) {
+        return separatorsAcrossLines > 0 && separatorsAcrossLines >= Math.max(lastPlace, placeAcrossLines);
     }
 
     int linesRead() {
@@ -107,6 +108,7 @@ final class CsvRecords implements AutoCloseable {
             if (text.indexOf('\n') >= 0 || text.indexOf('\r') >= 0) {
                 separatorsAcrossLines +=
                         text.chars().filter(it -> it == separator).count();
+                placeAcrossLines = cells.size();
             }
             String cell = TableWriter.withoutGuard(Validator.trimmed(Normalizer.normalize(text, Normalizer.Form.NFC)));
             filled |= !cell.isEmpty();

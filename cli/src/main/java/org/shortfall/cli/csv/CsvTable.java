@@ -2,6 +2,7 @@ package org.shortfall.cli.csv;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -105,6 +106,7 @@ public final class CsvTable {
             unread = new UnreadColumns(header);
         }
         int headerLines = part.start() == 0 ? header.line() : 0;
+        int lastPlace = Collections.max(header.columns().values());
         LotRows lots = new LotRows(notes::add);
         try (CsvRecords records = new CsvRecords(path, part, header.separator())) {
             try {
@@ -113,8 +115,7 @@ public final class CsvTable {
                     if (records.line() <= headerLines || cells.equals(header.headings())) {
                         continue;
                     }
-                    if (records.separatorsAcrossLines()
-                            >= Math.max(1, header.columns().size() - 1)) {
+                    if (records.mayHideARow(lastPlace)) {
                         badRows.add(
                                 records.line(),
                                 "a quotation mark in it takes in the next lines, which look like rows: remove the mark, or the line breaks");
@@ -200,6 +201,11 @@ public final class CsvTable {
     /** Two parts may each show half of a column's fault. */
     boolean hasBadColumns() {
         return !unread.refusal().isEmpty();
+    }
+
+    /** The one name of an instrument that may have several. */
+    String symbolOf(String name) {
+        return directory.symbolOf(name);
     }
 
     Path path() {

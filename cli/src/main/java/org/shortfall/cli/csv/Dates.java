@@ -72,8 +72,7 @@ final class Dates {
     Written read(String column, String text) {
         try {
             Matcher parts = split(column, text);
-            String zone = requireNonNullElse(
-                    parts.group("zone"), FIX_STAMP.matcher(text).matches() ? "Z" : "");
+            String zone = requireNonNullElse(parts.group("zone"), "");
             return new Written(column, text, dateOf(column, parts.group("date")), timeOf(parts), zone);
         } catch (DateTimeException e) {
             throw notADate(column, text);
@@ -81,13 +80,25 @@ final class Dates {
     }
 
     /** A spreadsheet writes a date with midnight after it. That is a time only in a column that has other times. */
-    Written withoutIdleMidnight(Written cell) {
+    Written withoutIdleMidnight(Written written) {
+        Written cell = asLocalMidnight(written);
         if (cell.time() == null) {
             return cell;
         }
         Convention<Boolean> column = hasTimes.computeIfAbsent(cell.column(), _ -> new Convention<>("form", null));
         Boolean isMeant = cell.isMidnight() ? column.chooseOr(false) : column.require(true, cell.column(), cell.text());
-        return Objects.equals(isMeant, true) ? cell : cell.dateAlone();
+        return Objects.equals(isMeant, true) ? written : cell.dateAlone();
+    }
+
+    /** A database may export a date as the instant, in another zone, at which it begins in the stated one. */
+    Written asLocalMidnight(Written cell) {
+        if (cell.time() == null || cell.zone().isEmpty() || cell.isMidnight() || !zones.isStated()) {
+            return cell;
+        }
+        LocalDateTime local = LocalDateTime.ofInstant(Times.toInstant(timeNs(cell)), zones.statedOrUtc());
+        return local.toLocalTime().equals(LocalTime.MIDNIGHT)
+                ? new Written(cell.column(), cell.text(), local.toLocalDate(), LocalTime.MIDNIGHT, "")
+                : cell;
     }
 
     /** See {@link Times}. A date alone is the start of that day, as for an action that takes effect on it. */
@@ -115,7 +126,9 @@ final class Dates {
 
     private ZoneOffset offset(Written cell, LocalDateTime local) {
         try {
-            return zones.offset(cell.column(), cell.text(), local, cell.zone());
+            boolean isUtc =
+                    cell.zone().isEmpty() && FIX_STAMP.matcher(cell.text()).matches();
+            return zones.offset(cell.column(), cell.text(), local, isUtc ? "Z" : cell.zone());
         } catch (DateTimeException e) {
             throw notADate(cell.column(), cell.text());
         }

@@ -158,7 +158,7 @@ public final class FileCheck {
         RepeatedKeys.report(readings.stream().map(reading -> reading.keys).toList(), file, badRows());
         for (int share = 1; share < keyPasses; share++) {
             RepeatedKeys keys = new RepeatedKeys(share, keyPasses);
-            file.forEach((input, _) -> keys.add(input), new BadRows());
+            file.forEach((input, _) -> keys.add(file.keyOf(input)), new BadRows());
             RepeatedKeys.report(List.of(keys), file, badRows());
         }
     }
@@ -187,7 +187,7 @@ public final class FileCheck {
             if (++rows % ROWS_PER_REPORT == 0) {
                 progress.accept(ROWS_PER_REPORT);
             }
-            keys.add(input);
+            keys.add(file.keyOf(input));
             references.check(input);
             waitingRows += references.waits(input) ? 1 : 0;
             if (input instanceof OpeningPosition position && !holders.contains(position.account())) {

@@ -67,7 +67,9 @@ record HeaderSearch(Layout kind, Columns told) {
     /** A file may have sections with different headers, or have been sorted with its header. */
     private void requireATitle(Candidate row, Header header) {
         long filled = row.cells.stream().filter(cell -> !cell.isEmpty()).count();
-        if (row.knownCells > 1 && 2 * row.knownCells > filled) {
+        long required =
+                kind.required().stream().filter(header.columns()::containsKey).count();
+        if (row.knownCells > 1 && (2 * row.knownCells > filled || row.knownCells >= required)) {
             throw new InvalidInputException(
                     "lines %d and %d are both headers, with different columns: give them the same, or load each section as a file of its own"
                             .formatted(row.line, header.line()));

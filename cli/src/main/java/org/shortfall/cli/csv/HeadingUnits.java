@@ -3,6 +3,7 @@ package org.shortfall.cli.csv;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.shortfall.model.InvalidInputException;
 
@@ -16,6 +17,9 @@ final class HeadingUnits {
             Pattern.compile("(?i)000|thousands|millions|\\((?:in )?\\p{Sc}?(?:k|m|mm|mn)\\)");
     private static final Pattern BETWEEN_WORDS = Pattern.compile("[ _()\\[\\]]+");
 
+    /** A dollar sign says only that the figures are money. */
+    private static final Pattern FOREIGN_SIGN = Pattern.compile("[\\p{Sc}&&[^$]]");
+
     private HeadingUnits() {}
 
     /** The currency of every row, if a heading names it. A scale is refused. */
@@ -27,15 +31,18 @@ final class HeadingUnits {
                 throw new InvalidInputException("column '" + heading + "' is scaled: give its figures in full");
             }
             String[] words = BETWEEN_WORDS.split(heading, 0);
-            CurrencyMark mark =
-                    words.length > 1 && MONEY.contains(column) ? CurrencyMark.in(words[words.length - 1]) : null;
-            // A dollar sign says only that the figures are money.
-            if (mark != null && mark.number().isEmpty() && !words[words.length - 1].equals("$")) {
-                if (mark.codes().size() > 1
+            Matcher sign = FOREIGN_SIGN.matcher(heading);
+            boolean hasSign = sign.find();
+            String unit = hasSign ? sign.group() : words.length > 1 ? words[words.length - 1] : "";
+            CurrencyMark mark = unit.equals("$") ? null : CurrencyMark.in(unit);
+            if (MONEY.contains(column)
+                    && (hasSign || (mark != null && mark.number().isEmpty()))) {
+                if (mark == null
+                        || mark.codes().size() > 1
                         || currency.filter(other -> !mark.codes().contains(other))
                                 .isPresent()) {
                     throw new InvalidInputException("column '" + heading
-                            + "' leaves the currency unclear: give each row its currency in a column");
+                            + "' leaves the currency unclear: take it out of the heading, and give each row its own");
                 }
                 currency = Optional.of(mark.codes().getFirst());
             }

@@ -8,7 +8,7 @@ import org.shortfall.model.InvalidInputException;
 final class Ids {
     private static final int DIGITS_KEPT = 15;
     private static final Set<String> IDS = Set.of("exec_id", "ref_exec_id", "sequence", "fill_sequence");
-    private static final Pattern WITH_EXPONENT = Pattern.compile("[0-9](?:[.,][0-9]+)?E\\+[0-9]{2,3}");
+    private static final Pattern WITH_EXPONENT = Pattern.compile("(?i)[0-9](?:[.,][0-9]+E\\+?|E\\+)[0-9]{2,3}");
 
     /** One id with all its digits shows that the others have theirs. */
     private final Convention<Boolean> areExact;
@@ -18,7 +18,10 @@ final class Ids {
     }
 
     String whole(String column, String text) {
-        if (text.indexOf('+') > 0 && WITH_EXPONENT.matcher(text).matches()) {
+        if (text.length() > 1
+                && Character.isDigit(text.charAt(0))
+                && !Character.isDigit(text.charAt(1))
+                && WITH_EXPONENT.matcher(text).matches()) {
             throw new InvalidInputException(
                     "%s '%s' was rounded by a spreadsheet: save that column as text".formatted(column, text));
         }

@@ -42,6 +42,10 @@ public record InputFile(CsvTable table, RowKind kind) {
         return List.copyOf(names);
     }
 
+    RowKey keyOf(Input input) {
+        return RowKey.of(input, table::symbolOf);
+    }
+
     Path path() {
         return table.path();
     }

@@ -133,7 +133,9 @@ final class QualifiedRow implements Fields {
     @Override
     public BigDecimal money(String column) {
         if (isPerShare(column)) {
-            return new BigDecimal(Decimals.format(price(column)));
+            // A control total is of the figures as they are written.
+            CurrencyMark mark = CurrencyMark.in(row.required(column));
+            return row.numbers().decimal(column, mark == null ? row.required(column) : mark.number());
         }
         if (row.has(CURRENCY) && row.header().qualifies(CURRENCY)) {
             String expected = impliedCurrency();
@@ -256,22 +258,22 @@ final class QualifiedRow implements Fields {
     /** Some files write every debit with a minus, and others only one that is reversed. */
     private BigDecimal taken(String figure, BigDecimal written) {
         String text = row.cell(MINUS);
-        if (Numbers.saysCreditOrDebit(text) || spelling.debitSign() == Spelling.Sign.MINUS) {
+        String unclear = "'%s' under %s could be a reversal: "
+                .formatted(
+                        text,
+                        row.header().headings().get(row.header().qualifiers().getOrDefault(MINUS, 0)));
+        if (figure.equals("quantity")) {
+            if (written.signum() != 0 && !row.numbers().isTheSignOfShorts(written.signum())) {
+                throw new InvalidInputException(unclear + "give that column one sign throughout");
+            }
+            return written.abs();
+        } else if (Numbers.saysCreditOrDebit(text) || spelling.debitSign() == Spelling.Sign.MINUS) {
             return written.negate();
-        } else if (spelling.debitSign() == Spelling.Sign.PLUS || written.signum() == 0) {
+        } else if (spelling.debitSign() == Spelling.Sign.PLUS) {
             return written;
-        }
-        boolean isUnclear = figure.equals("quantity")
-                ? !row.numbers().isTheSignOfShorts(written.signum())
-                : written.signum() < 0 && !row.has(figure);
-        if (isUnclear) {
+        } else if (written.signum() < 0 && !row.has(figure)) {
             throw new InvalidInputException(
-                    "'%s' under %s could be a reversal: give --debit-sign plus or --debit-sign minus, for the sign of an ordinary figure there"
-                            .formatted(
-                                    text,
-                                    row.header()
-                                            .headings()
-                                            .get(row.header().qualifiers().getOrDefault(MINUS, 0))));
+                    unclear + "give --debit-sign plus or --debit-sign minus, for the sign of an ordinary debit");
         }
         return written.abs();
     }

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.agrona.collections.LongHashSet;
-import org.shortfall.model.Input;
 import org.shortfall.model.OpeningPosition;
 
 /**
@@ -28,8 +27,8 @@ final class RepeatedKeys {
         this.shares = shares;
     }
 
-    void add(Input input) {
-        long hash = RowKey.of(input).wideHash();
+    void add(RowKey key) {
+        long hash = key.wideHash();
         if (Math.floorMod(hash, shares) == share) {
             int bucket = (int) (hash >>> (Long.SIZE - BUCKET_BITS));
             int count = counts[bucket]++;
@@ -51,7 +50,7 @@ final class RepeatedKeys {
         long[] contents = new long[repeated.length];
         file.forEach(
                 (input, line) -> {
-                    RowKey key = RowKey.of(input);
+                    RowKey key = file.keyOf(input);
                     int i = Arrays.binarySearch(repeated, key.wideHash());
                     if (i >= 0 && firstLines[i] == 0) {
                         firstLines[i] = line;

@@ -1,5 +1,6 @@
 package org.shortfall.cli.csv;
 
+import java.util.function.UnaryOperator;
 import org.shortfall.model.AccountChange;
 import org.shortfall.model.Alias;
 import org.shortfall.model.Amendment;
@@ -36,13 +37,14 @@ import org.shortfall.model.UnbookedReport;
 record RowKey(String columns, String first, String second, String third, long number) {
     private static final long ODD_MIXER = 0x9E3779B97F4A7C15L;
 
-    static RowKey of(Input input) {
+    static RowKey of(Input input, UnaryOperator<String> symbols) {
         return switch (input) {
             case InstrumentChange row -> new RowKey("instrument", row.instrument(), "", "", 0);
             case Scenarios row -> new RowKey("instrument", row.instrument(), "", "", 0);
             case AccountChange row -> new RowKey("account", row.account(), "", "", 0);
             case OpeningPosition row ->
-                new RowKey("account, book and instrument", row.account(), row.book(), row.instrument(), 0);
+                new RowKey(
+                        "account, book and instrument", row.account(), row.book(), symbols.apply(row.instrument()), 0);
             case Fill row -> numbered(row.source(), row.sequence());
             case Amendment.OfFill row -> numbered(row.source(), row.sequence());
             case Execution row -> text(row.id());

@@ -44,7 +44,10 @@ record RowTime(Row row, @Nullable Written written, boolean joinsATradeDate) {
             Written own = stamp(row, "time");
             return new RowTime(row, own.time() == null && given != null && given.time() != null ? given : own, false);
         }
-        Written joined = row.dates().read("time", given.day() + " " + text).in(zoneOf(row));
+        Written joined = meant(row, row.dates().read("time", given.day() + " " + text));
+        if (joined.time() == null) {
+            return new RowTime(row, given, false);
+        }
         if (given.time() != null && !minuteOf(given).equals(minuteOf(joined))) {
             throw new InvalidInputException(
                     "time '%s' is not that in %s '%s'".formatted(text, given.column(), given.text()));
@@ -71,9 +74,15 @@ record RowTime(Row row, @Nullable Written written, boolean joinsATradeDate) {
         if (written == null) {
             return row.nowNs();
         }
-        return written.time() != null
-                ? row.dates().timeNs(written)
-                : Math.min(row.nowNs(), Times.duringNs(written.day(), zone()));
+        if (written.time() != null) {
+            return row.dates().timeNs(written);
+        }
+        // A trade on Friday night may have Monday's trade date. A price's date can be ahead only by its zone.
+        long daysAhead = row.has("source") ? LONGEST_WEEKEND_DAYS : 1;
+        if (earliestNs() > row.nowNs() + daysAhead * Times.NS_PER_DAY) {
+            throw new InvalidInputException("%s '%s' is in the future".formatted(written.column(), written.text()));
+        }
+        return Math.min(row.nowNs(), Times.duringNs(written.day(), zone()));
     }
 
     /** Zero if the row has no date. */
@@ -128,11 +137,14 @@ record RowTime(Row row, @Nullable Written written, boolean joinsATradeDate) {
                 : null;
     }
 
-    /** In a column of times, midnight with its zone is meant. */
     private static Written stamp(Row row, String column) {
-        Written cell = row.dates().read(column, row.cell(column));
-        Written meant = row.dates().withoutIdleMidnight(cell);
-        return (cell.zone().isEmpty() ? meant : cell).in(zoneOf(row));
+        return meant(row, row.dates().read(column, row.cell(column)));
+    }
+
+    /** In a column of times, midnight with its zone is meant. */
+    private static Written meant(Row row, Written cell) {
+        Written plain = row.dates().withoutIdleMidnight(cell);
+        return (cell.zone().isEmpty() ? plain : cell).in(zoneOf(row));
     }
 
     private static String zoneOf(Row row) {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * What the user has said about a file's numbers and times. Whatever is null, the file itself must make plain.
  *
  * @param sessionStart from this time of day, a night session's trade is from the day before its trade date
- * @param debitSign that of an ordinary figure in a column of debits or of short positions
+ * @param debitSign that of an ordinary figure in a column of debits
  * @param exactIds long ids that end in zeros were not rounded
  */
 public record Spelling(

@@ -35,7 +35,8 @@ public record StatedCutOff(String by, String text, Form form, long startNs, long
         return of(option, dates.read(option, text), dates, true);
     }
 
-    static StatedCutOff of(String by, Written cell, Dates dates, boolean isGiven) {
+    static StatedCutOff of(String by, Written written, Dates dates, boolean isGiven) {
+        Written cell = isGiven ? written : dates.asLocalMidnight(written);
         if (cell.time() != null && (isGiven || !cell.isMidnight())) {
             long timeNs = dates.timeNs(cell);
             return new StatedCutOff(by, cell.text(), isGiven ? Form.GIVEN_TIME : Form.TIME, timeNs, timeNs);

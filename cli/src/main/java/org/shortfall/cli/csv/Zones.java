@@ -45,6 +45,10 @@ final class Zones {
         this.stated = stated;
     }
 
+    boolean isStated() {
+        return stated != null;
+    }
+
     ZoneId statedOrUtc() {
         return stated == null ? ZoneOffset.UTC : stated;
     }

@@ -12,11 +12,13 @@ import java.time.LocalTime;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.shortfall.model.AccountChange;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Dividend;
@@ -44,6 +46,7 @@ class UnclearFilesTest {
             Instrument.future("OILF", 70 * ONE, 1000, 0),
             Instrument.future("DOW30", 5000 * ONE, 10, 0).withExpiry(LocalDate.parse("2027-03-19")),
             Instrument.future("ESH7", 5000 * ONE, 50, 0).withExpiry(LocalDate.parse("2027-03-19")),
+            Instrument.future("CL0327", 70 * ONE, 1000, 0).withExpiry(LocalDate.parse("2027-02-22")),
             Instrument.future("CL MAR27", 70 * ONE, 1000, 0),
             new Instrument("THAMES", Kind.STOCK, 450 * ONE, 1, null, 0, null, 0, Rates.DEFAULT, 0, "GBP", "main")
                     .withMultiplier(Multiplier.parse("0.01")));
@@ -52,6 +55,7 @@ class UnclearFilesTest {
     Path folder;
 
     private Spelling spelling = Spelling.UNSTATED;
+    private Directory directory = Directory.of(DEFINED);
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
@@ -63,6 +67,10 @@ class UnclearFilesTest {
             Trade Date | 2027-01-05 08:00                      | 2027-01-05T13:00:00Z
             time       | 2027-01-05T00:00:00Z                  | 2027-01-05T00:00:00Z
             time       | 2027-01-05 00:00~2027-01-05 00:01     | 2027-01-05T05:00:00Z 2027-01-05T05:01:00Z
+            Date       | 2027-01-05T05:00:00Z                  | 2027-01-05T21:00:00Z
+            Date,time  | 2027-01-05,00:00:00                   | 2027-01-05T21:00:00Z
+            time,TZ    | 20270105-10:30:00,America/New_York    | 2027-01-05T15:30:00Z
+            time       | 2027-02-01                            | is in the future
             Date,TZ    | 2027-01-05,JST                        | 2027-01-05T07:00:00Z
             Date,time  | 2027-01-05,19:30                      | 2027-01-06T00:30:00Z
             Date,time  | 2027-01-05 09:30,10:30                | time '10:30' is not that in date
@@ -140,6 +148,10 @@ class UnclearFilesTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             POSITIONS | account,instrument,quantity~A,ELM,1~~account,instrument,quantity,price~A,OILF,3,70 | lines 1 and 4 are both headers
             POSITIONS | account,symbol,qty~A,ELM,1~account,instrument,quantity,price~A,OILF,3,70           | line 2 looks like a row
+            POSITIONS | account,name,instrument,isin,sector,quantity~A,N,ELM,I,S,1~account,instrument,quantity,price~A,OILF,3,70 | are both headers
+            ACCOUNTS  | account,Id,Account Name,cash~A,7,"North,~Leeds",1234                                | 1234
+            CASH      | source,sequence,account,€ Amount~b,1,A,40                                          | 40 EUR
+            CASH      | source,sequence,account,Amount (₪)~b,1,A,40                                        | leaves the currency unclear
             POSITIONS | A,ELM,1~account,instrument,quantity~B,ELM,3                                        | line 1 looks like a row
             POSITIONS | Positions,Kestrel,20270105~Account,U1~account,instrument,quantity~B,ELM,3          | 3 ELM
             POSITIONS | account,instrument,quantity~A,ELM,1000~A,ELM,1000                                  | add up lots
@@ -182,6 +194,9 @@ class UnclearFilesTest {
             DOW30,1,5000,FUT,202706    | DOW30 is defined as
             ESH7,1,5000,FUT,2027-06-18 | ESH7 is defined as
             CL MAR27,1,70,FUT,202704   | CL MAR27 is defined as
+            ESH7,1,5000,FUT,20270301   | 1 ESH7
+            ESH7,1,5000,FUT,20270331   | 1 ESH7
+            CL0327,1,70,FUT,202703     | 1 CL0327
             DOW30,1,5000,FUT,20270318  | 1 DOW30
             DOW30,1,5000,FUT,202703    | 1 DOW30
             CL MAR27,1,70,FUT,202703   | 1 CL MAR27
@@ -194,6 +209,7 @@ class UnclearFilesTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             1.23457E+15        | X                  | false | rounded by a spreadsheet
+            1.23457e+15        | 1.23457E15         | false | line 3: exec_id '1.23457E15' was rounded
             123456789012341000 | 123456789012342000 | false | give --exact-ids
             123456789012341000 | 123456789012342000 | true  | 1 ELM 1 ELM
             123456789012341000 | 123456789012342417 | false | 1 ELM 1 ELM
@@ -240,6 +256,37 @@ class UnclearFilesTest {
         assertThat(agreed).contains(expected);
     }
 
+    @Test
+    void lotsUnderTwoNamesOfOneStockAreStillLots() {
+        directory = Directory.of(DEFINED, Map.of("US123", "ELM"));
+        assertThat(read(RowKind.POSITIONS, "account,instrument,quantity~A,ELM,5~A,US123,5", UnclearFilesTest::figure))
+                .contains("add up lots");
+    }
+
+    @Test
+    void theSignOfDebitsSaysNothingOfShorts() {
+        spelling = new Spelling(null, null, null, null, Spelling.Sign.MINUS, false);
+        assertThat(read(RowKind.POSITIONS, "account,instrument,Long,Short~A,ELM,,5", UnclearFilesTest::figure))
+                .isEqualTo("-5 ELM");
+    }
+
+    @Test
+    void aDividendsTotalIsOfItsFiguresAsWritten() {
+        String text =
+                "source,sequence,instrument,amount,currency,ex_time~v,1,THAMES,0.08,GBP,2027-01-05T08:00Z~Total,,,0.08";
+        assertThat(read(RowKind.DIVIDENDS, text, UnclearFilesTest::figure)).isEqualTo("8 a share");
+    }
+
+    @Test
+    void theStatedZonesMidnightIsNoCutOffInAnyZone() {
+        spelling = new Spelling(null, null, ZoneId.of("America/New_York"), null, null, false);
+        InputFile file = file(RowKind.POSITIONS, "account,instrument,quantity,as_of~A,ELM,1,2027-01-05T05:00:00Z");
+        assertThat(FileCheck.of(file, DEFINED, _ -> {}).badRows().describe()).isEmpty();
+        List<StatedCutOff> stated =
+                List.of(file.table().cutOff().orElseThrow(), StatedCutOff.given("--as-of", "2027-01-05", spelling));
+        assertThat(StatedCutOff.agreed(stated, NOW_NS)).contains(Instant.parse("2027-01-06T04:59:59.999999999Z"));
+    }
+
     /** Why the file is refused, or else its inputs. */
     private String read(RowKind kind, String text, Function<Input, String> describe) {
         try {
@@ -259,8 +306,7 @@ class UnclearFilesTest {
         try {
             Path path = Files.writeString(folder.resolve("file.csv"), text.replace('~', '\n') + "\n");
             return new InputFile(
-                    new CsvTable(path, kind, spelling, Columns.AS_NAMED, NOW_NS, _ -> false, Directory.of(DEFINED)),
-                    kind);
+                    new CsvTable(path, kind, spelling, Columns.AS_NAMED, NOW_NS, _ -> false, directory), kind);
         } catch (IOException e) {
             throw new AssertionError(e);
         }
@@ -281,7 +327,10 @@ class UnclearFilesTest {
         return switch (input) {
             case Trade trade -> trade.exactQuantity() + " " + trade.instrument();
             case OpeningPosition position -> position.exactQuantity() + " " + position.instrument();
-            case CashMovement cash -> Decimals.shortest(cash.amount()).toPlainString();
+            case AccountChange account -> account.cash().toPlainString();
+            case CashMovement cash ->
+                Decimals.shortest(cash.amount()).toPlainString()
+                        + (cash.currency().equals("USD") ? "" : " " + cash.currency());
             default -> Decimals.format(((Dividend) input).amount()) + " a share";
         };
     }

@@ -62,16 +62,30 @@ record FutureSearch(Description wanted, Directory directory) {
         if (Symbols.rootOfFuture(wanted.name()) != null && maturity.month() != null) {
             return Symbols.isOfMonth(wanted.name(), maturity.month()) && expiresNear(named, maturity);
         }
+        if (isInItsMonth(named, maturity)) {
+            return true;
+        }
         if (wanted.isCoded()) {
             return expiresNear(named, maturity);
         }
         return Symbols.couldNameAFuture(wanted.name()) && expiresNear(named, maturity) && isOfItsMonth(named, maturity);
     }
 
+    /** A day in the month that the name gives may be that of delivery, or its first, unless another contract ends on it. */
+    private boolean isInItsMonth(Instrument named, Maturity maturity) {
+        return maturity.month() == null
+                && Symbols.isOfMonth(named.instrument(), maturity.nearestMonth())
+                && directory.contracts(0).stream()
+                        .noneMatch(it -> expiresOn(it, maturity)
+                                && Symbols.rootOf(it.instrument()).equals(Symbols.rootOf(named.instrument())));
+    }
+
     /** A name that has no month in it may be a broker's for every month, so then only the expiry can tell. */
     private boolean isOfItsMonth(Instrument named, Maturity maturity) {
         YearMonth month = maturity.month();
-        if (month == null || Symbols.isOfMonth(wanted.name(), month)) {
+        if (month == null
+                || Symbols.isOfMonth(wanted.name(), month)
+                || Symbols.endsWithDigitsOf(wanted.name(), month)) {
             return true;
         }
         return named.expiry() == null

@@ -110,6 +110,11 @@ public final class Symbols {
                 Locale.ROOT, "(?i).*[ _-](%s[A-Z]*[ _-]?(20)?%ty|(20)?%<ty-?%<tm)([ _-].*)?", word, month.atDay(1)));
     }
 
+    /** As {@code CL0329} and {@code CL2903} do for March 2029. That may be chance, so it only confirms a month. */
+    static boolean endsWithDigitsOf(String name, YearMonth month) {
+        return name.matches(String.format(Locale.ROOT, ".*(%tm(20)?%<ty|%<ty%<tm)", month.atDay(1)));
+    }
+
     /** A name with a maturity in it has a digit, and is longer than a root. */
     static boolean couldNameAFuture(String name) {
         return FUTURE.matcher(name).matches() || (name.length() > LONGEST_FUTURES_ROOT && hasDigit(name));

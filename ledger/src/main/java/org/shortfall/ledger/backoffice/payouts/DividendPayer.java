@@ -6,8 +6,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.DividendTotals;
 import org.shortfall.ledger.actions.Quote;
@@ -119,12 +121,9 @@ public final class DividendPayer {
         // The name may be that of a stock which has since been merged into this one.
         int named = state.names.instruments().idAt(dividend.instrument(), dividend.exTimeNs());
         int payer = dividends.anyOf(named) ? named : id;
-        if (dividend.amount() < 0 && state.versions.has(RuleChange.MATCHED_REVERSALS)) {
-            return ofReversal(dividend, payer);
-        }
         Dividend twin = dividends.twinOf(payer, dividend);
         return twin == null
-                ? ofNearTwin(dividend, payer)
+                ? (dividend.amount() < 0 ? ofReversal(dividend, payer) : ofNearTwin(dividend, payer))
                 : "%s already has a dividend of %s that goes ex at %s, as %s. If it pays both, take that one back and send their sum"
                         .formatted(
                                 dividend.instrument(),
@@ -136,7 +135,7 @@ public final class DividendPayer {
     /** At any other time it would charge other holders than were paid. */
     private @Nullable String ofReversal(Dividend reversal, int id) {
         long net = dividends.netNear(id, reversal.exTimeNs(), 0).getOrDefault(reversal.exTimeNs(), 0L);
-        return net + reversal.amount() >= 0
+        return net + reversal.amount() >= 0 || !state.versions.has(RuleChange.MATCHED_REVERSALS)
                 ? null
                 : "a negative amount takes back a dividend with the same ex_time, and those of %s come to %s"
                         .formatted(reversal.instrument(), Decimals.format(net));
@@ -150,7 +149,14 @@ public final class DividendPayer {
         long amount = dividend.amount();
         boolean mayBeDaily = amount <= state.adjustments.markInForce(id) / DAILY_DIVIDENDS_IN_PRICE;
         long withinNs = mayBeDaily ? Dividends.SHORTEST_DAY_NS - 1 : TWINS_APART_NS;
-        return dividends.netNear(id, dividend.exTimeNs(), withinNs).entrySet().stream()
+        SortedMap<Long, Long> nets = dividends.netNear(id, dividend.exTimeNs(), withinNs);
+        // Another source may give two dividends of one day as their sum, or each by itself.
+        Stream<Map.Entry<Long, Long>> standing = dividends
+                .near(id, dividend.exTimeNs(), withinNs)
+                .filter(other ->
+                        dividends.stands(id, other) && nets.getOrDefault(other.exTimeNs(), 0L) >= other.amount())
+                .map(other -> Map.entry(other.exTimeNs(), other.amount()));
+        return Stream.concat(standing, nets.entrySet().stream())
                 .filter(net -> net.getValue() > 0
                         && Math.abs(net.getValue() - amount)
                                 <= Math.min(amount / 10, Math.max(amount / 100, HALF_A_CENT)))

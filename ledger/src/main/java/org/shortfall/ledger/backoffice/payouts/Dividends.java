@@ -93,10 +93,23 @@ public final class Dividends implements Section {
 
     /** What the instrument's dividends of each ex time come to, less what was taken back, within this time of another. */
     SortedMap<Long, Long> netNear(int instrument, long exTimeNs, long withinNs) {
+        return near(instrument, exTimeNs, withinNs)
+                .collect(Collectors.toMap(Dividend::exTimeNs, Dividend::amount, Long::sum, TreeMap::new));
+    }
+
+    Stream<Dividend> near(int instrument, long exTimeNs, long withinNs) {
         return byInstrument.getOrDefault(instrument, Collections.emptyNavigableSet()).stream()
                 .map(Entry::dividend)
-                .filter(other -> Math.abs(other.exTimeNs() - exTimeNs) <= withinNs)
-                .collect(Collectors.toMap(Dividend::exTimeNs, Dividend::amount, Long::sum, TreeMap::new));
+                .filter(other -> Math.abs(other.exTimeNs() - exTimeNs) <= withinNs);
+    }
+
+    /** Whether it has been sent more often than it has been taken back. */
+    boolean stands(int instrument, Dividend dividend) {
+        return near(instrument, dividend.exTimeNs(), 0)
+                        .mapToLong(Dividend::amount)
+                        .filter(amount -> Math.abs(amount) == Math.abs(dividend.amount()))
+                        .sum()
+                > 0;
     }
 
     /** Notes a late trade's or an opening's share of the instrument's latest dividends, or is null if it has none. */

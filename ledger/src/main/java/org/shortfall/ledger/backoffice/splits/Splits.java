@@ -159,10 +159,12 @@ public final class Splits {
             } else if (other.effectiveNs() > split.effectiveNs() && !calendar.isToCome(other)) {
                 return "a later split of %s, at %s, has taken effect"
                         .formatted(name, Times.toInstant(other.effectiveNs()));
-            } else if (state.versions.has(RuleChange.NEAR_TWINS) && areTwins(split, other)) {
-                return "%s already splits by that ratio at %s, by %s %d"
-                        .formatted(name, Times.toInstant(other.effectiveNs()), other.source(), other.sequence());
             }
+        }
+        Split twin = state.versions.has(RuleChange.NEAR_TWINS) ? twinOf(split, others) : null;
+        if (twin != null) {
+            return "%s already splits by that ratio at %s, by %s %d. If that one is wrong, undo it with the opposite ratio first"
+                    .formatted(name, Times.toInstant(twin.effectiveNs()), twin.source(), twin.sequence());
         }
         if (state.versions.has(RuleChange.FIRM_WIDE_SPLITS)) {
             return others.count() < SplitCalendar.MAX_OF_STOCK
@@ -179,12 +181,31 @@ public final class Splits {
                         .formatted(name, state.progress.tag().shard(), Times.toInstant(forgottenNs));
     }
 
-    /** A source that numbers two splits within the hour means two: no two ways to date one differ so little. */
-    private static boolean areTwins(Split one, Split other) {
-        long apartNs = Math.abs(one.effectiveNs() - other.effectiveNs());
-        return apartNs <= TWINS_APART_NS
-                && !(apartNs < Times.NS_PER_DAY / 24 && one.source().equals(other.source()))
-                && one.newShares() * other.oldShares() == one.oldShares() * other.newShares();
+    /**
+     * A split of those days with much the same ratio, unless it has been undone. A source that numbers two within the hour
+     * means two: no two ways to date one differ so little.
+     */
+    private static @Nullable Split twinOf(Split split, SplitCalendar.OfStock others) {
+        List<Split> near = Stream.concat(others.inEffect().stream(), others.toCome().stream())
+                .filter(other -> Math.abs(other.effectiveNs() - split.effectiveNs()) <= TWINS_APART_NS)
+                .toList();
+        List<Split> twins = near.stream()
+                .filter(other -> hasRatio(other, split.newShares(), split.oldShares()))
+                .filter(other -> !other.source().equals(split.source())
+                        || Math.abs(other.effectiveNs() - split.effectiveNs()) >= Times.NS_PER_DAY / 24)
+                .toList();
+        long undone = near.stream()
+                .filter(other -> hasRatio(other, split.oldShares(), split.newShares()))
+                .count();
+        return twins.size() > undone ? twins.getLast() : null;
+    }
+
+    /** A source may round a ratio, as 4 for 3 to 1.333. So the shares that it adds or takes need agree only to 1%. */
+    private static boolean hasRatio(Split split, long newShares, long oldShares) {
+        long one = split.newShares() * oldShares;
+        long other = split.oldShares() * newShares;
+        long change = Math.min(other, Math.abs(other - split.oldShares() * oldShares));
+        return Math.abs(one - other) <= change / 100;
     }
 
     public boolean anyToCome() {
