@@ -4,5 +4,5 @@
 - **How it showed:** `export --cash --at` changed once a later statement had been applied.
 - **Cause:** A statement's cash has no date, and only `reconcile` checked for a later one.
 - **Fix:** The export makes the same check, and refuses.
-- **Test:** `StatementApiTest` covers the check that both now share. The command's use of it was shown by the tester's script only.
+- **Test:** `ExportOfThePastIT`.
 - **Cost:** Nothing that was measured.

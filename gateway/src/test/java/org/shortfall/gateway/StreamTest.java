@@ -9,8 +9,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -90,8 +88,7 @@ class StreamTest {
             try (Events slow = new Events(cluster, "a1", "");
                     Events fast = new Events(cluster, "a1", "")) {
                 assertThat(fast.nextNews().data().get("accounts")).hasSize(accounts);
-                cluster.post("a1", "/v1/cash", "[{'account':'A7','source':'gift','sequence':0,'amount':'500'}]")
-                        .ok();
+                cluster.save("/v1/cash", "[{'account':'A7','source':'gift','sequence':0,'amount':'500'}]");
                 assertThat(fast.nextNews().type()).isEqualTo("leave");
                 for (long start = System.nanoTime(); HttpReply.msSince(start) < EventSubscriber.MAX_LAG_MS + 1000; ) {
                     assertThat(fast.next().type()).isEqualTo("heartbeat");
@@ -105,24 +102,13 @@ class StreamTest {
     }
 
     private static void openAccounts(HttpCluster cluster, int count) throws Exception {
-        cluster.post("a1", "/v1/instruments", "[{'instrument':'ACME','kind':'stock','price':'100'}]")
-                .ok();
-        cluster.post("a1", "/v1/accounts", rows(count, "{'account':'A%d'}")).ok();
-        cluster.post("a1", "/v1/positions", rows(count, "{'account':'A%d','instrument':'ACME','quantity':1}"))
-                .ok();
-        cluster.post(
-                        "a1",
-                        "/v1/cash",
-                        rows(count, "{'account':'A%1$d','source':'loans','sequence':%1$d,'amount':'-50'}"))
-                .ok();
+        cluster.save("/v1/instruments", "[{'instrument':'ACME','kind':'stock','price':'100'}]");
+        cluster.saveMany("/v1/accounts", 0, count, "{'account':'A%d'}");
+        cluster.saveMany("/v1/positions", 0, count, "{'account':'A%d','instrument':'ACME','quantity':1}");
+        cluster.saveMany("/v1/cash", 0, count, "{'account':'A%1$d','source':'loans','sequence':%1$d,'amount':'-50'}");
     }
 
     private static void mark(HttpCluster cluster, int price) throws Exception {
-        cluster.post("a1", "/v1/marks", "[{'instrument':'ACME','price':'" + price + "'}]")
-                .ok();
-    }
-
-    private static String rows(int count, String pattern) {
-        return IntStream.range(0, count).mapToObj(pattern::formatted).collect(Collectors.joining(",", "[", "]"));
+        cluster.save("/v1/marks", "[{'instrument':'ACME','price':'" + price + "'}]");
     }
 }
