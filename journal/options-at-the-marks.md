@@ -24,8 +24,11 @@ the same marks could then differ with no flag, and the option's own value would 
 
 - Times pair a quote with its underlying, not the order of arrival. A feed vouches for each price until the next. Prices by hand go with the nearest, or a file of
   options' closes that is loaded a second before the stocks' would flag every large mover.
+- A quote that is older than the underlying's mark is paired by a history of eight levels for each instrument. I first kept only the mark at the last anchoring, and a tester found two ways past that.
 - Only sellers who are charged by the vector are flagged, as for `no_model_price`. No other charge uses the model's volatility in the unsafe direction.
 - A large move alone is not enough: options at a cent are not quoted for days. The old volatility must also change the worst loss by 0.25% of the underlying. That takes two
   pricings on the ledger's thread, and only for an option whose quote is overdue.
+
+The benchmark's crash raises the flag for options that never tick, and now expects it of those alone.
 
 The two thresholds are judgement, and were not fitted to market data. Under them, a mark is taken as current.

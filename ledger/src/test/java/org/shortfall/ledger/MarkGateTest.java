@@ -89,6 +89,30 @@ class MarkGateTest {
         assertThat(feed.doubts(holder)).isEmpty();
     }
 
+    @Test
+    void anOverrideHidesNoMisprintFromAnOldConfirmation() {
+        String holder = market.open("rules", "CALL=10");
+        feed.play("CALL=60");
+        market.save(new PriceConfirmation("CALL", "desk", "takeover", market.nowS * SECOND, true));
+        feed.play("CALL=400");
+        market.save(new PriceOverride("CALL", Desk.price("60"), "kim", "misprint", market.nowS * SECOND));
+
+        assertThat(market.desk.refusal(new PriceConfirmation("CALL", "desk", "takeover", ++market.nowS * SECOND, true)))
+                .contains("same words");
+        market.save(new PriceRelease("CALL", "kim", "end of day"));
+        assertThat(feed.doubts(holder)).containsExactly(SUSPECT_MARK);
+    }
+
+    @Test
+    void anOptionThatIsListedWhileItsStockIsSuspectIsJudgedToo() {
+        feed.play("X=250");
+        market.define("NEW kind=call underlying=X strike=300 expiry=2027-04-20 price=0.20");
+        String holder = market.open("rules", "NEW=100");
+        feed.play("NEW=20");
+        market.save(new PriceConfirmation("X", "kim", "the trial failed", market.nowS * SECOND));
+        assertThat(feed.doubts(holder)).containsExactly(SUSPECT_MARK);
+    }
+
     private PriceConfirmation fromFile(String reason) {
         return new PriceConfirmation("HAND", "desk", reason, ++market.nowS * SECOND, true);
     }

@@ -9,6 +9,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.shortfall.model.PriceConfirmation;
+import org.shortfall.model.PriceOverride;
+import org.shortfall.model.PriceRelease;
 import org.shortfall.model.Split;
 import org.shortfall.protocol.Epoch;
 import org.shortfall.protocol.Marks;
@@ -88,6 +90,57 @@ class OptionsAtTheMarksTest {
         assertThat(feed.doubts(seller)).containsExactly(UNQUOTED_OPTION);
         market.define("P volatility=0.2");
         assertThat(feed.doubts(seller)).isEmpty();
+    }
+
+    @Test
+    void aReleaseBringsTheOldQuoteBackWithItsDoubt() {
+        feed.play("X=100 P=0.00092284; X=90; 1");
+        market.save(new PriceOverride("P", Desk.price("0.10"), "kim", "not quoted", market.nowS * SECOND));
+        feed.play("X=90.50; 1");
+        assertThat(feed.doubts(seller)).isEmpty();
+
+        market.save(new PriceRelease("P", "kim", "end of day"));
+        feed.play("1");
+        assertThat(feed.doubts(seller)).containsExactly(UNQUOTED_OPTION);
+    }
+
+    @Test
+    void aQuoteThatComesLateGoesWithThePriceOfItsOwnTime() {
+        feed.play("X=90 P=0.10165785; X=100; 1");
+        long quotedS = market.nowS;
+        feed.play("5; X=100.20; 5; X=100");
+        feed.epoch("P=0.00092284", quotedS);
+        assertThat(feed.doubts(seller)).isEmpty();
+
+        feed.play("X=90; 1");
+        assertThat(feed.doubts(seller)).containsExactly(UNQUOTED_OPTION);
+    }
+
+    @Test
+    void anOptionThatIsDefinedAfterAFallMayHaveAQuoteFromBeforeIt() {
+        market.define("Y kind=stock price=100");
+        long quotedS = market.nowS;
+        feed.play("Y=90; 600; Y=90.01");
+        market.define("Q kind=put underlying=Y strike=80 expiry=2027-04-20 price=0.00092284");
+        String holder = market.open("portfolio", "Q=-1000");
+        feed.epoch("Q=0.00092284", quotedS);
+        feed.play("1");
+        assertThat(feed.doubts(holder)).containsExactly(UNQUOTED_OPTION);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.10, false", "0.001, true"})
+    void aQuoteFromJustBeforeAGapsLastTickIsPlacedByItsPrice(String quote, boolean isFlagged) {
+        feed.play("X=100 P=0.00092284; 5");
+        long nowNs = market.nowS * SECOND;
+        market.desk.rig.apply(Epoch.of(
+                nowNs,
+                new Marks.Builder(2)
+                        .add(0, Desk.price("90.01"), nowNs)
+                        .add(1, Desk.price(quote), nowNs - 1_000_000)
+                        .build()));
+        feed.play("1");
+        assertThat(feed.doubts(seller)).isEqualTo(isFlagged ? List.of(UNQUOTED_OPTION) : List.of());
     }
 
     @Test

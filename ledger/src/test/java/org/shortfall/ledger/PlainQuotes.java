@@ -23,12 +23,13 @@ final class PlainQuotes {
     /** Returns what the mark must go on satisfying, or else the option is looked at again. */
     LongPredicate judge(int option, Anchor at, long ceiling, boolean isStockSuspect) {
         Quote now = new Quote(at.mark(), at.underlyingMark());
-        if (now.stock == 0 || (isStockSuspect && !first.containsKey(option))) {
+        if (now.stock == 0) {
             return _ -> true;
         } else if (!first.containsKey(option) && now.mark > ceiling) {
             return mark -> mark == now.mark;
         } else if (first.putIfAbsent(option, now) == null) {
             latest.put(option, now);
+            lastStock.put(option, now.stock);
         }
         Quote reference = first.get(option);
         long allowance = share(5, reference, at);

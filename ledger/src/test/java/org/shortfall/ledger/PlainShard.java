@@ -145,6 +145,12 @@ public final class PlainShard {
         marginsAt.add(margins());
     }
 
+    private void moved(Instrument terms, long before, long mark, long timeNs) {
+        if (!terms.kind().isOption() && mark != before) {
+            vectors.unquoted.history.moved(INSTRUMENTS.indexOf(terms.instrument()), before, mark, timeNs);
+        }
+    }
+
     private long pricedNs(int id) {
         Tick tick = ticks.get(INSTRUMENTS.get(id));
         return tick == null ? openedNs.get(INSTRUMENTS.get(id)) : tick.timeNs();
@@ -295,6 +301,7 @@ public final class PlainShard {
             return DUPLICATE;
         }
         Instrument terms = instruments.get(tick.instrument());
+        moved(terms, old == null ? terms.price() : old.price(), tick.price(), tick.timeNs());
         List<Reason> doubts = suspicions.ofInstrument(tick.instrument());
         suspicions.moved(terms, old == null ? terms.price() : old.price(), tick.price());
         if (!doubts.equals(suspicions.ofInstrument(tick.instrument()))) {
@@ -325,6 +332,7 @@ public final class PlainShard {
                 if (!i.equals(old)) {
                     if (old != null && !ticks.containsKey(i.instrument())) {
                         suspicions.opened(i, old.price());
+                        moved(i, old.price(), i.price(), nowNs);
                     }
                     vectors.defined(INSTRUMENTS.indexOf(i.instrument()));
                 }

@@ -7,13 +7,17 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
+import org.shortfall.ledger.marks.MarkHistory;
 import org.shortfall.margin.rules.Anchor;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Reason;
 
 /** The options of a {@link RandomJournal} that were not quoted through a large move. No feed has named any. */
 final class PlainUnquoted {
-    private record Seen(long quoteNs, long quotedAt, long stock, long stockNs, long stockStandsFromNs) {}
+    private record Seen(long quoteNs, long quotedAt, long quote, long stockNs, long stockStandsFromNs) {}
+
+    /** The ledger's own class, which {@code MarkHistoryTest} checks. */
+    final MarkHistory history = new MarkHistory();
 
     private final Map<Integer, Seen> seen = new HashMap<>();
     private final Set<Integer> doubted = new HashSet<>();
@@ -26,13 +30,15 @@ final class PlainUnquoted {
             standsFromNs =
                     stockNs == old.stockNs ? old.stockStandsFromNs : stockNs - Math.abs(stockNs - old.stockNs) / 2;
             if (quoteNs < standsFromNs && quoteNs != old.quoteNs) {
-                quotedAt = old.stock;
+                long then = history.markAt(at.option().underlying(), quoteNs, quotedAt);
+                quotedAt =
+                        at.hasMovedFarFrom(then) && at.hasFollowedFrom(then, old.quote, old.quotedAt) ? quotedAt : then;
                 doubted.remove(option);
             } else if (quoteNs < standsFromNs) {
                 quotedAt = old.quotedAt;
             }
         }
-        seen.put(option, new Seen(quoteNs, quotedAt, at.underlyingMark(), stockNs, standsFromNs));
+        seen.put(option, new Seen(quoteNs, quotedAt, at.mark(), stockNs, standsFromNs));
         if (isSupplied || !at.hasMovedFarFrom(quotedAt)) {
             doubted.remove(option);
         } else if (!isStockSuspect && at.misstatesLossSince(quotedAt)) {

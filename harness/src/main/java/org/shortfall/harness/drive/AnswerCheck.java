@@ -11,7 +11,7 @@ import org.shortfall.harness.workload.Day;
 import org.shortfall.harness.workload.DoubtsDay;
 import org.shortfall.harness.workload.PatchyDay;
 import org.shortfall.harness.workload.Probes;
-import org.shortfall.harness.workload.SilentIndexOptions;
+import org.shortfall.harness.workload.SilentOptions;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Margin;
 import org.shortfall.model.Outcome;
@@ -40,7 +40,7 @@ final class AnswerCheck {
         isExpected = switch (day) {
             case DOUBTS -> new DoubtsDay(stage.workload())::explains;
             case TERMS -> stage.terms()::explains;
-            default -> new SilentIndexOptions(stage.workload(), day)::explains;
+            default -> new SilentOptions(stage.workload(), day)::explains;
         };
         hasSessions = stage.run().route() == FillRoute.FIX;
         meter = Meter.of(stage.schedule());

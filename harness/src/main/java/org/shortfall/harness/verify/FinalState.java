@@ -11,7 +11,7 @@ import org.shortfall.harness.workload.DoubtsDay;
 import org.shortfall.harness.workload.OpeningBook;
 import org.shortfall.harness.workload.PricePaths;
 import org.shortfall.harness.workload.Schedule;
-import org.shortfall.harness.workload.SilentIndexOptions;
+import org.shortfall.harness.workload.SilentOptions;
 import org.shortfall.harness.workload.TermsDay;
 import org.shortfall.harness.workload.Valuer;
 import org.shortfall.harness.workload.Workload;
@@ -26,7 +26,7 @@ import org.shortfall.model.Margin;
 public final class FinalState {
     private final WorkloadAccounts accounts;
     private final List<Margin> margins;
-    private final SilentIndexOptions silent;
+    private final SilentOptions silent;
 
     /** {@code runs} are all that the book has had since it was loaded, the latest last. See {@link Valuer} for the order. */
     public FinalState(Workload workload, List<Run> runs, List<String> definedInOrder) {
@@ -39,7 +39,7 @@ public final class FinalState {
                 definedInOrder,
                 TermsDay.of(workload, last));
         IntPredicate isInDoubt = last.day() == Day.DOUBTS ? new DoubtsDay(workload)::concerns : _ -> false;
-        silent = new SilentIndexOptions(workload, last.day());
+        silent = new SilentOptions(workload, last.day());
         OpeningBook opening = new OpeningBook(workload);
         CashRecord cash = new CashRecord(workload, runs);
         margins = accounts.mapInParallel(account -> {

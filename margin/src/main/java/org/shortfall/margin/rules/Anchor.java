@@ -125,6 +125,19 @@ public record Anchor(Terms option, Terms underlying, long underlyingMark, long m
         return !usesStatedVolatility() && Math.abs(underlyingMark - quotedAt) > LARGE_MOVE * stressMove();
     }
 
+    /**
+     * Whether the option's mark suits the underlying's present mark better than {@code other}, by the volatility of an earlier
+     * quote.
+     */
+    public boolean hasFollowedFrom(long other, long earlierQuote, long earlierQuotedAt) {
+        if (mark == earlierQuote) {
+            return false;
+        }
+        OptionCurve earlier = new Anchor(option, underlying, earlierQuotedAt, earlierQuote, today).curve();
+        return Math.abs(earlier.valueAt(price(), 1) - mark)
+                < Math.abs(earlier.valueAt((double) Rules.delivered(option, other), 1) - mark);
+    }
+
     /** Whether a seller's worst loss would be markedly different by the volatility that its mark implied at {@code quotedAt}. */
     public boolean misstatesLossSince(long quotedAt) {
         Gains now = gains();

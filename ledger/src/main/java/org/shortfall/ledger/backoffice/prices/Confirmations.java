@@ -47,6 +47,7 @@ public final class Confirmations {
     private boolean isInDoubt(String instrument) {
         int id = state.instruments.listedId(instrument);
         return state.prices.suspectMarks.table.isSuspect(id)
+                || state.prices.jumps.table.isSuspect(id)
                 || Reason.anySets(Reason.Flag.INCOMPLETE, state.doubts.onInstruments.of(id));
     }
 }

@@ -56,7 +56,7 @@ public final class OptionJumps {
         // A misprint of the underlying makes no quote right, so the trusted ones stand still until it ends.
         boolean standsStill =
                 hasOneGate && (isUnderlyingAtZero || state.prices.suspectMarks.isInDoubt(option.underlying()));
-        if (standsStill && (isUnderlyingAtZero || table.isBlank(id))) {
+        if (standsStill && isUnderlyingAtZero) {
             return false;
         } else if (isUnderlyingAtZero) {
             table.clear(id);

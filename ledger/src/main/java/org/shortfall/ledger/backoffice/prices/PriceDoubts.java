@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Adjustment;
+import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.backoffice.definitions.RedefinedHoldings;
 import org.shortfall.ledger.backoffice.flags.EarlyFills;
 import org.shortfall.ledger.backoffice.payouts.Lapses;
@@ -13,6 +14,7 @@ import org.shortfall.ledger.backoffice.payouts.UnsettledExpiries;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.effects.Effects;
 import org.shortfall.ledger.instruments.Definition;
+import org.shortfall.ledger.marks.MarkHistory;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Limits;
 import org.shortfall.model.RuleChange;
@@ -27,6 +29,7 @@ public final class PriceDoubts {
     public final OptionJumps jumps;
     public final LaggingOptions lagging;
     public final UnquotedOptions unquoted;
+    public final MarkHistory history = new MarkHistory();
     public final SuspectOptions options;
     public final Confirmations confirmations;
     public final EarlyFills earlyFills;
@@ -108,6 +111,15 @@ public final class PriceDoubts {
     void forget(int id) {
         unquoted.clear(id);
         manual.forget(id);
+        history.clear(id);
+    }
+
+    /** The instrument's feed has named it. Its first tick may have moved no mark, and yet dates an option's quote. */
+    void fed(int id) {
+        manual.fed(id);
+        if (state.versions.has(RuleChange.OPTIONS_PRICED_AT_THE_MARKS)) {
+            options.lookAgain(id);
+        }
     }
 
     private boolean hasOneGate() {
@@ -157,7 +169,9 @@ public final class PriceDoubts {
         jumps.adjusted(id, old);
         Adjustment now = state.adjustments.of(id);
         if (now.conversions().size() > old.conversions().size()) {
-            unquoted.converted(id, now.conversions().getLast());
+            Conversion conversion = now.conversions().getLast();
+            unquoted.converted(id, conversion);
+            history.convert(id, conversion.effectiveNs(), conversion.ratio()::price);
         }
         if (now.settlement() != null || !Objects.equals(old.override(), now.override())) {
             options.lookAgain(id);

@@ -49,6 +49,9 @@ public final class SuspectMarks {
      * @param timeNs the tick's own
      */
     void moved(int id, long before, long mark, long period, long timeNs) {
+        if (!state.instruments.isOption(id) && state.versions.has(RuleChange.OPTIONS_PRICED_AT_THE_MARKS)) {
+            state.prices.history.moved(id, before, mark, timeNs);
+        }
         if (!state.instruments.isOption(id)
                 && !table.isOrdinary(id, mark, period)
                 && !state.adjustments.isSettled(id)) {

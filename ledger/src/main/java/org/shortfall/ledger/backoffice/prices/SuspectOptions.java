@@ -67,7 +67,11 @@ public final class SuspectOptions {
         if (!isInForce() || !instruments.isOption(id) || hasSetPrice(id)) {
             end(id);
             lagging.clear(id);
-            state.prices.unquoted.clear(id);
+            if (instruments.isOption(id) && !state.adjustments.isSettled(id)) {
+                state.prices.unquoted.end(id);
+            } else {
+                state.prices.unquoted.clear(id);
+            }
             noteRoughRange(id);
         } else {
             judge(id, instruments.mark(id));

@@ -82,7 +82,7 @@ public final class Unmentioned {
             for (int id : each.instruments()) {
                 if (ids.get(id) && feedOf(id) == feed && hasItsFeedsPrice(id)) {
                     end(id);
-                    state.prices.manual.fed(id);
+                    state.prices.fed(id);
                 }
             }
         }

@@ -29,10 +29,12 @@ public final class UnquotedOptions implements Section {
 
     private static final int QUOTED_AT = 2;
 
-    /** The underlying's mark and its time when the option was last anchored, and the time from which a quote goes with it. */
-    private static final int UNDERLYING = 3;
+    /** The quote's price. */
+    private static final int QUOTE = 3;
 
+    /** The time of the underlying's mark when the option was last anchored, and the time from which a quote goes with it. */
     private static final int UNDERLYING_NS = 4;
+
     private static final int STANDS_FROM_NS = 5;
 
     /** By the journal's time, and zero while no quote is due. */
@@ -86,13 +88,19 @@ public final class UnquotedOptions implements Section {
         boolean isNewQuote = quoteNs != row[at + QUOTE_NS];
         if (row[at + IS_FOLLOWED] == 0 || quoteNs >= standsFromNs) {
             row[at + QUOTED_AT] = mark;
-        } else if (isNewQuote && quoteNs >= row[at + STANDS_FROM_NS] - PriceDoubts.TICKS_OVERDUE_NS) {
-            row[at + QUOTED_AT] = row[at + UNDERLYING];
+        } else if (isNewQuote) {
+            // Conflation keeps only a move's last tick, so the move may be older than its date. The quote's price then
+            // tells.
+            long then = state.prices.history.markAt(underlying, quoteNs, mark);
+            Anchor anchor = anchor(id);
+            boolean hasFollowed =
+                    anchor.hasMovedFarFrom(then) && anchor.hasFollowedFrom(then, row[at + QUOTE], row[at + QUOTED_AT]);
+            row[at + QUOTED_AT] = hasFollowed ? mark : then;
             end(id);
         }
         row[at + IS_FOLLOWED] = 1;
         row[at + QUOTE_NS] = quoteNs;
-        row[at + UNDERLYING] = mark;
+        row[at + QUOTE] = instruments.mark(id);
         row[at + UNDERLYING_NS] = markNs;
         row[at + STANDS_FROM_NS] = standsFromNs;
     }
@@ -149,8 +157,8 @@ public final class UnquotedOptions implements Section {
         if (isFromBefore(id, conversion) || isUnderlyingOld) {
             rows.set(id, QUOTED_AT, ratio.price(rows.get(id, QUOTED_AT)));
         }
-        if (isUnderlyingOld) {
-            rows.set(id, UNDERLYING, ratio.price(rows.get(id, UNDERLYING)));
+        if (isFromBefore(id, conversion)) {
+            rows.set(id, QUOTE, conversion.ratio().price(rows.get(id, QUOTE)));
         }
         if (doubted.get(id)) {
             raise(id);
@@ -168,7 +176,8 @@ public final class UnquotedOptions implements Section {
         }
     }
 
-    private void end(int id) {
+    /** The pairing stays, as for an override, whose release brings the quote back. */
+    void end(int id) {
         if (due.get(id)) {
             due.clear(id);
             doubted.clear(id);
