@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.cluster.Address;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.FixDial;
 import org.shortfall.model.InvalidInputException;
@@ -44,8 +45,11 @@ final class DialOptions {
     @Option(names = "--reset-on-logon", description = "Send tag 141, which gives up what was sent while disconnected.")
     private boolean resetOnLogon;
 
-    @Option(names = "--tls", description = "Speak TLS.")
-    private boolean tls;
+    @Option(
+            names = "--tls",
+            negatable = true,
+            description = "Speak TLS. Default: unless the host is this one's loopback.")
+    private @Nullable Boolean tls;
 
     @Option(
             names = "--ca-file",
@@ -75,7 +79,7 @@ final class DialOptions {
                 heartbeat,
                 reconnect,
                 resetOnLogon,
-                tls,
+                tls != null ? tls : !new Address(host, port).isLoopback(),
                 fromFolder(folder, caFile),
                 fromFolder(folder, certificateFile),
                 fromFolder(folder, keyFile),

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -60,6 +61,10 @@ class DisasterIT {
                                 .toString())
                         .contains("recovered");
             }
+            assertThat(cluster.run("export", "--positions").toString()).contains("recovered");
+            Path statement =
+                    Files.writeString(scratch.resolve("statement.csv"), "account,instrument,quantity\nA,ACME," + all);
+            cluster.output("reconcile", statement, "--as-of", Instant.now());
             assertThat(cluster.output("token", "list")).containsPattern("desk .*revoked");
             cluster.output("dismiss", "--gap", "recovery", "--reason", "all was sent again");
             assertThat(cluster.output("get", "A", "--site", "c")).doesNotContain("recovered");

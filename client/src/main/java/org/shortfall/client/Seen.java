@@ -36,11 +36,13 @@ public record Seen<T>(T value, Token token, List<Tag> tags, SortedMap<Integer, R
         SortedMap<Integer, Reason> behind = new TreeMap<>();
         if (envelope.isOutOfTouch()) {
             behind.put(shard, Reason.of(Reason.Cause.OUT_OF_TOUCH).withDetail("shard " + shard));
+        } else if (envelope.isRecovering()) {
+            behind.put(shard, Reason.of(Reason.Cause.RECOVERED).withDetail("shard " + shard));
         }
         return new Seen<>(value, floor.including(envelope.tag()), List.of(envelope.tag()), behind, System.nanoTime());
     }
 
-    /** Whether a shard is missing from the value, or spoke through a node that is out of touch. The value is then stale. */
+    /** Whether a shard is missing from the value, is being recovered, or spoke through a node that is out of touch. The value is then stale. */
     public boolean isBehind() {
         return !behind.isEmpty();
     }

@@ -20,6 +20,7 @@ import org.shortfall.client.ShortfallPage;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Reason;
 import org.shortfall.protocol.service.Forecast;
 import org.shortfall.protocol.service.NameSearch;
 import org.shortfall.protocol.service.Query;
@@ -98,12 +99,17 @@ final class ReadEndpoints {
                         }));
     }
 
+    private static String whyBehind(Seen<?> seen) {
+        return seen.behind().values().stream().anyMatch(reason -> reason.cause() == Reason.Cause.RECOVERED)
+                ? "its shard is being recovered from a loss"
+                : "it is out of touch with its shard's leader";
+    }
+
     /** A read that finds nothing has no envelope, so a query that finds nothing is asked for one. */
     private CompletableFuture<HttpReply> noSuchAccount(HttpCall call, String account) {
         return askAbout(call, new Query.Terms(List.of()))
                 .thenApply(seen -> seen.isBehind()
-                        ? HttpFailure.busy("this node knows of no account " + account
-                                + ", but it is out of touch with its shard's leader")
+                        ? HttpFailure.busy("this node knows of no account " + account + ", but " + whyBehind(seen))
                         : new HttpFailure(HttpResponseStatus.NOT_FOUND, "there is no account " + account))
                 .thenApply(HttpFailure::reply);
     }

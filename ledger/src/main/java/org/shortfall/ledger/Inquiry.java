@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.shortfall.ledger.core.Question;
+import org.shortfall.ledger.identity.Identities;
 import org.shortfall.ledger.identity.Lookup;
 import org.shortfall.model.Amendment;
 import org.shortfall.model.Input;
@@ -46,7 +47,7 @@ public final class Inquiry {
             Original indexed = next.next();
             Original original = indexed.equals(Original.Missing.ELSEWHERE) ? question.ifNotIndexed() : indexed;
             boolean isRepeat = !(question.input() instanceof Amendment);
-            if (isRepeat && original instanceof Original.Saved saved && saved.fingerprint() == question.fingerprint()) {
+            if (isRepeat && Identities.isRepeatOf(original, question.fingerprint(), question.statedNs())) {
                 reasons.remove(row);
             } else {
                 journaledRows.add(row);

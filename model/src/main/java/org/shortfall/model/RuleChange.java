@@ -26,6 +26,9 @@ public enum RuleChange {
             V5, "A dropped trade date is never opened again, and one that is still ahead drops none."),
 
     SHARDS_EXCHANGE_NUMBERS(V5, "Shards tell each other the numbers that they save, and flag one that two have saved."),
+    REPEATS_KEEP_THEIR_TIME(
+            V5, "A numbered fill or cash movement that states another time than its original is a conflict."),
+
     // Copies and limits.
     RECOVERIES_ARE_JOURNALED(
             V5, "A recovery that may have lost inputs is journaled, ends all tokens and marks every answer."),

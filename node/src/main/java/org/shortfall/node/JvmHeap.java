@@ -5,6 +5,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
 import java.util.List;
+import org.shortfall.model.InvalidInputException;
 import org.shortfall.replica.room.Heap;
 
 /** This process's heap, judged by its old generation. */
@@ -32,6 +33,14 @@ final class JvmHeap implements Heap {
     private volatile byte[] filler = {};
 
     private JvmHeap() {}
+
+    /** Shenandoah can report more in use than it has, and the JVM then throws at whoever asks. */
+    static void requireMeasurable(List<String> collectors) {
+        if (collectors.stream().anyMatch(name -> name.startsWith("Shenandoah"))) {
+            throw new InvalidInputException(
+                    "a node can't measure its heap under the Shenandoah collector: use G1, the default, or ZGC");
+        }
+    }
 
     @Override
     public long sizeBytes() {

@@ -1,5 +1,7 @@
 package org.shortfall.node;
 
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -72,6 +74,9 @@ public final class Node implements AutoCloseable {
 
     /** Returns once the node listens. With a missing or empty data folder it rebuilds from its peers. */
     public static Node start(ClusterFolder cluster, String name) {
+        JvmHeap.requireMeasurable(ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .map(GarbageCollectorMXBean::getName)
+                .toList());
         return new Node(cluster, cluster.config().node(name));
     }
 

@@ -10,4 +10,4 @@ import org.shortfall.protocol.Original;
  * @param fingerprint of the content that the input gives the number
  * @param ifNotIndexed what it means if a whole index lacks the number
  */
-public record Question(Input input, Lookup lookup, int fingerprint, Original.Missing ifNotIndexed) {}
+public record Question(Input input, Lookup lookup, int fingerprint, long statedNs, Original.Missing ifNotIndexed) {}

@@ -51,6 +51,25 @@ public final class Identities {
         };
     }
 
+    /** The same for an input that may state its time. */
+    public IdentityMatch judge(int source, long sequence, int fingerprint, long statedNs) {
+        IdentityMatch seen = judge(source, sequence, fingerprint);
+        return seen == IdentityMatch.SAME && isAtAnotherTime(source, sequence, statedNs)
+                ? IdentityMatch.DIFFERENT
+                : seen;
+    }
+
+    /** For an original that a fill index has found. */
+    public static boolean isRepeatOf(Original original, int fingerprint, long statedNs) {
+        return original instanceof Original.Saved saved
+                && saved.fingerprint() == fingerprint
+                && !StatedTimes.differ(saved.timeNs(), statedNs);
+    }
+
+    public boolean isAtAnotherTime(int source, long sequence, long statedNs) {
+        return statedNs != Original.NO_TIME && StatedTimes.differ(timeNs(source, sequence), statedNs);
+    }
+
     /** Whether the number is taken, by this shard or another. */
     public boolean isTaken(int source, long sequence) {
         return sequences.contains(source, sequence);

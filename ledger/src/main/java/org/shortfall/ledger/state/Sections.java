@@ -44,6 +44,7 @@ import org.shortfall.ledger.core.Versions;
 import org.shortfall.ledger.effects.Effects;
 import org.shortfall.ledger.identity.Identities;
 import org.shortfall.ledger.identity.RecentRequests;
+import org.shortfall.ledger.identity.StatedTimes;
 import org.shortfall.ledger.instruments.InstrumentTable;
 import org.shortfall.ledger.marks.PriceChain;
 import org.shortfall.ledger.names.NameTables;
@@ -60,6 +61,7 @@ public final class Sections {
     public final NameTables names = new NameTables();
     public final Names feeds = new Names();
     public final Identities identities;
+    public final StatedTimes times;
     final RecentRequests requests = new RecentRequests();
     public final IssuedTokens tokens = new IssuedTokens();
     public final TagCounter progress;
@@ -114,6 +116,7 @@ public final class Sections {
         ownership = new Ownership(shard, this, effects);
         recentFills = new RecentFills(ownership::owns);
         identities = new Identities(() -> versions.has(RuleChange.KEPT_ORIGINALS));
+        times = new StatedTimes(() -> versions.has(RuleChange.REPEATS_KEEP_THEIR_TIME));
         exchange = new NumberExchange(this, shard);
         versions.onActivation(RuleChange.KEPT_ORIGINALS, identities::startKeepingOriginals);
         reports = new KeptReports(names, store, versions::has, progress::entryTimeNs);
@@ -174,6 +177,7 @@ public final class Sections {
         sections.put(Part.REACH, identities.reach());
         sections.put(Part.NUMBER_LOG, identities.log());
         sections.put(Part.NUMBER_EXCHANGE, exchange);
+        sections.put(Part.GIVEN_TIMES, times.section());
         sections.put(Part.REPORT_SEGMENTS, reports.segments());
         sections.put(Part.REPORTS, reports);
         sections.put(Part.OLDEST_TRADE_DATE, reports.floor());

@@ -7,5 +7,10 @@ import org.shortfall.model.Tag;
  *
  * @param tag covers all that the result shows. For a question about the past it is still the node's present
  * @param isOutOfTouch the node may lack inputs that the rest of its shard has saved
+ * @param isRecovering the shard may lack inputs that a recovery lost
  */
-public record Envelope(Tag tag, boolean isOutOfTouch) {}
+public record Envelope(Tag tag, boolean isOutOfTouch, boolean isRecovering) {
+    public Envelope(Tag tag, boolean isOutOfTouch) {
+        this(tag, isOutOfTouch, false);
+    }
+}

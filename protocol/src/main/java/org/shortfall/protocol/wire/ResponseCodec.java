@@ -104,12 +104,18 @@ public final class ResponseCodec {
         out.bool(envelope != null);
         if (envelope != null) {
             Tag tag = envelope.tag();
-            out.varint(tag.position()).varint(tag.epoch()).i64(tag.timeNs()).bool(envelope.isOutOfTouch());
+            out.varint(tag.position())
+                    .varint(tag.epoch())
+                    .i64(tag.timeNs())
+                    .bool(envelope.isOutOfTouch())
+                    .bool(envelope.isRecovering());
         }
     }
 
     private static @Nullable Envelope readEnvelope(int shard, ByteReader in) {
-        return in.bool() ? new Envelope(new Tag(shard, in.varint(), in.varint(), in.i64()), in.bool()) : null;
+        return in.bool()
+                ? new Envelope(new Tag(shard, in.varint(), in.varint(), in.i64()), in.bool(), in.bool())
+                : null;
     }
 
     private static int rowsOf(Response response) {

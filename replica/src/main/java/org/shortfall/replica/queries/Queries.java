@@ -423,7 +423,12 @@ public final class Queries {
         private void succeed(Object result) {
             long agedAtNs = firstAging == null ? askedAtNs : firstAging.agedAtNs;
             Consumer<Tag> send = tag -> reply.succeed(
-                    result, agedAtNs, new Envelope(tag, wasOutOfTouch || answers.isOutOfTouch(unordered)));
+                    result,
+                    agedAtNs,
+                    new Envelope(
+                            tag,
+                            wasOutOfTouch || answers.isOutOfTouch(unordered),
+                            ledger.recoveries().isOpen()));
             if (readAt == null) {
                 ledger.reached(send);
             } else {

@@ -21,6 +21,7 @@ import org.shortfall.ledger.effects.AccountEffect;
 import org.shortfall.ledger.effects.Effects;
 import org.shortfall.ledger.identity.Identities;
 import org.shortfall.ledger.identity.IdentityMatch;
+import org.shortfall.ledger.identity.StatedTimes;
 import org.shortfall.ledger.instruments.InstrumentTable;
 import org.shortfall.ledger.names.NameTables;
 import org.shortfall.ledger.state.Sections;
@@ -31,7 +32,6 @@ import org.shortfall.model.Fill;
 import org.shortfall.model.NumberedId;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Trade;
-import org.shortfall.protocol.Original;
 
 /**
  * Fills and cash. A first sight takes its identity and is then placed: applied, or put in suspense.
@@ -43,6 +43,7 @@ public final class Bookings {
     private final Accounts accounts;
     private final InstrumentTable instruments;
     private final Identities identities;
+    private final StatedTimes times;
     private final Suspense suspense;
     private final CutOffs cutOffs;
     private final DatedPostings postings;
@@ -62,6 +63,7 @@ public final class Bookings {
         accounts = state.accounts;
         instruments = state.instruments;
         identities = state.identities;
+        times = state.times;
         suspense = state.suspense;
         suspectFills = new SuspectFills(state);
         cutOffs = state.cutOffs;
@@ -91,13 +93,16 @@ public final class Bookings {
         int fingerprint = names.instruments().formerOwners.isEmpty()
                 ? fingerprintAsSent
                 : Fingerprints.of(account, book, instrument, millionths, price);
-        IdentityMatch seen = identities.judge(source, sequence, fingerprint);
+        long statedNs = times.statedNs(account, timeNs);
+        IdentityMatch seen = identities.judge(source, sequence, fingerprint, statedNs);
         if (seen == IdentityMatch.SAME) {
             return Verdict.DUPLICATE;
         }
         if (seen != IdentityMatch.NEW) {
             Fill fill = named(source, sequence, account, book, spelling, millionths, price, timeNs);
-            return seen == IdentityMatch.DIFFERENT && asSaved(source, fill) != null
+            return seen == IdentityMatch.DIFFERENT
+                            && !identities.isAtAnotherTime(source, sequence, statedNs)
+                            && asSaved(source, fill) != null
                     ? Verdict.DUPLICATE
                     : repeats.of(seen, fill.id(), fingerprint, fill);
         }
@@ -163,7 +168,8 @@ public final class Bookings {
         int currency = instruments.currencyId(cash.currency());
         long amount = cash.amount().unscaledValue().longValue();
         int fingerprint = (int) mix(mix(mix(1, account), currency), amount);
-        IdentityMatch seen = identities.judge(source, cash.sequence(), fingerprint);
+        long statedNs = times.statedNs(account, cash.timeNs());
+        IdentityMatch seen = identities.judge(source, cash.sequence(), fingerprint, statedNs);
         if (seen != IdentityMatch.NEW) {
             return repeats.of(seen, new NumberedId(cash.source(), cash.sequence()), fingerprint, cash);
         }
@@ -173,7 +179,7 @@ public final class Bookings {
         if (suspense.isFull() && needOfCash(account, currency, timeOf(cash)) != null) {
             return repeats.refuse(new NumberedId(cash.source(), cash.sequence()), cash, Suspense.FULL);
         }
-        identities.save(source, cash.sequence(), fingerprint, Original.NO_TIME, account);
+        identities.save(source, cash.sequence(), fingerprint, statedNs, account);
         place(progress.position(), cash);
         return Verdict.SAVED;
     }

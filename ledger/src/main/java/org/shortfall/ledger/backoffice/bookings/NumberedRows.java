@@ -7,6 +7,7 @@ import org.shortfall.ledger.core.Fingerprints;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.identity.Identities;
 import org.shortfall.ledger.identity.IdentityMatch;
+import org.shortfall.ledger.identity.StatedTimes;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Outcome;
 import org.shortfall.protocol.Postings;
@@ -15,6 +16,7 @@ import org.shortfall.protocol.Postings;
 public final class NumberedRows implements FillJudge {
     private final FillRows rows;
     private final Identities identities;
+    private final StatedTimes times;
     private final Suspense suspense;
     private final Bookings bookings;
     private final Reports reports;
@@ -26,6 +28,7 @@ public final class NumberedRows implements FillJudge {
         this.bookings = bookings;
         this.reports = reports;
         identities = state.identities;
+        times = state.times;
         suspense = state.suspense;
     }
 
@@ -51,7 +54,7 @@ public final class NumberedRows implements FillJudge {
     public Sight identify(int row) {
         int source = rows.sources[row];
         long sequence = rows.postings.sequence(row);
-        IdentityMatch seen = identities.judge(source, sequence, (int) fingerprints[row]);
+        IdentityMatch seen = identities.judge(source, sequence, (int) fingerprints[row], statedNs(row));
         if (seen == IdentityMatch.NEW && !suspense.awaitsNumber(sequence)) {
             identities.save(source, sequence, (int) fingerprints[row], rows.postings.timeNs(row), rows.accounts[row]);
             return Sight.FIRST;
@@ -82,17 +85,23 @@ public final class NumberedRows implements FillJudge {
     public @Nullable RepeatedBatch judgeIfRepeats() {
         RepeatedBatch batch = new RepeatedBatch(rows.size);
         for (int row = 0; row < rows.size; row++) {
-            IdentityMatch seen =
-                    identities.judge(rows.sources[row], rows.postings.sequence(row), (int) fingerprints[row]);
+            IdentityMatch seen = identities.judge(
+                    rows.sources[row], rows.postings.sequence(row), (int) fingerprints[row], statedNs(row));
             if (seen != IdentityMatch.SAME && seen != IdentityMatch.INDEXED) {
                 return null;
             }
             if (seen == IdentityMatch.INDEXED) {
                 batch.lookUp(
-                        identities.lookup(rows.sources[row], rows.postings.sequence(row)), (int) fingerprints[row]);
+                        identities.lookup(rows.sources[row], rows.postings.sequence(row)),
+                        (int) fingerprints[row],
+                        statedNs(row));
             }
             batch.verdicts().set(row, Verdict.DUPLICATE, rows.accounts[row]);
         }
         return batch;
+    }
+
+    private long statedNs(int row) {
+        return times.statedNs(rows.accounts[row], rows.postings.timeNs(row));
     }
 }

@@ -3,6 +3,7 @@ package org.shortfall.ledger.backoffice.bookings;
 import java.util.ArrayList;
 import java.util.List;
 import org.shortfall.ledger.core.Verdicts;
+import org.shortfall.ledger.identity.Identities;
 import org.shortfall.ledger.identity.Lookup;
 import org.shortfall.protocol.Original;
 
@@ -13,12 +14,16 @@ public final class RepeatedBatch {
     /** Of the fills that must be looked up. */
     private final int[] fingerprints;
 
+    private final long[] statedNs;
+
     RepeatedBatch(int fills) {
         verdicts = new Verdicts(fills);
         fingerprints = new int[fills];
+        statedNs = new long[fills];
     }
 
-    void lookUp(Lookup lookup, int fingerprint) {
+    void lookUp(Lookup lookup, int fingerprint, long timeNs) {
+        statedNs[lookups.size()] = timeNs;
         fingerprints[lookups.size()] = fingerprint;
         lookups.add(lookup);
     }
@@ -35,7 +40,7 @@ public final class RepeatedBatch {
     /** Takes what the index found for the {@link #lookups}. */
     public boolean matches(List<Original> found) {
         for (int i = 0; i < lookups.size(); i++) {
-            if (!(found.get(i) instanceof Original.Saved saved && saved.fingerprint() == fingerprints[i])) {
+            if (!Identities.isRepeatOf(found.get(i), fingerprints[i], statedNs[i])) {
                 return false;
             }
         }

@@ -12,6 +12,7 @@ import org.shortfall.model.Amendment;
 import org.shortfall.model.CashMovement;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.ExecutionCorrection;
+import org.shortfall.model.Fill;
 import org.shortfall.model.FillCorrection;
 import org.shortfall.model.Input;
 import org.shortfall.model.NumberedId;
@@ -20,6 +21,7 @@ import org.shortfall.model.Reason;
 import org.shortfall.model.ReportId;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Trade;
+import org.shortfall.protocol.Original;
 
 /** The verdicts on inputs whose identity is taken, and on amendments whose original is not at hand. */
 public final class Repeats {
@@ -133,6 +135,11 @@ public final class Repeats {
                 input,
                 identities.lookup(source, id.sequence()),
                 fingerprint,
+                switch (input) {
+                    case Fill fill -> state.times.statedNs(accountOf(fill), fill.timeNs());
+                    case CashMovement cash -> state.times.statedNs(accountOf(cash), cash.timeNs());
+                    default -> Original.NO_TIME;
+                },
                 identities.ifNotIndexed(source, id.sequence()));
     }
 }

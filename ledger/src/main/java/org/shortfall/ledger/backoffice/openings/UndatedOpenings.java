@@ -184,6 +184,9 @@ public final class UndatedOpenings {
     }
 
     public Verdict take(UnknownTime time) {
+        if (state.versions.has(RuleChange.REPEATS_KEEP_THEIR_TIME)) {
+            state.times.noteGiven(state.names.accounts().intern(time.account()), time.givenNs());
+        }
         mayBeFrom(state.names.accounts().intern(time.account()), new Untimed(time.earliestNs(), time.givenNs()));
         return Verdict.SAVED;
     }
