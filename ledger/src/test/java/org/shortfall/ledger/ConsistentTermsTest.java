@@ -18,6 +18,8 @@ import org.shortfall.model.Reason;
 import org.shortfall.model.Scenarios;
 import org.shortfall.model.Split;
 import org.shortfall.model.SymbolChange;
+import org.shortfall.model.Version;
+import org.shortfall.protocol.Activation;
 
 /** Terms, vectors and ticks that contradict what the shard knows of the instrument or of its name. */
 class ConsistentTermsTest {
@@ -53,6 +55,22 @@ class ConsistentTermsTest {
         assertThat(market.desk.listing(SYMBOL).terms().expiryDay())
                 .isEqualTo(LocalDate.parse("2027-03-19").toEpochDay());
         market.define(SYMBOL + " expiry=2027-03-22");
+    }
+
+    @Test
+    void suchTermsFromVersionFourAreDoubtedUntilTheyAreMended() {
+        PortfolioDesk old = new PortfolioDesk(
+                Version.V4,
+                "2027-02-19",
+                "X kind=stock price=100",
+                SYMBOL + " kind=call price=1 underlying=X strike=1050");
+        String seller = old.open("rules", SYMBOL + "=-10");
+        old.desk.rig.apply(new Activation(Version.V5));
+        old.desk.restart();
+        assertThat(new FeedDesk(old).doubts(seller)).containsExactly(Reason.Cause.UNADJUSTED_OPTION);
+
+        old.define(SYMBOL + " strike=105");
+        assertThat(new FeedDesk(old).doubts(seller)).isEmpty();
     }
 
     @Test

@@ -172,6 +172,17 @@ class MarkGateTest {
     }
 
     @Test
+    void anOverrideThatIsSentAgainAfterASplitIsARepeat() {
+        market.save(new PriceOverride("HAND", Desk.price("60"), "kim", "halted", ++market.nowS * SECOND));
+        market.save(Split.now("actions", 1, "HAND", 2, 1, ++market.nowS * SECOND));
+
+        assertThat(market.desk.send(
+                        new PriceOverride("HAND", Desk.price("60"), "kim", "halted", ++market.nowS * SECOND)))
+                .isEqualTo(Outcome.DUPLICATE);
+        assertThat(market.desk.listing("HAND").mark()).isEqualTo(Desk.price("30"));
+    }
+
+    @Test
     void anOverrideGrowsOldOnALiveFeedToo() {
         String holder = market.open("rules", "X=10");
         feed.play("X=500");

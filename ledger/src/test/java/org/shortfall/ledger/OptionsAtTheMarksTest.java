@@ -144,6 +144,18 @@ class OptionsAtTheMarksTest {
     }
 
     @Test
+    void aCloseFromBeforeTheLoadLeavesAnOpeningPriceBehind() {
+        market.define("X feed=manual", "P feed=manual");
+        market.desk.tick("X", "90", market.nowS - 86_400);
+        assertThat(feed.doubts(seller)).containsExactly(UNQUOTED_OPTION);
+
+        market.desk.tick("P", "0.00092284", market.nowS - 2 * 86_400);
+        assertThat(feed.doubts(seller)).containsExactly(UNQUOTED_OPTION);
+        market.desk.tick("P", "0.10165785", market.nowS - 86_400);
+        assertThat(feed.doubts(seller)).isEmpty();
+    }
+
+    @Test
     void aSplitAloneIsNoMove() {
         feed.play("X=100 P=0.00092284");
         market.save(Split.now("actions", 1, "X", 2, 1, ++market.nowS * SECOND));

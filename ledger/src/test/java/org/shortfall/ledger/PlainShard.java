@@ -308,6 +308,7 @@ public final class PlainShard {
             vectors.lookAgain(INSTRUMENTS.indexOf(tick.instrument()));
         }
         ticks.put(tick.instrument(), tick);
+        vectors.ticked.add(INSTRUMENTS.indexOf(tick.instrument()));
         return SAVED;
     }
 

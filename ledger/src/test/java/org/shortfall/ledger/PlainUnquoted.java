@@ -22,7 +22,14 @@ final class PlainUnquoted {
     private final Map<Integer, Seen> seen = new HashMap<>();
     private final Set<Integer> doubted = new HashSet<>();
 
-    void look(int option, Anchor at, long quoteNs, long stockNs, boolean isSupplied, boolean isStockSuspect) {
+    void look(
+            int option,
+            Anchor at,
+            long quoteNs,
+            long stockNs,
+            boolean hasOnlyTheStockTicked,
+            boolean isSupplied,
+            boolean isStockSuspect) {
         Seen old = seen.get(option);
         long quotedAt = at.underlyingMark();
         long standsFromNs = stockNs;
@@ -34,7 +41,7 @@ final class PlainUnquoted {
                 quotedAt =
                         at.hasMovedFarFrom(then) && at.hasFollowedFrom(then, old.quote, old.quotedAt) ? quotedAt : then;
                 doubted.remove(option);
-            } else if (quoteNs < standsFromNs) {
+            } else if (quoteNs < standsFromNs || (hasOnlyTheStockTicked && quoteNs == old.quoteNs)) {
                 quotedAt = old.quotedAt;
             }
         }

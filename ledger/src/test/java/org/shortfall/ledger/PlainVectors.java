@@ -26,6 +26,7 @@ final class PlainVectors {
     /** The marks at which options were found above the most that they could pay. */
     final Map<Integer, Long> aboveCeiling = new HashMap<>();
 
+    final Set<Integer> ticked = new HashSet<>();
     final PlainQuotes quotes = new PlainQuotes();
 
     final PlainUnquoted unquoted = new PlainUnquoted();
@@ -79,7 +80,13 @@ final class PlainVectors {
         RiskVector.Supplied given = supplied.get(option);
         boolean stands = given != null && given.standsAt(at.underlyingMark());
         unquoted.look(
-                option, at, pricedNs.applyAsLong(option), pricedNs.applyAsLong(underlying), stands, isStockSuspect);
+                option,
+                at,
+                pricedNs.applyAsLong(option),
+                pricedNs.applyAsLong(underlying),
+                ticked.contains(underlying) && !ticked.contains(option),
+                stands,
+                isStockSuspect);
         require(underlying, mark -> given == null || given.standsAt(mark) == stands);
         long ceiling = PlainSuspicions.ceiling(at.option().kind(), at.option().strike(), at.underlyingMark());
         aboveCeiling.compute(option, (_, _) -> at.mark() > ceiling ? at.mark() : null);

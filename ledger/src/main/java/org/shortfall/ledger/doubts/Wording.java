@@ -70,6 +70,7 @@ public enum Wording {
     AFTER_DIVIDEND("a dividend of %s"),
     AFTER_MERGER("a merger into %s"),
     OLD_SYMBOL("its symbol has the strike from before a split"),
+    CONTRADICTS_SYMBOL("its right, strike or expiry is not that of its symbol: correct its terms"),
     SYMBOL_TAKEN("%s has its new symbol, and must be adjusted or renamed first"),
     ADJUSTMENT_OVERTAKEN("its adjustment and a split came in the wrong order"),
     ADJUSTED_AS("an adjustment was sent for %s, which was no longer its name by then: send it under the new name"),

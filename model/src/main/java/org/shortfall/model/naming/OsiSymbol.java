@@ -60,14 +60,19 @@ public record OsiSymbol(String root, String series, long strike) {
         return LocalDate.parse("20" + series.substring(0, SERIES_LENGTH - 1), DateTimeFormatter.BASIC_ISO_DATE);
     }
 
-    /** Refuses terms with another right or strike, or with an expiry that is more than so many days from the symbol's. */
-    public void requireAgreement(Instrument terms, int daysMoved) {
+    /** False for terms with another right or strike, or with an expiry that is more than so many days from the symbol's. */
+    public boolean agreesWith(Instrument terms, int daysMoved) {
         LocalDate stated = terms.expiry();
         // Symbols used to give the Saturday after the last day of trading.
         int allowed = Math.max(daysMoved, expiry().getDayOfWeek() == DayOfWeek.SATURDAY ? 1 : 0);
-        if (!terms.kind().isOption()
-                || !suits(terms)
-                || (stated != null && Math.abs(ChronoUnit.DAYS.between(stated, expiry())) > allowed)) {
+        return terms.kind().isOption()
+                && suits(terms)
+                && (stated == null || Math.abs(ChronoUnit.DAYS.between(stated, expiry())) <= allowed);
+    }
+
+    public void requireAgreement(Instrument terms, int daysMoved) {
+        LocalDate stated = terms.expiry();
+        if (!agreesWith(terms, daysMoved)) {
             throw new InvalidInputException("%s is the symbol of a %s of %s at %s, but the terms are those of a %s%s%s"
                     .formatted(
                             this,

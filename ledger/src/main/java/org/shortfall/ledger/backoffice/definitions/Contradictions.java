@@ -2,15 +2,18 @@ package org.shortfall.ledger.backoffice.definitions;
 
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.doubts.Phrase;
+import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.names.InstrumentNames;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
+import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Version;
 import org.shortfall.model.naming.OsiSymbol;
 
-/** Refuses terms that contradict the instrument's own names, or what the shard knows already. Only the deciding shard asks. */
+/** Refuses terms that contradict the instrument's own names, or what the shard knows already. Only the deciding shard refuses. */
 record Contradictions(Sections state) {
     /** An exchange that closes unexpectedly moves an expiry by this much at most, and the symbol stays. */
     private static final int MOST_DAYS_MOVED = 3;
@@ -33,6 +36,33 @@ record Contradictions(Sections state) {
             InstrumentNames names = state.names.instruments();
             names.namesOf(names.id(old.instrument())).forEach(name -> checkSymbol(name, given, MOST_DAYS_MOVED));
         }
+    }
+
+    /** An earlier version took such terms. A split has its own doubt for a symbol that it left behind. */
+    void doubtEarlierTerms() {
+        state.instruments.forEachListed(id -> {
+            if (!agreesWithItsSymbol(id)
+                    && state.names.instruments().survives(id)
+                    && !state.adjustments.isSettled(id)
+                    && state.adjustments.of(id).splits() == null
+                    && !state.doubts.isOnInstrument(id, Reason.Cause.UNADJUSTED_OPTION)) {
+                state.doubts.raiseOnInstrument(
+                        id, Reason.Cause.UNADJUSTED_OPTION, Phrase.of(Wording.CONTRADICTS_SYMBOL));
+            }
+        });
+    }
+
+    /** Follows a user's change of terms. */
+    void endDoubtIfMended(int id) {
+        if (state.doubts.onInstruments.has(id, Reason.Cause.UNADJUSTED_OPTION, Wording.CONTRADICTS_SYMBOL)
+                && agreesWithItsSymbol(id)) {
+            state.doubts.endOnInstrument(id, Reason.Cause.UNADJUSTED_OPTION);
+        }
+    }
+
+    private boolean agreesWithItsSymbol(int id) {
+        OsiSymbol symbol = OsiSymbol.parse(state.names.instruments().name(id));
+        return symbol == null || symbol.agreesWith(state.instruments.given(id), MOST_DAYS_MOVED);
     }
 
     /** The instrument is about to get this name too. */

@@ -42,6 +42,7 @@ public final class Definitions {
         suspense = state.suspense;
         this.met = met;
         contradictions = new Contradictions(state);
+        state.versions.onActivation(RuleChange.CONSISTENT_TERMS, contradictions::doubtEarlierTerms);
     }
 
     /**
@@ -155,6 +156,7 @@ public final class Definitions {
             if (old == null || old.openingPrice() != instruments.get(id).openingPrice()) {
                 state.prices.opened(id, markBefore);
             }
+            contradictions.endDoubtIfMended(id);
             met.accept(Need.instrument(id));
         } else {
             suspense.add(position, given, need);

@@ -95,8 +95,10 @@ public final class Actions {
         Adjustment old = adjustments.of(id);
         Adjustment next = old.withOverride(override);
         PriceOverride standing = old.override();
+        // A row is dated as it is sent, so one that comes again after a split has the old shares' price.
         if (standing != null
-                && old.mark(0) == next.mark(0)
+                && (old.mark(0) == next.mark(0)
+                        || (standing.price() == override.price() && state.versions.has(RuleChange.ONE_GATE_FOR_MARKS)))
                 && standing.operator().equals(override.operator())
                 && standing.reason().equals(override.reason())) {
             return Verdict.DUPLICATE;

@@ -130,7 +130,7 @@ public final class ManualPrices implements Section {
         }
     }
 
-    private boolean isOpeningPrice(int id) {
+    boolean isOpeningPrice(int id) {
         return instruments.latestTick(id).timeNs() == ListedInstrument.NEVER_TICKED;
     }
 

@@ -86,7 +86,11 @@ public final class UnquotedOptions implements Section {
             standsFromNs = markNs - (isExact ? 0 : Math.abs(markNs - row[at + UNDERLYING_NS]) / 2);
         }
         boolean isNewQuote = quoteNs != row[at + QUOTE_NS];
-        if (row[at + IS_FOLLOWED] == 0 || quoteNs >= standsFromNs) {
+        // An opening price is dated at its load, which says nothing of a close from before that.
+        boolean isOnlyLoadedLater = !isNewQuote
+                && state.prices.manual.isOpeningPrice(id)
+                && !state.prices.manual.isOpeningPrice(underlying);
+        if (row[at + IS_FOLLOWED] == 0 || (quoteNs >= standsFromNs && !isOnlyLoadedLater)) {
             row[at + QUOTED_AT] = mark;
         } else if (isNewQuote) {
             // Conflation keeps only a move's last tick, so the move may be older than its date. The quote's price then
