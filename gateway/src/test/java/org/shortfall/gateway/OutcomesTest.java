@@ -111,6 +111,10 @@ class OutcomesTest {
         try (ShortfallClient narrow =
                 ShortfallClient.open(options.withMaxInFlight(2048).failingWhenFull())) {
             List<String> ends = form.submit(narrow, fills);
+            // Whatever was sent is booked before this client's next fill to the shard.
+            String other = account(2);
+            HttpCluster.await(
+                    () -> oneByOne(List.of(fill(other)), narrow::submit).contains("SAVED"));
 
             assertThat(ends).isSubsetOf("SAVED", "OVERLOADED", "UNAVAILABLE");
             assertThat(holding(account))

@@ -4,21 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.shortfall.model.CloseSource;
 import org.shortfall.model.Tag;
-import org.shortfall.protocol.Records;
 import org.shortfall.protocol.service.Gate;
 import org.shortfall.protocol.service.Query;
 import org.shortfall.protocol.service.Reply;
 
 class ManyListsTest {
-    /** Each holds every account in shortfall until it is answered, so lists that are all of one position were all held at once. */
+    /** Each holds every account in shortfall until it is answered, so a slow answer must put off the next list. */
     @Test
     void listsThatAreAskedForTogetherAreCollectedInTurn() {
         Scenario.play(1, s -> {
             Machine machine = s.simulation.machines.getFirst();
+            machine.queryDelayNs = 10 * Timeline.MS;
             List<Tag> tags = new ArrayList<>();
 
             machine.call(service -> {
@@ -28,12 +26,12 @@ class ManyListsTest {
                             Gate.after(1),
                             Reply.of(listing -> tags.add(listing.tag()), _ -> {}));
                 }
-                service.submit(new Records(100, List.of(new CloseSource("other"))), false, Reply.of(_ -> {}, _ -> {}));
             });
             s.run(2000);
 
             assertThat(tags).hasSize(60);
-            assertThat(Set.copyOf(tags)).hasSizeGreaterThan(1);
+            assertThat(tags.getLast().timeNs() - tags.getFirst().timeNs()).isGreaterThan(400 * Timeline.MS);
+            machine.queryDelayNs = 0;
         });
     }
 }
