@@ -39,6 +39,8 @@ final class NodeCommand extends Subcommand {
             description = "Only write the node's JVM options. The launcher asks for this when there are none.")
     private boolean onlyOptions;
 
+    private volatile Runnable stopSessions = () -> {};
+
     @Override
     protected void run() throws InterruptedException, IOException {
         if (onlyOptions) {
@@ -73,6 +75,7 @@ final class NodeCommand extends Subcommand {
         try (FixGateway fix =
                         FixGateway.start(folder, folder.config().node(name), node.access(), node::vouchesForTerms);
                 Gateway http = Gateway.start(folder, folder.config().node(name), node.access(), node::agreedTimeNs)) {
+            stopSessions = fix::stopSessions;
             http.includeMetrics(fix.metrics());
             http.includeCertificateExpiry(node.certificateExpiry());
             http.includeFixHealth(fix::health);
@@ -83,6 +86,7 @@ final class NodeCommand extends Subcommand {
 
     private void stopWithOthers(Node node, QueuedLog log) {
         Runnable stop = () -> {
+            stopSessions.run();
             node.close();
             log.drain(LOG_PATIENCE);
         };

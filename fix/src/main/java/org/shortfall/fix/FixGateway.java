@@ -197,14 +197,19 @@ public final class FixGateway implements AutoCloseable {
                 .toList();
     }
 
-    /** Drops the connections. What is unsaved has not been received, and is asked for after the next start. */
-    @Override
-    public void close() {
+    /** Takes no more messages, and tells the cluster how each session has ended. So it comes before the node's own stop. */
+    public void stopSessions() {
         ticker.close();
         CompletableFuture.allOf(dropCopies.stream().map(DropCopy::stop).toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> true)
                 .completeOnTimeout(false, LAST_WORD_MS, MILLISECONDS)
                 .join();
+    }
+
+    /** Drops the connections. What is unsaved has not been received, and is asked for after the next start. */
+    @Override
+    public void close() {
+        stopSessions();
         dropCopies.forEach(DropCopy::close);
         if (sender != null) {
             sender.close();

@@ -17,6 +17,7 @@ import org.shortfall.cluster.FixSession;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.model.GapDismissal;
 import org.shortfall.model.Reason;
+import org.shortfall.node.Node;
 
 /** What a session has reached outlasts its node. Account A's equity counts the fills booked. */
 class FailoverTest {
@@ -159,6 +160,36 @@ class FailoverTest {
             awaitFlag("from 2");
             Thread.sleep(3000);
             assertThat(flags()).isNotEmpty();
+        }
+    }
+
+    @Test
+    void fillsThatAreUnsavedAtAResetOnTheSameConnectionAreBooked() throws Exception {
+        try (RawVenue venue = trading(SESSION)) {
+            cluster.nodes.values().forEach(Node::close);
+            venue.send(4, "8", fill("A", "BEFORE"));
+            venue.send(1, "A", "98=0|108=30|141=Y|");
+            venue.await("A");
+            venue.send(2, "8", fill("A", "AFTER"));
+            venue.send(3, "1", "112=sync|");
+            assertThat(venue.read("0", Duration.ofMillis(300))).isEmpty();
+            cluster.nodes.replaceAll((name, _) -> Node.start(cluster.folder, name));
+            venue.await("0");
+            assertThat(cluster.margin("A").equity()).isEqualByComparingTo("3");
+            assertThat(cluster.gateway.count("V", Incident.LOSS)).isZero();
+        }
+    }
+
+    @Test
+    void oneSessionsGapHoldsUpNoOther() throws Exception {
+        try (RawVenue stuck = trading(SESSION);
+                RawVenue other = trading(TWIN)) {
+            stuck.send(5, "0", "");
+            awaitFlag("from 4");
+            other.send(4, "8", fill("A", "2"));
+            other.awaitSaved(5);
+            assertThat(cluster.margin("A").equity()).isEqualByComparingTo("3");
+            assertThat(flags()).singleElement().asString().contains("source venue");
         }
     }
 

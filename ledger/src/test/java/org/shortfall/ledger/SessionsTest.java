@@ -196,6 +196,78 @@ class SessionsTest {
     }
 
     @Test
+    void aGapThatIsFilledJustBeforeALogoutEnds() {
+        first.report(MISSING_MESSAGES, null);
+        assertThat(gapsAt(101)).containsExactly("V");
+        first.report(LOGGED_OUT, nowS);
+        assertThat(gapsAt(1000)).isEmpty();
+    }
+
+    @Test
+    void aRenewalThatWasHeldUpEndsNoGap() {
+        assertThat(gapsAt(106)).containsExactly("V");
+        first.reportMadeAt(101, LOGGED_ON, 101L);
+        assertThat(gapsAt(106)).containsExactly("V");
+    }
+
+    @Test
+    void logonsThatNeverCatchUpDoNotPutTheFlagOff() {
+        Link latest = first;
+        for (long timeS = 101; timeS < 105; timeS++) {
+            gapsAt(timeS);
+            latest = new Link("b1").continuing(latest);
+            latest.report(LOGGED_ON, null);
+        }
+        assertThat(gapsAt(105)).containsExactly("V");
+    }
+
+    @Test
+    void aSecondCopyDoesNotCoverForTheFirstByLoggingOut() {
+        Link second = new Link("b1");
+        second.vouch();
+        second.report(LOGGED_OUT, nowS);
+        assertThat(gapsAt(105)).containsExactly("V");
+    }
+
+    @Test
+    void aRenewalFromBeforeTheNewNumberingDoesNotShowThatTheFirstCopyGoesOn() {
+        gapsAt(102);
+        Link renumbered = new Link("b1");
+        renumbered.vouch();
+        first.reportMadeAt(101, LOGGED_ON, 101L);
+        gapsAt(106);
+        renumbered.vouch();
+        assertThat(gapsAt(107)).containsExactly("reset-V");
+        desk.send(new GapDismissal("reset-V", "ann", "loaded"));
+        assertThat(gapsAt(108)).isEmpty();
+    }
+
+    @Test
+    void aNewNumberingElsewhereAfterALogoutFlagsNobody() {
+        first.report(LOGGED_OUT, nowS);
+        Link renumbered = new Link("b1");
+        for (long timeS = 102; timeS < 112; timeS += 2) {
+            renumbered.vouch();
+            assertThat(gapsAt(timeS)).isEmpty();
+        }
+    }
+
+    @Test
+    void aClockThatStepsBackDoesNotPutTheFlagOff() {
+        assertThat(gapsAt(50)).isEmpty();
+        assertThat(gapsAt(55)).containsExactly("V");
+    }
+
+    @Test
+    void aDismissalHoldsUntilTheSessionFallsSilentAgain() {
+        assertThat(gapsAt(105)).containsExactly("V");
+        desk.send(new GapDismissal("V", "ann", "loaded"));
+        assertThat(gapsAt(200)).isEmpty();
+        new Link("b1").vouch();
+        assertThat(gapsAt(205)).containsExactly("V");
+    }
+
+    @Test
     void missingMessagesFlagAtOnceAndADismissalLeavesTheLeaseRunning() {
         first.report(MISSING_MESSAGES, null);
         assertThat(gapsAt(101)).containsExactly("V");

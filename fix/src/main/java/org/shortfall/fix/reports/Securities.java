@@ -164,7 +164,11 @@ final class Securities {
             return leg;
         }
         Set<Kind> kinds = SecurityKinds.ofContracts(summary);
-        return new Description(leg.name(), leg.root(), kinds, null, 0);
+        // Options that are given by their terms or their own names may be traded against a stock.
+        boolean mayBeStock = kinds.equals(Description.OPTIONS)
+                && (summary.has(Field.LEG_STRIKE_PRICE)
+                        || summary.every(Field.LEG_SYMBOL).distinct().count() > 1);
+        return mayBeStock ? leg : new Description(leg.name(), leg.root(), kinds, null, 0);
     }
 
     /** A number is the venue's own code, whatever else has that name. An option's report may give its underlying's. */

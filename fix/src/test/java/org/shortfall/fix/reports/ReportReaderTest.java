@@ -150,6 +150,14 @@ class ReportReaderTest {
         assertThat(spread.flaw().isEmpty()).isEqualTo(!first.isEmpty());
     }
 
+    @Test
+    void aStockThatIsTradedAgainstItsOptionStaysAStock() {
+        String legs = "555=2|600=ACME|623=100|624=1|637=50|600=ACME-MAR-C50|623=1|624=2|637=2";
+        Notice.Spread spread =
+                (Notice.Spread) translate("461=OMXXXX|442=3|" + legs).notices().getFirst();
+        assertThat(spread.legs()).extracting(Execution::instrument).containsExactly("ACME", "ACME-MAR-C50");
+    }
+
     @ParameterizedTest
     @CsvSource({"0, ACME-C100", "1, ACME-C50"})
     void anOptionIsFoundByTheTermsThatItHadAtTheTradesTime(long splitAfterNs, String name) {
