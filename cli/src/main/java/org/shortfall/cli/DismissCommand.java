@@ -93,7 +93,9 @@ final class DismissCommand extends Subcommand {
 
     private void dismiss(ShortfallClient cluster, Input dismissal, String subject, String state) {
         Ack ack = cluster.submit(dismissal).join();
-        if (ack.outcome() != Outcome.SAVED) {
+        // The outcome is the first shard's, and only another may have been recovered.
+        if (ack.outcome() != Outcome.SAVED
+                && !(ack.outcome() == Outcome.DUPLICATE && GapDismissal.RECOVERY.equals(gap))) {
             throw new InvalidInputException(
                     ack.outcome() == Outcome.DUPLICATE ? "no " + subject + state : ack.reason());
         }

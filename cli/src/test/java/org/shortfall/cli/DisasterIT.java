@@ -67,6 +67,7 @@ class DisasterIT {
             cluster.output("reconcile", statement, "--as-of", Instant.now());
             assertThat(cluster.output("token", "list")).containsPattern("desk .*revoked");
             cluster.output("dismiss", "--gap", "recovery", "--reason", "all was sent again");
+            cluster.output("dismiss", "--gap", "recovery", "--reason", "the first shard has none open");
             assertThat(cluster.output("get", "A", "--site", "c")).doesNotContain("recovered");
 
             cluster.close();

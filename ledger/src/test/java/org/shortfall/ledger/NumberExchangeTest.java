@@ -18,6 +18,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.shortfall.model.CloseSource;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Reason;
 import org.shortfall.model.SettledRange;
@@ -63,6 +64,19 @@ class NumberExchangeTest {
         assertThat(causes(2, "B")).containsExactly(Reason.Cause.BOOKED_TWICE);
         assertThat(causes(1, "B")).isEmpty();
         assertThat(rigs[1].ledger.applied().position()).isEqualTo(before + 1);
+    }
+
+    @Test
+    void closingTheSourceMeanwhileHidesNothing() {
+        save(1, 5, "A");
+        save(2, 5, "B");
+        save(2, 6, "A");
+        rigs[1].apply(new CloseSource("venue"));
+        rigs[2].apply(new CloseSource("venue"));
+        exchangeAll();
+        assertThat(causes(1, "A")).containsExactly(Reason.Cause.BOOKED_TWICE);
+        assertThat(causes(2, "B")).containsExactly(Reason.Cause.BOOKED_TWICE);
+        assertThat(causes(2, "A")).isEmpty();
     }
 
     @Test

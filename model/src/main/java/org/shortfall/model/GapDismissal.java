@@ -2,6 +2,9 @@ package org.shortfall.model;
 
 /** Ends a {@link SourceGap} for all of its accounts. */
 public record GapDismissal(String gap, String operator, String reason) implements Input.ForEveryShard {
+    /** The gap that a recovery leaves. */
+    public static final String RECOVERY = "recovery";
+
     public GapDismissal {
         Limits.name("gap", gap);
         Limits.name("operator", operator);

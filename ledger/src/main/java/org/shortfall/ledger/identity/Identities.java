@@ -154,9 +154,9 @@ public final class Identities {
         return sequences.of(source).settle(first, last) ? Outcome.SAVED : Outcome.DUPLICATE;
     }
 
-    /** Notes a number that another shard has saved. Returns false if it was taken already. */
+    /** Notes a number that another shard has saved. Returns false if it was taken already, or may have been, as its source is closed. */
     public boolean takeForAnother(int source, long sequence) {
-        return sequences.isClosed(source) || sequences.of(source).add(sequence);
+        return !sequences.isClosed(source) && sequences.of(source).add(sequence);
     }
 
     public NumberLog log() {

@@ -5,10 +5,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import org.shortfall.ledger.snapshot.Hashes;
 import org.shortfall.protocol.Original;
 
 /**
@@ -29,9 +27,6 @@ public final class OriginalTable {
 
     private final @Nullable OriginalBlock[] blocks;
     private final int mask;
-
-    /** Senders choose numbers, and must not be able to put them all in one chain. No result depends on it. */
-    private final long seed = ThreadLocalRandom.current().nextLong();
 
     // Both hold the low half of an ordinal.
     private final int[] heads;
@@ -162,7 +157,8 @@ public final class OriginalTable {
     }
 
     private int chain(int source, long sequence) {
-        int start = (int) Hashes.mix(seed * (2L * source + 1), sequence >>> NEIGHBOUR_BITS);
+        long neighbourhood = (sequence >>> NEIGHBOUR_BITS) + ((long) source << 40);
+        int start = (int) ((neighbourhood * 0x9E3779B97F4A7C15L) >>> 40);
         return (start + ((int) sequence >>> SHARING_BITS)) & mask;
     }
 

@@ -5,6 +5,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.GapDismissal;
 import org.shortfall.model.RuleChange;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.Restoration;
@@ -14,9 +15,6 @@ import org.shortfall.protocol.Restoration;
  * among that, and every answer is marked until an operator has made the loss good. Any thread may read it.
  */
 public final class Recoveries implements Section {
-    /** An operator dismisses what a recovery lost as a gap of this name. */
-    public static final String GAP = "recovery";
-
     private final Sections state;
     private final List<Long> ids = new CopyOnWriteArrayList<>();
     private volatile boolean open;
@@ -50,7 +48,7 @@ public final class Recoveries implements Section {
 
     /** Says whether that ended anything. */
     public boolean dismiss(String gap) {
-        boolean ends = open && gap.equals(GAP);
+        boolean ends = open && gap.equals(GapDismissal.RECOVERY);
         open = open && !ends;
         return ends;
     }
