@@ -30,6 +30,23 @@ class StatusTest {
     }
 
     @Test
+    void aNodeThatReplaysItsPeersLogIsNotVerifiedUntilItHasAppliedIt() {
+        Scenario.playAtFullSize(s -> {
+            s.run(2000);
+            s.restart(s.b, s.b.disk::wipe);
+            s.b.bookDelayNs = 20 * Timeline.MS;
+            List<NodeStatus> said = new ArrayList<>();
+            for (int ms = 0; ms < 3000; ms++) {
+                s.b.status(said::add);
+                s.run(1);
+            }
+            assertThat(said)
+                    .anyMatch(NodeStatus::verified)
+                    .noneMatch(it -> it.verified() && it.explanation().contains("catching up"));
+        });
+    }
+
+    @Test
     void aReplacedNodeIsNotVerifiedUntilItHasItsFiles() {
         play(s -> {
             TextIdentitiesTest.start(s).settle();

@@ -143,8 +143,10 @@ public final class StatusReport {
         Status core = sequencer.status();
         String explanation = explanation();
         boolean serving = progress.isServing(clock.monotonicNs());
+        // Only a ledger that has caught up knows what its fill index lacks. With no leader, one that has loaded is as far as any.
+        Ledger ledger = progress.latest();
         boolean verified = core.verified()
-                && progress.latest() != null
+                && (core.leader() == Sequencer.NOBODY ? ledger : progress.readable()) != null
                 && hashes.verdict() == StateHashes.Verdict.TRUSTED
                 && !progress.mayLackForkFiles()
                 && !isCopyingIndex(core);
@@ -158,7 +160,6 @@ public final class StatusReport {
         gauges.put("suspicion_timeout_ms", TimeUnit.NANOSECONDS.toMillis(core.suspicionTimeoutNs()));
         gauges.put("paired", core.paired() ? 1L : 0L);
         gauges.put("waiting_input_bytes", intake.waitingBytes());
-        Ledger ledger = progress.latest();
         gauges.put(
                 "undelivered_inputs", ledger == null ? 0L : ledger.propagation().undeliveredInputs());
         environment.measure(totals, gauges);
