@@ -48,6 +48,11 @@ final class ClusterLinks implements AutoCloseable {
                         .reachOtherShardsBy((shard, query) -> sender.client()
                                 .query(shard, query, Consistency.CONFIRMED)
                                 .thenApply(Seen::value));
+                replica.forks()
+                        .readParentsHistoryBy((shard, query) -> sender.client()
+                                .query(shard, query, Consistency.CONFIRMED)
+                                .join()
+                                .value());
             }
             Access access = Access.of(cluster.adminToken(), replica::grantOf).withNodesOf(cluster);
             opened.keep(ClientPort.listen(

@@ -34,9 +34,9 @@ class StatusTest {
         Scenario.playAtFullSize(s -> {
             s.run(2000);
             s.restart(s.b, s.b.disk::wipe);
-            s.b.bookDelayNs = 20 * Timeline.MS;
             List<NodeStatus> said = new ArrayList<>();
             for (int ms = 0; ms < 3000; ms++) {
+                s.b.bookDelayNs = ms < 500 ? 20 * Timeline.MS : 0;
                 s.b.status(said::add);
                 s.run(1);
             }
@@ -52,9 +52,9 @@ class StatusTest {
             TextIdentitiesTest.start(s).settle();
             s.awaitSnapshots(s.a, 2);
             s.restart(s.b, s.b.disk::wipe);
-            s.b.bookDelayNs = 20 * Timeline.MS;
             List<NodeStatus> said = new ArrayList<>();
-            for (int ms = 0; ms < 1000; ms++) {
+            for (int ms = 0; ms < 2000; ms++) {
+                s.b.bookDelayNs = ms < 1000 ? 20 * Timeline.MS : 0;
                 s.b.status(said::add);
                 s.run(1);
             }

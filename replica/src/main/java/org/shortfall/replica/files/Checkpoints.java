@@ -1,5 +1,7 @@
 package org.shortfall.replica.files;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.shortfall.consensus.Entry;
 import org.shortfall.model.Clock;
@@ -17,6 +19,8 @@ public final class Checkpoints {
     // Replaying and storing an entry costs something, however small it is.
     private static final int ENTRY_OVERHEAD_BYTES = 1024;
 
+    private record Proposal(long index, long bytesBefore) {}
+
     private final long everyBytes;
     private final StateHashes hashes;
     private final Clock clock;
@@ -24,6 +28,12 @@ public final class Checkpoints {
     private long lastAtNs;
     private long appliedIndex;
     private long proposedIndex;
+
+    // What this replica has proposed counts at once, so that the distance between checkpoints does not depend on its lag.
+    private final Queue<Proposal> unapplied = new ArrayDeque<>();
+    private long proposedBytes;
+    private long proposedBytesAtCheckpoint;
+
     private boolean requested;
 
     public Checkpoints(long everyBytes, StateHashes hashes, Clock clock) {
@@ -34,13 +44,21 @@ public final class Checkpoints {
 
     /** In a dispute they come only by time, so that the snapshots and hashes which can settle it are not pushed out. */
     public boolean isDue() {
-        boolean hasGrown = bytesSinceLast >= everyBytes && hashes.verdict() == StateHashes.Verdict.TRUSTED;
+        boolean isOnItsWay = appliedIndex < proposedIndex;
+        long unappliedBytes = proposedBytes - (unapplied.isEmpty() ? proposedBytes : unapplied.element().bytesBefore);
+        long bytes = isOnItsWay ? proposedBytes - proposedBytesAtCheckpoint : bytesSinceLast + unappliedBytes;
+        boolean hasGrown = bytes >= everyBytes && hashes.verdict() == StateHashes.Verdict.TRUSTED;
         boolean hasAged = bytesSinceLast > 0 && clock.monotonicNs() - lastAtNs >= LONGEST_INTERVAL_NS;
-        return appliedIndex >= proposedIndex && (hasGrown || hasAged || requested);
+        return hasGrown || (!isOnItsWay && (hasAged || requested));
     }
 
-    public void onProposed(long index) {
-        proposedIndex = index;
+    public void onProposed(long index, byte[] payload) {
+        unapplied.add(new Proposal(index, proposedBytes));
+        proposedBytes += ENTRY_OVERHEAD_BYTES + payload.length;
+        if (InputBatch.isCheckpoint(payload)) {
+            proposedIndex = index;
+            proposedBytesAtCheckpoint = proposedBytes;
+        }
     }
 
     void request() {
@@ -60,6 +78,9 @@ public final class Checkpoints {
 
     /** Says whether the entry is a checkpoint. */
     boolean onApplied(Entry entry) {
+        while (!unapplied.isEmpty() && unapplied.element().index <= entry.index()) {
+            unapplied.remove();
+        }
         if (InputBatch.isCheckpoint(entry.payload())) {
             restartAt(entry.index());
             return true;

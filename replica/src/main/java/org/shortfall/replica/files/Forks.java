@@ -37,6 +37,9 @@ public final class Forks {
     private volatile @Nullable Fork wanted;
     private volatile BiFunction<Integer, Query<?>, CompletableFuture<?>> otherShards = (shard, _) ->
             CompletableFuture.failedFuture(new IllegalStateException("there is no way to shard " + shard));
+    private volatile BiFunction<Integer, Query.PostingsAfter, byte[]> parentsHistory = (shard, _) -> {
+        throw new StorageException("there is no way to shard " + shard);
+    };
     private volatile boolean isChild;
     private volatile boolean isEmpty = true;
     private volatile int passedVersion;
@@ -67,6 +70,11 @@ public final class Forks {
     /** {@code ask} puts a query to a shard. Safe on any thread. */
     public void reachOtherShardsBy(BiFunction<Integer, Query<?>, CompletableFuture<?>> ask) {
         otherShards = ask;
+    }
+
+    /** A replay of the past reads on in the parent's history through {@code read}, which blocks as its files do. Safe on any thread. */
+    public void readParentsHistoryBy(BiFunction<Integer, Query.PostingsAfter, byte[]> read) {
+        parentsHistory = read;
     }
 
     /** Whether this is a forked shard's replica with nothing in its log. It must not begin the shard. Safe on any thread. */
@@ -194,7 +202,7 @@ public final class Forks {
                 ? null
                 : new Parent(origin.position(), query -> {
                     try {
-                        return ask(origin.parent(), query).join();
+                        return parentsHistory.apply(origin.parent(), query);
                     } catch (CompletionException e) {
                         throw new StorageException(
                                 "the cut-off is from before this shard was forked from shard %d, which says: %s"

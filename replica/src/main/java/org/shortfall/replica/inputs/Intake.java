@@ -158,11 +158,9 @@ public final class Intake {
             batches.add(epochs.remove());
             termHasEpoch = true;
         }
-        boolean isCheckpoint = checkpoints.isDue();
-        if (isCheckpoint) {
-            checkpoints.onProposed(sequencer.lastIndex() + 1);
-        }
-        if (sequencer.propose(InputBatch.pack(batches, isCheckpoint)) != Sequencer.Proposal.ACCEPTED) {
+        byte[] payload = InputBatch.pack(batches, checkpoints.isDue());
+        checkpoints.onProposed(sequencer.lastIndex() + 1, payload);
+        if (sequencer.propose(payload) != Sequencer.Proposal.ACCEPTED) {
             throw new IllegalStateException("the sequencer refused an entry that it had room for");
         }
         admission.onProposed(sequencer.lastIndex(), inputBytes, nowNs);
