@@ -157,7 +157,8 @@ public final class Applier {
         }
         if (current.willLast && !current.preparing && current.queue.givenIndex() >= sequencer.commitIndex()) {
             current.preparing = true;
-            current.ledger.prepare(() -> current.prepared = true);
+            // A node that is said to have its fill index has it on disk, also if it has just made that by a replay.
+            current.ledger.prepare(() -> ledgers.whenIndexIsDurable(() -> current.prepared = true));
         }
         choosePace(current, nowNs);
         progress.setReadable(

@@ -93,6 +93,10 @@ public final class Ledgers {
         }
     }
 
+    void whenIndexIsDurable(Runnable done) {
+        index.whenDurable(done);
+    }
+
     /** Whether the newest ledger should be given nothing more until its identities have reached the disk. */
     boolean awaitsDisk() {
         return index.isBehind() || (store != null && store.isBehind());
