@@ -58,7 +58,7 @@ public record Settings(
                 windowBytes,
                 maxUncommittedBytes,
                 maxLogBytes,
-                slackBytes,
+                Math.min(slackBytes, heapBytes / 64),
                 Math.min(maxRetainedBytes, heapBytes / 8),
                 pairAfterNs);
     }
