@@ -158,6 +158,27 @@ class ForkFilesIT {
         assertThat(cluster.exported("a")).hasSize(ACCOUNTS);
     }
 
+    @Test
+    void aChildTakesOnlyAStateThatTwoOfItsParentsNodesHave() throws Exception {
+        reshardWhileStopped();
+        PARENT.forEach(this::start);
+        awaitReady(PARENT);
+        // As if its state had differed. Nothing but its place at the child's own site speaks for it.
+        Path fork = cluster.data("a1").resolve("fork");
+        try (Stream<Path> files = Files.list(fork)) {
+            for (Path file : files.filter(each -> each.getFileName().toString().startsWith("hash-"))
+                    .toList()) {
+                Files.move(file, fork.resolve("hash-0"));
+            }
+        }
+        Files.writeString(fork.resolve("only-at-a1"), "a mark");
+
+        start("a2");
+        assertThat(cluster.data("a2").resolve("fill-index/only-at-a1")).doesNotExist();
+        List.of("b2", "c2").forEach(this::start);
+        awaitReady(CHILD);
+    }
+
     private void reshardWhileStopped() {
         PARENT.forEach(this::stop);
         cluster.output("reshard", "--shards", 2);

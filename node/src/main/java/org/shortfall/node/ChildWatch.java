@@ -76,7 +76,7 @@ final class ChildWatch implements AutoCloseable {
             ParentFetch fetch = new ParentFetch(client, ownCopy.get(), version);
             return peers.stream().allMatch(fetch::isKnownToLack)
                     || children.stream().allMatch(nodes -> nodes.stream().anyMatch(child -> serves(client, child)))
-                    || peers.stream().anyMatch(fetch::from);
+                    || fetch.fromAnyUnlessTheyDiffer(peers);
         } catch (StorageException e) {
             LOG.warn("Could not copy the files for this shard's children: {}", e.getMessage());
             return false;

@@ -2,8 +2,12 @@ package org.shortfall.node;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import org.shortfall.client.ClientOptions;
@@ -61,7 +65,7 @@ final class ParentFetch {
             ParentFetch fetch =
                     new ParentFetch(client, folder, cluster.config().slots().version());
             ParentFetch headStart = new ParentFetch(early, folder, ForkFiles.BEFORE_THE_FORK);
-            while (sources.stream().noneMatch(fetch::from)) {
+            while (!fetch.fromAnyOfTwoThatAgree(sources)) {
                 if (!fetch.wasAnswered) {
                     headStart.follow(sources.getFirst(), node);
                 }
@@ -80,7 +84,7 @@ final class ParentFetch {
         try (ShortfallClient client = open(cluster, node)) {
             ParentFetch fetch =
                     new ParentFetch(client, folder, cluster.config().slots().version());
-            if (sources(cluster, node).stream().noneMatch(fetch::from)) {
+            if (!fetch.fromAnyOfTwoThatAgree(sources(cluster, node))) {
                 folder.abandon();
             }
         }
@@ -118,6 +122,39 @@ final class ParentFetch {
         return names;
     }
 
+    /** A parent's node may have diverged since it was last compared, and a child's three nodes would all agree on its state. */
+    private boolean fromAnyOfTwoThatAgree(List<NodeConfig> sources) {
+        Map<NodeConfig, List<String>> hashes = hashesAt(sources);
+        return hashes.keySet().stream()
+                .filter(source -> Collections.frequency(hashes.values(), hashes.get(source)) > 1)
+                .anyMatch(this::from);
+    }
+
+    /** For a parent's own node, whose copy will count as a second opinion. */
+    boolean fromAnyUnlessTheyDiffer(List<NodeConfig> peers) {
+        Map<NodeConfig, List<String>> hashes = hashesAt(peers);
+        return Set.copyOf(hashes.values()).size() == 1
+                && hashes.keySet().stream().anyMatch(this::from);
+    }
+
+    /** Of those that answer and have the files, in order. An earlier release's files have no hash. */
+    private Map<NodeConfig, List<String>> hashesAt(List<NodeConfig> sources) {
+        Map<NodeConfig, List<String>> hashes = new LinkedHashMap<>();
+        for (NodeConfig source : sources) {
+            try {
+                List<String> names = namesAt(source);
+                if (!names.isEmpty()) {
+                    hashes.put(
+                            source,
+                            names.stream().filter(ForkFiles::isStateHash).toList());
+                }
+            } catch (CompletionException e) {
+                LOG.warn("Could not fetch from {}: {}", source.name(), e.getMessage());
+            }
+        }
+        return hashes;
+    }
+
     boolean isKnownToLack(NodeConfig source) {
         try {
             return namesAt(source).isEmpty();
@@ -127,7 +164,7 @@ final class ParentFetch {
     }
 
     /** Says whether the folder now has a whole copy. */
-    boolean from(NodeConfig source) {
+    private boolean from(NodeConfig source) {
         try {
             List<String> names = namesAt(source);
             if (names.isEmpty()) {

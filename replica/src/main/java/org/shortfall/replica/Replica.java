@@ -518,8 +518,9 @@ public final class Replica {
         reportToPeers();
         stages.snapshots().execute(() -> {
             OptionalLong base = folder.rewind().baseBefore(disputedIndex);
+            boolean isCopy = base.isPresent() && folder.rewind().isCopy(base.getAsLong());
             stages.sequencer().execute(() -> {
-                if (disputes.onBaseFound(base)) {
+                if (disputes.onBaseFound(base, isCopy)) {
                     environment.rebuild("its state differs from a peer's, so it applies its journal again from entry "
                             + base.orElseThrow());
                 }

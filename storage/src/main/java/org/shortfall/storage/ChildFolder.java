@@ -63,7 +63,9 @@ public final class ChildFolder implements ForkReceiver, AutoCloseable {
         Set<String> kept = Set.copyOf(names);
         index.list().stream().filter(name -> !kept.contains(name)).forEach(index::delete);
         index.syncFolder();
-        return names.stream().filter(name -> !index.exists(name)).toList();
+        return names.stream()
+                .filter(name -> !index.exists(name) && !ForkFiles.isStateHash(name))
+                .toList();
     }
 
     @Override

@@ -17,6 +17,7 @@ public final class ForkFiles {
 
     static final String FOLDER = "fork";
 
+    private static final String HASH_PREFIX = "hash-";
     private static final Pattern NAME = Pattern.compile("[a-z0-9-]+");
 
     private final Disk dataFolder;
@@ -48,6 +49,16 @@ public final class ForkFiles {
     /** A child's journal starts after this snapshot, and does not lead up to it. */
     public SnapshotWriter writeSnapshot(int version, long position) {
         return new SnapshotWriter(new SnapshotFile(disk(), new SnapshotId(version, 0, position), true));
+    }
+
+    /** Call before the snapshot is published. The name of an empty file tells a child whether two parents have one state. */
+    public void noteStateHash(long hash) {
+        disk().create(HASH_PREFIX + Long.toHexString(hash)).close();
+        disk().syncFolder();
+    }
+
+    public static boolean isStateHash(String name) {
+        return name.startsWith(HASH_PREFIX);
     }
 
     /** Empty unless this version's files are all here. */

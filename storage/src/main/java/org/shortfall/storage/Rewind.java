@@ -29,6 +29,12 @@ public final class Rewind {
                 : OptionalLong.of(base);
     }
 
+    /** Whether the snapshot at this entry came from another node. */
+    public boolean isCopy(long index) {
+        return SnapshotFile.list(disk).stream()
+                .anyMatch(file -> file.received() && file.id().index() == index);
+    }
+
     /** Call before the journal is recovered. It does nothing if the folder has lost that way back since it was found. */
     public void to(long base) {
         if (baseBefore(base + 1).equals(OptionalLong.of(base))) {

@@ -29,7 +29,8 @@ public final class Checkpoints {
     private long appliedIndex;
     private long proposedIndex;
 
-    // What this replica has proposed counts at once, so that the distance between checkpoints does not depend on its lag.
+    // What this replica has proposed counts at once, so that the distance between checkpoints does not depend on its
+    // lag.
     private final Queue<Proposal> unapplied = new ArrayDeque<>();
     private long proposedBytes;
     private long proposedBytesAtCheckpoint;

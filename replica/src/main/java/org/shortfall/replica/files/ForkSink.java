@@ -60,6 +60,7 @@ final class ForkSink implements SnapshotSink {
             file.ifPresent(out -> {
                 try (out) {
                     SnapshotChunks.end(out);
+                    files.noteStateHash(digest.facts());
                     out.publish();
                 }
             });

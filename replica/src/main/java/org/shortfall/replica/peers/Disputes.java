@@ -26,7 +26,9 @@ public final class Disputes {
     private enum Turn {
         NONE,
         WAITING,
-        REPLAYING
+        REPLAYING,
+        /** In its latest dispute it has replayed from a snapshot of its own making, so its state is no peer's copy. */
+        REPLAYED
     }
 
     private final int self;
@@ -39,6 +41,7 @@ public final class Disputes {
     private long replayedIndex = Long.MAX_VALUE;
 
     private OptionalLong nextBase = OptionalLong.empty();
+    private boolean isBaseACopy;
     private boolean hasRestarted;
 
     public Disputes(int self) {
@@ -79,7 +82,8 @@ public final class Disputes {
      */
     public OptionalLong review(long nowNs, BooleanSupplier mayRestart) {
         if (hashes.verdict() == StateHashes.Verdict.DISPUTED) {
-            peers().filter(peer -> nowNs - heardAtNs[peer] >= GONE_AFTER_NS).forEach(hashes::onGone);
+            peers().filter(peer -> nowNs - heardAtNs[peer] >= GONE_AFTER_NS && haveBothReplayedBut(peer))
+                    .forEach(hashes::onGone);
         }
         OptionalLong disputed =
                 hashes.verdict() == StateHashes.Verdict.DISPUTED ? hashes.firstDisputedIndex() : OptionalLong.empty();
@@ -87,7 +91,12 @@ public final class Disputes {
             return OptionalLong.empty();
         } else if (disputed.isEmpty() || disputed.getAsLong() >= replayedIndex) {
             replayedIndex = disputed.isEmpty() ? Long.MAX_VALUE : replayedIndex;
-            turns[self] = Turn.NONE;
+            endTurn();
+            // Two that have each come to one state again are a majority, though no earlier hash shows where the third
+            // parted.
+            if (haveBothReplayedBut(self)) {
+                disputed.ifPresent(hashes::onUnfounded);
+            }
         } else if (turns[self] != Turn.WAITING) {
             turns[self] = Turn.WAITING;
             waitingSinceNs = nowNs;
@@ -101,7 +110,8 @@ public final class Disputes {
     }
 
     /** Says whether the replica must now start again. The base is empty if its folder has no way back. */
-    public boolean onBaseFound(OptionalLong base) {
+    public boolean onBaseFound(OptionalLong base, boolean isCopy) {
+        isBaseACopy = isCopy;
         if (base.isEmpty()) {
             hashes.onUnfounded(replayedIndex);
         }
@@ -111,6 +121,18 @@ public final class Disputes {
         }
         nextBase = base;
         return true;
+    }
+
+    private void endTurn() {
+        turns[self] = switch (turns[self]) {
+            case REPLAYING -> isBaseACopy ? Turn.NONE : Turn.REPLAYED;
+            case REPLAYED -> Turn.REPLAYED;
+            case NONE, WAITING -> Turn.NONE;
+        };
+    }
+
+    private boolean haveBothReplayedBut(int member) {
+        return IntStream.range(0, Settings.VOTERS).allMatch(other -> other == member || turns[other] == Turn.REPLAYED);
     }
 
     private boolean isNext(long nowNs) {

@@ -112,7 +112,7 @@ public final class StateHashes {
     private Verdict verdict = Verdict.TRUSTED;
     private long loadedIndex;
 
-    /** The disputed entry that this replica can't come to again from an earlier snapshot, as its state there is a copy. */
+    /** The disputed entry at which this replica's state is a copy, or is against two that have both replayed. */
     private OptionalLong unfoundedIndex = OptionalLong.empty();
 
     public StateHashes(int self) {

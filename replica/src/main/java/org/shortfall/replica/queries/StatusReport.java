@@ -143,7 +143,8 @@ public final class StatusReport {
         Status core = sequencer.status();
         String explanation = explanation();
         boolean serving = progress.isServing(clock.monotonicNs());
-        // Only a ledger that has caught up knows what its fill index lacks. With no leader, one that has loaded is as far as any.
+        // Only a ledger that has caught up knows what its fill index lacks. With no leader, one that has loaded is as
+        // far as any.
         Ledger ledger = progress.latest();
         boolean verified = core.verified()
                 && (core.leader() == Sequencer.NOBODY ? ledger : progress.readable()) != null
