@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -25,6 +26,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.fix.Counterparty;
 import org.shortfall.fix.Messages;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Kind;
+import org.shortfall.model.Rates;
+import org.shortfall.model.RatesChange;
+import org.shortfall.model.Version;
 import org.shortfall.provision.Topologies;
 import quickfix.Message;
 import quickfix.field.MsgType;
@@ -101,10 +107,12 @@ class UpgradeIT {
         for (JsonNode call : record.get("calls")) {
             String path = call.get("path").asText();
             boolean isGet = call.get("method").asText().equals("GET");
-            assertKept(
-                    call.get("reply"),
-                    isGet ? site.get(path) : site.post(path, call.get("body").asText()),
-                    path);
+            JsonNode reply =
+                    isGet ? site.get(path) : site.post(path, call.get("body").asText());
+            if (path.equals("/v1/instruments")) {
+                reply.path("instruments").forEach(terms -> addDefaultRates((ObjectNode) terms));
+            }
+            assertKept(call.get("reply"), reply, path);
         }
     }
 
@@ -215,6 +223,29 @@ class UpgradeIT {
         for (String name : UpCluster.SITES) {
             assertThat(cluster.recomputed(name)).containsExactlyInAnyOrderElementsOf(exported);
         }
+    }
+
+    /** Terms now leave out a rate that was never stated. It must be one for which the old reply had the default. */
+    private static void addDefaultRates(ObjectNode terms) {
+        Kind kind = Kind.valueOf(terms.get("kind").asText().toUpperCase(Locale.ROOT));
+        Rates rates = RatesChange.ofLeverage(
+                        Decimals.parse("leverage", terms.get("leverage").asText()))
+                .applyTo(Rates.DEFAULT)
+                .inForce(kind);
+        Map.of(
+                        "long_rate",
+                        rates.longRate(),
+                        "short_rate",
+                        rates.shortRate(),
+                        "option_rate",
+                        rates.optionRate(),
+                        "move_down",
+                        rates.moveDown(),
+                        "move_up",
+                        rates.moveUp(),
+                        "max_move",
+                        rates.maxMove(kind, Version.CURRENT))
+                .forEach((name, rate) -> terms.putIfAbsent(name, terms.textNode(Decimals.format(rate))));
     }
 
     /** A reply may have gained fields, but each that it had must be as it was. */

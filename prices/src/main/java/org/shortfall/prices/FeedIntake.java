@@ -51,6 +51,7 @@ final class FeedIntake {
 
     private final FeedInstruments catalogue;
     private final MarkTable table;
+    private final Watermarks journaled;
     private final Consumer<Arrival> arrivals;
     private final MentionTracker mentions;
     private final Timekeeper time;
@@ -63,12 +64,14 @@ final class FeedIntake {
     FeedIntake(
             FeedInstruments catalogue,
             MarkTable table,
+            Watermarks journaled,
             Consumer<Arrival> arrivals,
             MentionTracker mentions,
             Timekeeper time) {
         this.mentions = mentions;
         this.catalogue = catalogue;
         this.table = table;
+        this.journaled = journaled;
         this.arrivals = arrivals;
         this.time = time;
     }
@@ -120,10 +123,18 @@ final class FeedIntake {
         // A publisher that conflates has dated its own corrections, but knows nothing from before its start.
         boolean isDated = message.conflated() && !message.image();
         return pass(
-                isDated ? ticks : withCorrectionsDated(ticks, feed, message.image()), feed, List.of(message.feed()));
+                isDated ? ticks : withCorrectionsDated(ticks, feed, message.image() && !isBehindTheJournal(message)),
+                feed,
+                List.of(message.feed()));
     }
 
-    private Ticks withCorrectionsDated(Ticks ticks, LocalFeed feed, boolean isImage) {
+    /** A late copy's image may have the very price that the journal's corrects. */
+    private boolean isBehindTheJournal(FeedMessage message) {
+        Integer bit = catalogue.feeds().get(message.feed());
+        return bit == null || journaled.covers(bit, message.watermarkNs() + 1);
+    }
+
+    private Ticks withCorrectionsDated(Ticks ticks, LocalFeed feed, boolean mayCorrectTheJournal) {
         int[] refs = new int[ticks.size()];
         long[] prices = new long[refs.length];
         long[] timesNs = new long[refs.length];
@@ -132,7 +143,7 @@ final class FeedIntake {
             refs[row] = ticks.ref(row);
             prices[row] = ticks.price(row);
             timesNs[row] = catalogue.isDefined(id) && catalogue.admits(id, prices[row])
-                    ? feed.latest.date(id, prices[row], ticks.timeNs(row), isImage ? table : null)
+                    ? feed.latest.date(id, prices[row], ticks.timeNs(row), mayCorrectTheJournal ? table : null)
                     : ticks.timeNs(row);
         }
         return new Ticks(refs, ticks.literals(), prices, timesNs);

@@ -17,6 +17,8 @@ final class FeedTicks {
     /**
      * The time to give the feed's next tick. An image may be the first that this site hears of a correction, so where it
      * knows no earlier tick, the journal's stands in.
+     *
+     * @param journal null unless the tick is in an image that is at least as far on as the journal
      */
     long date(int id, long price, long sourceNs, @Nullable MarkTable journal) {
         if (2 * id >= cells.length) {
@@ -24,9 +26,12 @@ final class FeedTicks {
             cells = Arrays.copyOf(cells, 2 * (id + id / 4 + 16));
             Arrays.fill(cells, old, cells.length, NO_TIME);
         }
-        if (journal != null && cells[2 * id + 1] < sourceNs && journal.journaledTimeNs(id) == sourceNs) {
+        if (journal != null
+                && cells[2 * id + 1] < sourceNs
+                && Corrections.mayDate(sourceNs, journal.journaledTimeNs(id))) {
             cells[2 * id] = journal.journaledPrice(id);
-            cells[2 * id + 1] = sourceNs;
+            cells[2 * id + 1] = journal.journaledTimeNs(id);
+            corrections.adopt(id, sourceNs, cells[2 * id + 1]);
         }
         long timeNs = corrections.date(id, price, sourceNs, cells[2 * id], cells[2 * id + 1]);
         if (Tick.supersedes(timeNs, price, cells[2 * id + 1], cells[2 * id])) {

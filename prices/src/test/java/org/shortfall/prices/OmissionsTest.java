@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.model.Answer;
 import org.shortfall.protocol.FeedMessage;
@@ -184,15 +185,16 @@ class OmissionsTest {
         }
     }
 
-    @Test
-    void anImageCorrectsTheJournalsTickThatItsSiteNeverSaw() {
+    @ParameterizedTest
+    @CsvSource({"0, 0, 70, 70", "0, 5000, 70, 100", "1, 0, 70, 70", "1, 0, 105, 105", "1, 5000, 70, 100"})
+    void onlyAnImageThatIsNotLateCorrectsTheJournal(long correctedByNs, long lateMs, long price, long right) {
         long timeNs = shard.time.nowNs;
-        conflatedEverywhere(100, timeNs);
+        conflatedEverywhere(100, timeNs + correctedByNs);
         shard.time.runMs(100);
-        Ticks tick = new Ticks(new int[] {OLD}, List.of(), new long[] {70}, new long[] {timeNs});
-        shard.site(B).publish(FeedMessage.whole("main", ++sequences[B], true, shard.time.nowNs, tick));
+        Ticks tick = new Ticks(new int[] {OLD}, List.of(), new long[] {price}, new long[] {timeNs});
+        shard.site(B).publish(FeedMessage.whole("main", ++sequences[B], true, shard.time.nowNs - lateMs * MS, tick));
         shard.time.runMs(200);
-        assertThat(shard.site(A).marks.get(OLD).price()).isEqualTo(70);
+        assertThat(shard.site(A).marks.get(OLD).price()).isEqualTo(right);
     }
 
     private void conflatedEverywhere(long price, long timeNs) {

@@ -13,6 +13,18 @@ public final class Corrections {
     /** By instrument, its latest tick that was dated later than its source said. */
     private final Map<Integer, Corrected> latest = new HashMap<>();
 
+    /** Whether a tick of this source time may have been given that date. */
+    public static boolean mayDate(long sourceNs, long datedNs) {
+        return datedNs >= sourceNs && datedNs - sourceNs < 1_000;
+    }
+
+    /** Another copy has dated the instrument's latest tick so. */
+    public void adopt(int instrument, long sourceNs, long datedNs) {
+        if (datedNs != sourceNs) {
+            latest.put(instrument, new Corrected(sourceNs, datedNs));
+        }
+    }
+
     /** The time to give a tick, after the copy's latest of the same instrument as that was dated. */
     public long date(int instrument, long price, long timeNs, long lastPrice, long lastNs) {
         if (timeNs > lastNs || (timeNs < lastNs && !new Corrected(timeNs, lastNs).equals(latest.get(instrument)))) {

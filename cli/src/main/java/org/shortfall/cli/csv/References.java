@@ -48,7 +48,13 @@ final class References {
     /** A row that is wrong is left out, for {@link #check} to refuse. */
     void define(InstrumentChange change) {
         try {
-            define(termsAfter(change));
+            Instrument terms = termsAfter(change);
+            define(terms);
+            // Only the file's rows count, as the cluster lists a stock under each of its names.
+            String riskClass = change.risk().riskClass();
+            if (terms.kind() == Kind.STOCK && riskClass != null) {
+                stocksByClass.computeIfAbsent(riskClass, _ -> new HashSet<>()).add(change.instrument());
+            }
         } catch (InvalidInputException _) {
             // Rows are checked once all are defined, as one may name another further down.
         }
@@ -67,10 +73,7 @@ final class References {
         } else {
             indexes.remove(instrument.instrument());
         }
-        String riskClass = instrument.risk().riskClass();
-        if (instrument.kind() == Kind.STOCK && riskClass != null) {
-            stocksByClass.computeIfAbsent(riskClass, _ -> new HashSet<>()).add(instrument.instrument());
-        }
+
         nameHashes.add(RowKey.wideHash(instrument.instrument()));
         instruments.merge(instrument.instrument(), instrument, (old, given) -> changesFx(old, given) ? old : given);
     }
