@@ -13,7 +13,7 @@ final class LedgerQueue {
     private static final long HEAP_PER_BYTE_IN_REPLAY = 512;
 
     /** Each of a snapshot's thousands of slices waits for all that is queued, so a long queue would starve it for minutes. */
-    private static final long MOST_BYTES_IN_REPLAY_BESIDE_SNAPSHOT = 256 << 10;
+    private static final long MOST_BYTES_IN_REPLAY_BESIDE_SNAPSHOT = 64 << 10;
 
     private static final int ENTRY_OVERHEAD_BYTES = 256;
 
