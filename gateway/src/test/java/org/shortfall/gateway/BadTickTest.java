@@ -17,6 +17,7 @@ import org.shortfall.model.Decimals;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Method;
 import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.Reason;
 
 class BadTickTest {
     @Test
@@ -37,7 +38,18 @@ class BadTickTest {
             HttpCluster.await(() -> {
                 feed.completeTo(Clock.SYSTEM.wallNs());
                 Answer answer = client.read("A").join().orElseThrow();
-                return !answer.stale() && answer.margin().equity().intValueExact() == 40;
+                return answer.staleReasons().stream()
+                                .map(Reason::cause)
+                                .toList()
+                                .equals(List.of(Reason.Cause.NEVER_PRICED))
+                        && answer.margin().equity().intValueExact() == 40;
+            });
+
+            feed.tick("ACME", 41 * Decimals.ONE, Clock.SYSTEM.wallNs());
+            HttpCluster.await(() -> {
+                feed.completeTo(Clock.SYSTEM.wallNs());
+                Answer answer = client.read("A").join().orElseThrow();
+                return !answer.stale() && answer.margin().equity().intValueExact() == 41;
             });
 
             assertThat(feed.lastRefusedTick().orElseThrow()).contains("ACME", "only a future");
