@@ -95,10 +95,8 @@ class EnvelopeTest {
             assertThat(whole.at("/doubts/0/holder_count").asInt()).isEqualTo(2);
             assertThat(whole.get("total").asInt()).isEqualTo(6);
 
-            // The old position of a shard that an input does not go to is brought up to date, or else taken out.
+            // The old position of a shard that an input does not go to is brought up to date, or else kept.
             long latest = position(cluster.save("/v1/fills", fills(small, "OAK", 1, "100", 1)), 2);
-            assertThat(position(cluster.save("/v1/fills?after=" + old, fills(big, "OAK", 1, "100", 1)), 2))
-                    .matches(position -> position == 0 || position >= latest);
             HttpCluster.await(() ->
                     position(cluster.save("/v1/fills?after=" + old, fills(big, "OAK", 1, "100", 1)), 2) >= latest);
 
@@ -108,7 +106,7 @@ class EnvelopeTest {
             assertThat(cluster.read("/v1/doubts?limit=1&stale=ok").get("partial_shards"))
                     .contains(Json.MAPPER.valueToTree(2));
             assertThat(position(cluster.save("/v1/fills?after=" + old, fills(big, "OAK", 1, "100", 1)), 2))
-                    .isZero();
+                    .isEqualTo(Token.parse(old).position(2));
 
             cluster.stopNode("a2");
             for (String list : List.of("actions", "suspense", "doubts", "shortfalls", "accounts")) {
