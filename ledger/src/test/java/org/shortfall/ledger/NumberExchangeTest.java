@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,9 +23,11 @@ import org.shortfall.model.CloseSource;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Reason;
 import org.shortfall.model.SettledRange;
+import org.shortfall.model.Slots;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.Activation;
 import org.shortfall.protocol.EntryTime;
+import org.shortfall.protocol.Fork;
 import org.shortfall.protocol.Restoration;
 import org.shortfall.protocol.SharedNumbers;
 
@@ -114,6 +117,30 @@ class NumberExchangeTest {
         save(1, 6, "A");
         exchangeAll();
         assertThat(save(2, 6, "B")).isEqualTo(CONFLICT);
+    }
+
+    @Test
+    void aRangeThatWasSettledBeforeALossBarsNoLostFill() {
+        rigs[2].apply(new Restoration(1));
+        rigs[2].apply(new SettledRange("venue", 1, 100));
+        assertThat(save(2, 5, "B")).isEqualTo(SAVED);
+    }
+
+    @Test
+    void aParentThatForksAgainInARecoveryHearsItsChild() {
+        rigs[1].ledger.apply(Rig.bytes(new EntryTime(1_000_000_000L)));
+        rigs[1].apply(new Restoration(1));
+        Fork fork = new Fork(
+                2,
+                1,
+                List.of(2),
+                IntStream.range(0, Slots.COUNT)
+                        .mapToObj(slot -> slot == Slots.of("B") ? 2 : 1)
+                        .toList());
+        rigs[1].apply(fork);
+        save(2, 5, "B");
+        exchangeAll();
+        assertThat(save(1, 5, "A")).isEqualTo(CONFLICT);
     }
 
     /** Messages come late, twice and out of order, and shards restart. */

@@ -56,11 +56,16 @@ public record Holder(String name, Scope scope, Function<String, @Nullable String
             case SettledRange range -> refusalOfSource(range.source());
             case SourceGap gap -> refusalOfSource(gap.source());
             case UnbookedReport report -> refusalOfSource(report.source());
+            case UnbookedAmendment amendment -> refusalOf(amendment.report());
+            case ReportDetails details -> refusalOfSource(details.id().source());
             case Tick tick -> {
                 String feed = feedOf.apply(tick.instrument());
                 yield feed == null ? null : refusalOfFeed(feed);
             }
-            default -> null;
+            case UnknownTime _ -> null;
+            // A kind that is not listed here is open to no token that is bound to sources.
+            default ->
+                isBoundToSources() && Role.neededFor(input) == Role.FILLS ? lacks("source", "of " + input) : null;
         };
     }
 

@@ -333,6 +333,9 @@ public final class RecordsApplier {
     }
 
     private Verdict settle(SettledRange range) {
+        if (state.recoveries.isOpen()) {
+            return Verdict.refused("the shard is being recovered, and may have lost some of these numbers");
+        }
         Names sources = state.names.sources();
         int source = sources.intern(range.source());
         return Verdict.ofIdentity(state.identities.settle(source, range.first(), range.last()), sources, source);

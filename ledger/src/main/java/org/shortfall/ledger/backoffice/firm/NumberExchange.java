@@ -146,7 +146,8 @@ public final class NumberExchange implements Section {
             Stream.concat(Stream.of(fork.parent()), fork.children().stream())
                     .map(kin -> peers.get(kin - 1))
                     .forEach(kin -> {
-                        kin.taken = log.end();
+                        // A child that outlived its parent counts on from their first fork.
+                        kin.taken = state.recoveries.isOpen() ? 0 : log.end();
                         kin.heard = log.end();
                     });
             dropWhatAllHaveHeard();

@@ -1,0 +1,20 @@
+package org.shortfall.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class HolderTest {
+    private static final Holder HOLDER = new Holder("venue", new Scope(List.of("own"), List.of()), _ -> null);
+
+    @Test
+    void aDoubtAboutAnAmendmentNeedsItsSource() {
+        assertThat(HOLDER.refusalOf(List.of(amendment("own")))).isNull();
+        assertThat(HOLDER.refusalOf(List.of(amendment("other"))).message()).contains("source other");
+    }
+
+    private static Input amendment(String source) {
+        return new UnbookedAmendment(new UnbookedReport(source, null, "x", "x", null, "x", "x"), null, "bust");
+    }
+}
