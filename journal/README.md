@@ -107,4 +107,18 @@ Each file has one decision: the problem, the options that were tried, and why on
 - [figures-of-0.3.md](figures-of-0.3.md): The figures of release 0.3.0, with the peers beside it.
 - [figures-of-0.4.md](figures-of-0.4.md): Every run behind today's figures, and those beside 0.3.0.
 
+## Mending 0.4.0
+
+[bugs/](bugs) has a file for each bug: who found it, its cause, its fix and its test.
+
+- [callers-memory.md](callers-memory.md): One budget for callers' memory.
+- [disputes.md](disputes.md): Comparing states, and settling a dispute.
+- [final-outcomes.md](final-outcomes.md): Every row gets a final outcome.
+- [number-exchange.md](number-exchange.md): Shards exchange their numbers.
+- [one-envelope.md](one-envelope.md): One envelope for every reply.
+- [one-gate-for-marks.md](one-gate-for-marks.md): Every mark is judged and dated.
+- [options-at-the-marks.md](options-at-the-marks.md): Options at the epoch's marks.
+- [session-progress.md](session-progress.md): A drop copy's progress lives in the journal.
+- [stated-limits-of-clients.md](stated-limits-of-clients.md): Limits of the clients that the promises state.
+
 [prototypes/](prototypes) has the code of options that were tried and not chosen.
