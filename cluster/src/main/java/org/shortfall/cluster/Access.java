@@ -28,7 +28,7 @@ public interface Access {
         return switch (known.knowledge()) {
             case REVOKED -> known;
             case CURRENT -> ADMIN;
-            case BEHIND, BEHIND_BUT_NEEDED -> new Grant(ADMIN.roles(), Grant.Knowledge.BEHIND_BUT_NEEDED);
+            case BEHIND, LAPSED, BEHIND_BUT_NEEDED -> new Grant(ADMIN.roles(), Grant.Knowledge.BEHIND_BUT_NEEDED);
         };
     }
 

@@ -11,21 +11,23 @@ import org.shortfall.model.Role;
 final class Bearer {
     private final String apiToken;
     private final Role needed;
+    private final boolean showsOnlyTheNode;
     private final Supplier<Grant> grant;
     private final Revocations revocations;
     private volatile Holder holder = Holder.UNBOUND;
     private CompletableFuture<?> checked = CompletableFuture.completedFuture(true);
 
-    Bearer(String apiToken, Role needed, Access access, Revocations revocations) {
+    Bearer(String apiToken, Role needed, boolean showsOnlyTheNode, Access access, Revocations revocations) {
         this.apiToken = apiToken;
         this.needed = needed;
+        this.showsOnlyTheNode = showsOnlyTheNode;
         this.revocations = revocations;
         grant = access.grantOf(apiToken);
     }
 
     /** Throws unless this node allows the call, and says whether it may have missed a revocation. */
     boolean requireRole() {
-        Grant held = grant.get();
+        Grant held = grant.get().withoutLapse();
         Grant.Refusal refusal = held.refusalOf(needed);
         if (refusal != null) {
             throw HttpFailure.of(refusal);
@@ -55,6 +57,8 @@ final class Bearer {
     }
 
     private CompletableFuture<?> askShards() {
-        return revocations.check(apiToken, needed != Role.READ);
+        // A node that is cut off must go on saying so in its metrics.
+        boolean hasLapsed = grant.get().knowledge() == Grant.Knowledge.LAPSED && !showsOnlyTheNode;
+        return revocations.check(apiToken, needed != Role.READ || hasLapsed);
     }
 }

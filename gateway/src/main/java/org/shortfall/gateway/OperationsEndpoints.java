@@ -13,13 +13,15 @@ import org.shortfall.protocol.service.Query;
 
 /** The calls for operators, load balancers and Prometheus. */
 record OperationsEndpoints(ShortfallClient client, String node, Metrics metrics, Supplier<List<FixHealth>> fix) {
+    static final String METRICS = "/metrics";
+
     List<HttpRoute> routes() {
         return List.of(
                 HttpRoute.open(
                         "/healthz", _ -> CompletableFuture.completedFuture(HttpReply.ok(Json.object("status", "up")))),
                 HttpRoute.open("/readyz", _ -> ownStatus().thenApply(this::readiness)),
                 HttpRoute.open("/readyz/fix", _ -> CompletableFuture.completedFuture(fixReadiness())),
-                HttpRoute.get("/metrics", _ -> ownStatus().thenApply(metrics::scrape)),
+                HttpRoute.get(METRICS, _ -> ownStatus().thenApply(metrics::scrape)),
                 HttpRoute.get(
                         "/v1/status",
                         _ -> client.status()

@@ -18,13 +18,13 @@ record Revocations(ShortfallClient anySite) {
     /** A shard that says nothing for this long is not waited for, as it could not serve the call either. */
     private static final long PATIENCE_MS = 1000;
 
-    /** Fails if any shard has revoked the token. A write also needs some shard's leader to have said that it has not. */
-    CompletableFuture<?> check(String apiToken, boolean toWrite) {
+    /** Fails if any shard has revoked the token. It may also need some shard's leader to have said that it has not. */
+    CompletableFuture<?> check(String apiToken, boolean needsLeader) {
         Query.Revoked query = new Query.Revoked(IssueToken.hashOf(apiToken));
-        Consistency consistency = toWrite ? Consistency.CONFIRMED : Consistency.STALE_OK;
+        Consistency consistency = needsLeader ? Consistency.CONFIRMED : Consistency.STALE_OK;
         CompletableFuture<Boolean> cleared = new CompletableFuture<>();
         CompletableFuture<Boolean> heard =
-                toWrite ? new CompletableFuture<>() : CompletableFuture.completedFuture(true);
+                needsLeader ? new CompletableFuture<>() : CompletableFuture.completedFuture(true);
         CompletableFuture<?>[] replies = IntStream.rangeClosed(
                         1, anySite.cluster().shardCount())
                 .mapToObj(shard -> anySite.query(shard, query, consistency).thenAccept(revoked -> {

@@ -34,7 +34,8 @@ record Router(
         List<String> path = HttpRoute.split(uri.rawPath());
         HttpRoute route = find(head, path);
         Role needed = route.role();
-        Bearer bearer = needed == null ? null : new Bearer(bearerToken(head), needed, access, revocations);
+        boolean isMetrics = route.path().equals(OperationsEndpoints.METRICS);
+        Bearer bearer = needed == null ? null : new Bearer(bearerToken(head), needed, isMetrics, access, revocations);
         HttpCall call = new HttpCall(
                 route,
                 caller,

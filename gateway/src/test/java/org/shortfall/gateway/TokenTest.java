@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.shortfall.client.ClientOptions;
+import org.shortfall.client.Consistency;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.client.ShortfallException;
 import org.shortfall.client.StreamEvent;
@@ -134,6 +135,28 @@ class TokenTest {
                 });
                 read.get();
             }
+        }
+    }
+
+    @Test
+    void aNodeThatHasLongBeenCutOffShowsIssuedTokensOnlyItsMetrics() throws Exception {
+        try (HttpCluster own = new HttpCluster(folder.resolve("long cut off"), 1, false)) {
+            String secret = issue(own, "desk", "read");
+            ClientOptions options = ClientOptions.of(own.folder, "a", secret);
+            List.of("b1", "c1").forEach(own::stopNode);
+            own.send(own.request("a1", READ + "?stale=ok", secret)).ok();
+            Thread.sleep(Duration.ofSeconds(21));
+            own.send(own.request("a1", READ + "?stale=ok", secret)).isError(503, "");
+            try (ShortfallClient client = ShortfallClient.open(options.withTimeout(Duration.ofSeconds(2)))) {
+                assertThatThrownBy(client.read("A", Consistency.STALE_OK)::join)
+                        .hasCauseInstanceOf(ShortfallException.class);
+            }
+            assertThat(own.send(own.request("a1", "/metrics", secret)).status()).isEqualTo(200);
+            own.get("a1", READ + "?stale=ok").ok();
+
+            own.startNode("b1");
+            own.startNode("c1");
+            HttpCluster.await(() -> own.send(own.request("a1", READ, secret)).status() == 200);
         }
     }
 

@@ -15,11 +15,16 @@ public record Grant(Set<Role> roles, Knowledge knowledge, Holder holder) {
     /** A node counts itself current for this long after it was last in touch with its shard. */
     public static final long CURRENT_FOR_MS = 1000;
 
+    /** A node that is cut off lets issued tokens read for this long. */
+    public static final long TRUSTED_FOR_MS = 20_000;
+
     /** Whether the node has every revocation. */
     public enum Knowledge {
         CURRENT,
         /** It may have missed one. It still allows reads, since all that it can show is older than that revocation. */
         BEHIND,
+        /** It may have missed one long ago, so its own word allows nothing. */
+        LAPSED,
         /** It may have missed one, but the token is the cluster's own, which must work at a node that is not serving. */
         BEHIND_BUT_NEEDED,
         /** It has this token's, and that is final. */
@@ -49,12 +54,17 @@ public record Grant(Set<Role> roles, Knowledge knowledge, Holder holder) {
     }
 
     public boolean mayMissRevocation() {
-        return knowledge == Knowledge.BEHIND || knowledge == Knowledge.BEHIND_BUT_NEEDED;
+        return knowledge != Knowledge.CURRENT && knowledge != Knowledge.REVOKED;
+    }
+
+    /** For a caller that will ask the shards about the token. */
+    public Grant withoutLapse() {
+        return knowledge == Knowledge.LAPSED ? new Grant(roles, Knowledge.BEHIND, holder) : this;
     }
 
     /** Null if the token is good for something. */
     public @Nullable Refusal refusal() {
-        if (!roles.isEmpty()) {
+        if (!roles.isEmpty() && knowledge != Knowledge.LAPSED) {
             return null;
         }
         return mayMissRevocation() ? CANNOT_TELL : UNKNOWN;
@@ -62,7 +72,7 @@ public record Grant(Set<Role> roles, Knowledge knowledge, Holder holder) {
 
     /** Null if a call that needs the role is allowed. */
     public @Nullable Refusal refusalOf(Role needed) {
-        if (roles.isEmpty()) {
+        if (refusal() != null) {
             return refusal();
         }
         if (!roles.contains(needed) && !roles.contains(Role.ADMIN)) {

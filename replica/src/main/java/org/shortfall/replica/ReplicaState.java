@@ -83,9 +83,11 @@ public final class ReplicaState {
         if (roles.isEmpty() && revoked.test(tokenHash)) {
             return Grant.REVOKED;
         }
+        Grant.Knowledge behind =
+                outOfTouchMs(nowNs) > Grant.TRUSTED_FOR_MS ? Grant.Knowledge.LAPSED : Grant.Knowledge.BEHIND;
         return new Grant(
                 roles,
-                undecided || isCutOff(nowNs) ? Grant.Knowledge.BEHIND : Grant.Knowledge.CURRENT,
+                undecided || isCutOff(nowNs) ? behind : Grant.Knowledge.CURRENT,
                 ledger == null ? Holder.UNBOUND : ledger.holderOf(tokenHash));
     }
 
