@@ -1,0 +1,100 @@
+package org.shortfall.node.order;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toList;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A broker's week is delivered to two shards in random orders, with repeats, outages and restores. Every account must end with
+ * the figures that {@link Model} gives for the inputs in the order of their own times, unless it is flagged or an input of its
+ * own was refused with a cause. In the manual's order nobody is flagged, and nothing is refused.
+ */
+class AnyOrderTest {
+    private static final long FIRST = Long.getLong("order.first", 0);
+    private static final int SEEDS = Integer.getInteger("order.seeds", 300);
+
+    /** Fails for the known failures too, which prints them. */
+    private static final boolean STRICT = Boolean.getBoolean("order.strict");
+
+    private static final int SHUFFLES = 3;
+
+    private record Failure(String shape, String report) {}
+
+    private record Results(List<Verdict.Kind> shuffledAccounts, List<Failure> failures) {}
+
+    @Test
+    void everyAccountEndsRightOrSaysThatItMayNotBe() {
+        List<Results> results = LongStream.range(FIRST, FIRST + SEEDS)
+                .parallel()
+                .mapToObj(AnyOrderTest::run)
+                .toList();
+        Map<Verdict.Kind, Long> accounts = results.stream()
+                .flatMap(seed -> seed.shuffledAccounts.stream())
+                .collect(groupingBy(kind -> kind, TreeMap::new, counting()));
+        List<Failure> failures =
+                results.stream().flatMap(seed -> seed.failures.stream()).toList();
+        System.out.printf(
+                "%d seeds, %d failing runs. Accounts of shuffled weeks: %s%n", SEEDS, failures.size(), accounts);
+
+        String unexpected = failures.stream()
+                .filter(failure -> STRICT || !KnownFailure.includes(failure.shape))
+                .collect(groupingBy(Failure::shape, TreeMap::new, toList()))
+                .values()
+                .stream()
+                .sorted(Comparator.comparingInt(alike -> -alike.size()))
+                .map(alike -> alike.size() + " x " + alike.getFirst().report)
+                .collect(joining("\n"));
+        assertThat(unexpected).withFailMessage("%n%s", unexpected).isEmpty();
+        long all = (long) SEEDS * SHUFFLES * Firm.ACCOUNTS.size();
+        assertThat(accounts.getOrDefault(Verdict.Kind.RIGHT, 0L))
+                .as("accounts that ended unflagged, and were compared")
+                .isGreaterThan(all / 2);
+    }
+
+    @Test
+    void eachKnownFailureStillFails() {
+        for (KnownFailure known : KnownFailure.ALL) {
+            assertThat(Verdict.of(known.example()))
+                    .as("if this is fixed, take it out of KnownFailure: %s", known.bug())
+                    .filteredOn(verdict -> verdict.kind().fails())
+                    .anyMatch(verdict ->
+                            new Shrinker(known.example(), verdict).shape().matches(known.shapes()));
+        }
+    }
+
+    private static Results run(long seed) {
+        RandomWeeks weeks = new RandomWeeks(seed);
+        Results results = new Results(new ArrayList<>(), new ArrayList<>());
+        Week week = weeks.week;
+        try {
+            Run inOrder = new Run(week);
+            shrinkAnyFailure(seed, week, Verdict.inManualOrder(inOrder), results);
+            for (int i = results.failures.isEmpty() ? SHUFFLES : 0; i > 0; i--) {
+                week = weeks.shuffled();
+                List<Verdict> verdicts = Verdict.of(new Run(week), inOrder);
+                verdicts.forEach(verdict -> results.shuffledAccounts.add(verdict.kind()));
+                shrinkAnyFailure(seed, week, verdicts, results);
+            }
+        } catch (RuntimeException | AssertionError e) {
+            shrinkAnyFailure(seed, week, List.of(Verdict.thrown(e)), results);
+        }
+        return results;
+    }
+
+    private static void shrinkAnyFailure(long seed, Week week, List<Verdict> verdicts, Results results) {
+        verdicts.stream().filter(verdict -> verdict.kind().fails()).findFirst().ifPresent(verdict -> {
+            Shrinker smallest = new Shrinker(week, verdict);
+            results.failures.add(new Failure(smallest.shape(), "Seed " + seed + ": " + smallest.report()));
+        });
+    }
+}

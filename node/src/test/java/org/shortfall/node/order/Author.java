@@ -1,0 +1,396 @@
+package org.shortfall.node.order;
+
+import static java.math.BigDecimal.ZERO;
+import static java.math.RoundingMode.HALF_UP;
+import static java.math.RoundingMode.UP;
+
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.shortfall.node.order.Call.Way;
+import org.shortfall.node.order.Event.Route;
+import org.shortfall.node.order.Model.Holding;
+import org.shortfall.node.order.Model.Instrument;
+import org.shortfall.node.order.Model.Kind;
+
+/**
+ * Plays the venues, the custodian and the clearing house: it goes through events in the order of their times, applies each to the
+ * {@link Model}, and writes the true rows that report it. It passes over an event that could not happen at that point.
+ */
+final class Author {
+    /** A trade as it now stands. */
+    private static final class Deal {
+        Event.Trade trade;
+        Row original;
+        Row latest;
+        BigDecimal quantity;
+        BigDecimal price;
+    }
+
+    final List<Row> setup;
+    final List<Call> calls = new ArrayList<>();
+
+    /** By account, the time of the last trade or cash movement that only a statement reports. */
+    final Map<String, Integer> lastUnreported = new HashMap<>();
+
+    Model model;
+
+    private final Week week;
+    private final List<Consumer<Model>> history = new ArrayList<>();
+    private final Map<Integer, Deal> deals = new HashMap<>();
+    private final Set<String> actionsTaken = new HashSet<>();
+    private final Map<String, Integer> lastDelivery = new HashMap<>();
+    private int now;
+    private int parts;
+    private int sequence;
+
+    Author(Week week) {
+        this.week = week;
+        model = Firm.model(week);
+        setup = Firm.rows(model);
+        for (Event event : week.events()) {
+            now = event.time();
+            parts = 0;
+            switch (event) {
+                case Event.Opening opening -> open(opening);
+                case Event.Trade trade -> trade(trade);
+                case Event.Amendment amendment -> amend(amendment);
+                case Event.Cash cash -> cash(cash);
+                case Event.Statement statement -> state(statement.account());
+                case Event.Price price -> price(price);
+                case Event.Split split -> split(split.stock(), split.newShares(), split.oldShares(), () -> {});
+                case Event.Dividend dividend -> dividend(dividend);
+                case Event.StockMerger merger -> merge(merger.target(), merger.buyer());
+                case Event.CashMerger merger -> buyOut(merger.stock());
+                case Event.Exercise exercise -> deliver(exercise.account(), exercise.option(), exercise.percent());
+                case Event.Expiry expiry -> expire(expiry);
+            }
+        }
+    }
+
+    private void open(Event.Opening opening) {
+        String account = opening.account();
+        happen(then -> then.account(account).credit(Model.USD, number(opening.cash())));
+        send("account", Way.OPEN, account, Row.of("accounts", "account", account, "cash", opening.cash()));
+        List<Row> rows = new ArrayList<>();
+        new TreeMap<>(opening.positions()).forEach((id, quantity) -> {
+            Instrument held = model.instrument(id);
+            if (!held.gone) {
+                BigDecimal cost = held.kind == Kind.FUTURE ? held.mark : ZERO;
+                happen(then -> then.trade(account, "", id, number(quantity), cost));
+                rows.add(position(account, new Holding("", held), number(quantity)));
+            }
+        });
+        if (!rows.isEmpty()) {
+            send("positions", Way.OPEN, account, rows.toArray(Row[]::new));
+        }
+        if (opening.euros() != 0) {
+            happen(then -> then.account(account).credit(Firm.EURO, number(opening.euros())));
+            Row row = numbered("cash", "bank").with("account", account, "amount", opening.euros());
+            send("euros", Way.LOAD, account, row.with("currency", Firm.EURO));
+        }
+    }
+
+    private void trade(Event.Trade trade) {
+        Instrument traded = model.instrument(trade.instrument());
+        if (traded.gone || !isOpen(trade.account())) {
+            return;
+        }
+        Deal deal = new Deal();
+        deal.trade = trade;
+        deal.quantity = number(trade.quantity());
+        deal.price = moved(Firm.fairPrice(traded), trade.offMark());
+        happen(then -> then.trade(trade.account(), trade.book(), trade.instrument(), deal.quantity, deal.price));
+        if (trade.route() == Route.STATEMENT && !traded.isOption() && leaveToStatement(trade.account())) {
+            return;
+        }
+        Row row = trade.route() == Route.EXECUTION
+                ? execution("executions", trade).with("quantity", deal.quantity.abs())
+                : numbered("fills", "venue").with("account", trade.account(), "quantity", deal.quantity);
+        deal.original = row.with("book", trade.book(), "instrument", traded.name, "price", deal.price, "time", time());
+        deal.latest = deal.original;
+        deals.put(now, deal);
+        send("trade", Way.LOAD, trade.account(), deal.original);
+    }
+
+    /** An amendment changes the past, so the model goes through the week again. */
+    private void amend(Event.Amendment amendment) {
+        Deal deal = deals.get(amendment.tradeTime());
+        if (deal == null || deal.quantity.signum() == 0 || isReliedOn(deal.trade)) {
+            return;
+        }
+        boolean isBust = amendment.percent() == 0;
+        deal.quantity = isBust ? ZERO : part(deal.quantity, amendment.percent());
+        deal.price = moved(deal.price, amendment.offPrice());
+        model = Firm.model(week);
+        history.forEach(step -> step.accept(model));
+
+        Map<String, String> named = (amendment.namesCorrection() ? deal.latest : deal.original).cells();
+        Row row;
+        if (deal.trade.route() == Route.EXECUTION) {
+            row = execution(isBust ? "execution-busts" : "execution-corrections", deal.trade)
+                    .with("ref_exec_id", named.get("exec_id"));
+            row = isBust ? row : row.with("quantity", deal.quantity.abs(), "price", deal.price, "time", time());
+        } else {
+            Map<String, String> fill = deal.original.cells();
+            row = numbered(isBust ? "busts" : "corrections", "venue")
+                    .with("fill_sequence", named.get("sequence"), "account", fill.get("account"))
+                    .with("book", fill.get("book"), "instrument", fill.get("instrument"))
+                    .with("quantity", named.getOrDefault("new_quantity", named.get("quantity")))
+                    .with("price", named.getOrDefault("new_price", named.get("price")), "fill_time", fill.get("time"));
+            row = isBust ? row : row.with("new_quantity", deal.quantity, "new_price", deal.price);
+        }
+        deal.latest = row;
+        send("amendment", Way.LOAD, deal.trade.account(), row);
+    }
+
+    /** No venue amends a trade in an option that has since been delivered, or has lapsed. */
+    private boolean isReliedOn(Event.Trade trade) {
+        Instrument traded = model.instrument(trade.instrument());
+        return traded.isOption() && (traded.gone || lastDelivery.getOrDefault(traded.id, 0) > trade.time());
+    }
+
+    private void cash(Event.Cash cash) {
+        String account = cash.account();
+        if (isOpen(account)) {
+            happen(then -> then.account(account).credit(cash.currency(), number(cash.amount())));
+            if (cash.route() != Route.STATEMENT || !leaveToStatement(account)) {
+                Row row = numbered("cash", "bank").with("account", account, "amount", cash.amount());
+                send("cash", Way.LOAD, account, row.with("currency", cash.currency(), "time", time()));
+            }
+        }
+    }
+
+    /**
+     * A report may be lost if a statement follows. The manual holds back or doubts a break that a dividend or an amendment could
+     * explain, so none is lost where that would rightly raise a flag.
+     */
+    private boolean leaveToStatement(String account) {
+        int next = all(Event.Statement.class)
+                .filter(statement -> statement.account().equals(account) && statement.time() > now)
+                .mapToInt(Event::time)
+                .min()
+                .orElse(0);
+        boolean isLeft = next > 0
+                && all(Event.Dividend.class).noneMatch(dividend -> dividend.time() < next)
+                && all(Event.Amendment.class)
+                        .filter(amendment -> amendment.time() > next)
+                        .noneMatch(amendment -> all(Event.Trade.class)
+                                .anyMatch(trade -> trade.time() == amendment.tradeTime()
+                                        && trade.account().equals(account)));
+        if (isLeft) {
+            lastUnreported.put(account, now);
+        }
+        return isLeft;
+    }
+
+    private void state(String name) {
+        if (!isOpen(name)) {
+            return;
+        }
+        Model.Account account = model.account(name);
+        List<Row> rows = new ArrayList<>();
+        Map<String, BigDecimal> cash = new TreeMap<>(account.cash);
+        account.holdings.forEach((holding, quantity) -> {
+            Instrument held = holding.instrument();
+            rows.add(position(name, holding, quantity));
+            if (held.kind == Kind.FUTURE) {
+                cash.merge(held.currency, held.value(quantity, held.mark), BigDecimal::add);
+            }
+        });
+        account.dividends.stream()
+                .filter(dividend -> dividend.until() > now)
+                .forEach(dividend -> cash.merge(dividend.currency(), dividend.amount(), BigDecimal::subtract));
+        cash.forEach((currency, amount) -> rows.add(Row.of("balance", "currency", currency, "amount", cents(amount))));
+        send("statement", Way.RECONCILE, name, rows.toArray(Row[]::new));
+    }
+
+    private static Row position(String account, Holding holding, BigDecimal quantity) {
+        Instrument held = holding.instrument();
+        return Row.of("positions", "account", account, "book", holding.book(), "instrument", held.name)
+                .with("quantity", quantity, "price", held.kind == Kind.FUTURE ? held.mark : null);
+    }
+
+    private void price(Event.Price event) {
+        Instrument priced = model.instrument(event.instrument());
+        if (!priced.gone) {
+            BigDecimal price = moved(Firm.fairPrice(priced), event.move());
+            happen(then -> then.instrument(priced.id).mark = price);
+            Row row = Row.of("prices", "instrument", priced.name, "price", price, "time", time());
+            if (event.byFeed() && !priced.isOption()) {
+                send("tick", Way.FEED, null, row);
+            }
+            send("price", Way.LOAD, null, row);
+        }
+    }
+
+    /** No company splits twice by much the same ratio in one week. */
+    private void split(String stock, int newShares, int oldShares, Runnable beforeAdjustments) {
+        long roughRatio = Math.round(4 * Math.log((double) newShares / oldShares));
+        if (model.instrument(stock).gone || newShares == oldShares || !actionsTaken.add(stock + " x" + roughRatio)) {
+            return;
+        }
+        happen(then -> then.split(stock, number(newShares), number(oldShares)));
+        Row row = numbered("splits", "actions")
+                .with("instrument", stock, "new_shares", newShares, "old_shares", oldShares, "effective", time());
+        send("split", Way.ANNOUNCE, null, row);
+        List<Instrument> options = model.optionsOn(stock);
+        beforeAdjustments.run();
+        for (Instrument option : newShares % oldShares == 0 ? List.<Instrument>of() : options) {
+            if (newShares > oldShares && option.deliverable.stripTrailingZeros().scale() <= 0) {
+                BigDecimal strike = option.strike.multiply(option.multiplier).divide(option.deliverable, 2, HALF_UP);
+                adjust(option, strike, option.deliverable);
+            } else {
+                adjust(option, option.strike, option.multiplier);
+            }
+        }
+    }
+
+    private void dividend(Event.Dividend dividend) {
+        Instrument stock = model.instrument(dividend.stock());
+        BigDecimal amount = cents(stock.mark.multiply(BigDecimal.valueOf(dividend.thousandthsOfMark(), 3)));
+        if (stock.gone
+                || amount.signum() == 0
+                || Stream.of(-1, 0, 1)
+                        .anyMatch(cent ->
+                                actionsTaken.contains(stock.id + " pays " + amount.add(BigDecimal.valueOf(cent, 2))))
+                || all(Event.Dividend.class)
+                        .anyMatch(other -> other.stock().equals(stock.id)
+                                && other.time() < now
+                                && now - other.time() < When.DAY)) {
+            return;
+        }
+        actionsTaken.add(stock.id + " pays " + amount);
+        happen(then -> then.dividend(stock.id, amount, dividend.time() + dividend.paidAfterDays() * When.DAY));
+        Row row = numbered("dividends", "actions").with("instrument", stock.id, "amount", amount, "ex_time", time());
+        send("dividend", Way.ANNOUNCE, null, row);
+        for (Instrument option :
+                dividend.thousandthsOfMark() > 50 ? model.optionsOn(stock.id) : List.<Instrument>of()) {
+            BigDecimal cut = amount.multiply(option.deliverable).divide(option.multiplier, 2, HALF_UP);
+            adjust(option, cents(option.strike.subtract(cut)), option.multiplier);
+        }
+    }
+
+    private void adjust(Instrument option, BigDecimal strike, BigDecimal multiplier) {
+        String name = option.name;
+        String root = option.root == null ? null : option.id.substring(0, 3) + (1 + actionsOnRoot(option));
+        BigDecimal deliverable = option.deliverable;
+        happen(then -> then.adjust(option.id, root, strike, multiplier, deliverable));
+        Row row = Row.of("adjustments", "instrument", name, "new_symbol", root == null ? null : option.name)
+                .with("strike", strike, "multiplier", multiplier, "deliverable", deliverable, "effective", time());
+        send("adjustment of " + option.id, Way.ANNOUNCE, null, row);
+    }
+
+    private static int actionsOnRoot(Instrument option) {
+        return option.root.length() == 3 ? 0 : Integer.parseInt(option.root.substring(3));
+    }
+
+    private void merge(String target, String buyer) {
+        if (!model.instrument(buyer).gone) {
+            BigDecimal ratio = model.instrument(target).mark.divide(model.instrument(buyer).mark, 2, HALF_UP);
+            split(target, ratio.movePointRight(2).intValueExact(), 100, () -> {
+                happen(then -> then.merge(target, buyer));
+                send("merger", Way.LOAD, null, Row.of("symbol-changes", "instrument", target, "new_symbol", buyer));
+            });
+        }
+    }
+
+    private void buyOut(String id) {
+        Instrument stock = model.instrument(id);
+        if (!stock.gone) {
+            BigDecimal price = moved(stock.mark, 30);
+            happen(then -> then.instrument(id).mark = price);
+            settle(stock, price);
+            model.optionsOn(id).forEach(option -> settle(option, cents(option.inTheMoney())));
+        }
+    }
+
+    private void deliver(String account, String id, int percent) {
+        Instrument option = model.instrument(id);
+        BigDecimal held = isOpen(account) ? model.account(account).net(option) : ZERO;
+        if (held.signum() != 0) {
+            BigDecimal contracts = part(held, percent);
+            happen(then -> then.deliver(account, id, contracts));
+            lastDelivery.put(id, now);
+            Row row = numbered(held.signum() > 0 ? "exercises" : "assignments", "clearing")
+                    .with("account", account, "instrument", option.name, "quantity", contracts.abs(), "time", time());
+            send("delivery to " + account, Way.LOAD, account, row);
+        }
+    }
+
+    private void expire(Event.Expiry expiry) {
+        Instrument expiring = model.instrument(expiry.instrument());
+        if (expiring.gone) {
+            return;
+        }
+        BigDecimal price = expiring.isOption() ? cents(expiring.inTheMoney()) : expiring.mark;
+        if (expiring.isOption() && !expiry.inCash() && price.signum() > 0) {
+            Firm.ACCOUNTS.forEach(account -> deliver(account, expiring.id, 100));
+            price = ZERO;
+        }
+        settle(expiring, price);
+    }
+
+    private void settle(Instrument instrument, BigDecimal price) {
+        happen(then -> then.settle(instrument.id, price));
+        send(
+                "expiry of " + instrument.id,
+                Way.LOAD,
+                null,
+                Row.of("expiries", "instrument", instrument.name, "price", price));
+    }
+
+    private void happen(Consumer<Model> step) {
+        history.add(step);
+        step.accept(model);
+    }
+
+    private void send(String part, Way way, String account, Row... rows) {
+        calls.add(new Call(now + " " + part, now, now + ++parts, way, account, List.of(rows)));
+    }
+
+    private Row numbered(String kind, String source) {
+        return Row.of(kind, "source", source, "sequence", ++sequence);
+    }
+
+    private Row execution(String kind, Event.Trade trade) {
+        return Row.of(kind, "source", "drop", "trade_date", When.date(trade.time()), "exec_id", "E" + ++sequence)
+                .with("account", trade.account(), "side", trade.quantity() > 0 ? "buy" : "sell");
+    }
+
+    private boolean isOpen(String account) {
+        return model.accounts.containsKey(account);
+    }
+
+    private Instant time() {
+        return When.instant(now);
+    }
+
+    private <T extends Event> Stream<T> all(Class<T> kind) {
+        return week.events().stream().filter(kind::isInstance).map(kind::cast);
+    }
+
+    private static BigDecimal part(BigDecimal quantity, int percent) {
+        return quantity.multiply(BigDecimal.valueOf(percent, 2)).setScale(0, UP);
+    }
+
+    private static BigDecimal moved(BigDecimal price, int thousandths) {
+        return cents(price.multiply(BigDecimal.valueOf(1000L + thousandths, 3))).max(new BigDecimal("0.01"));
+    }
+
+    private static BigDecimal cents(BigDecimal amount) {
+        return amount.setScale(2, HALF_UP);
+    }
+
+    private static BigDecimal number(int value) {
+        return BigDecimal.valueOf(value);
+    }
+}

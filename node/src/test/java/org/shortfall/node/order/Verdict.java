@@ -1,0 +1,77 @@
+package org.shortfall.node.order;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.shortfall.model.Reason;
+
+/** The property, for one account of one run. */
+record Verdict(String account, Kind kind, String why) {
+    enum Kind {
+        RIGHT,
+        FLAGGED,
+        REFUSED,
+        /** Its figures are wrong, and it has no excuse. */
+        WRONG,
+        /** It was flagged, or an input was refused, in the manual's order. */
+        NOISY,
+        THROWN;
+
+        boolean fails() {
+            return compareTo(WRONG) >= 0;
+        }
+    }
+
+    /** The week is also run in the manual's order, and a failure there comes first. */
+    static List<Verdict> of(Week week) {
+        try {
+            Run inOrder = new Run(week.inManualOrder());
+            List<Verdict> first = inManualOrder(inOrder);
+            return first.stream().anyMatch(verdict -> verdict.kind.fails()) ? first : of(new Run(week), inOrder);
+        } catch (RuntimeException | AssertionError e) {
+            return List.of(thrown(e));
+        }
+    }
+
+    static Verdict thrown(Throwable failure) {
+        Throwable cause = failure;
+        while (cause.getCause() != null) {
+            cause = cause.getCause();
+        }
+        return new Verdict("", Kind.THROWN, cause + " at " + cause.getStackTrace()[0]);
+    }
+
+    static List<Verdict> inManualOrder(Run run) {
+        List<Verdict> verdicts = new ArrayList<>();
+        for (Verdict verdict : of(run, run)) {
+            boolean isExcused = verdict.kind == Kind.FLAGGED || verdict.kind == Kind.REFUSED;
+            verdicts.add(isExcused ? new Verdict(verdict.account, Kind.NOISY, verdict.why) : verdict);
+        }
+        run.refused.values().stream().sorted().forEach(cause -> verdicts.add(new Verdict("", Kind.NOISY, cause)));
+        return verdicts;
+    }
+
+    /** Where the model gives no requirement, it must be that of the run in the manual's order. */
+    static List<Verdict> of(Run run, Run inOrder) {
+        List<Verdict> verdicts = new ArrayList<>();
+        run.endings.forEach((account, ending) -> {
+            Figures right = run.author.model.figures(account);
+            if (right.requirement() == null) {
+                right = right.withRequirement(
+                        inOrder.endings.get(account).figures().requirement());
+            }
+            List<String> differences = ending.figures().differencesFrom(right);
+            if (ending.margin().incomplete()) {
+                List<String> reasons =
+                        ending.margin().reasons().stream().map(Reason::message).toList();
+                verdicts.add(new Verdict(account, Kind.FLAGGED, String.join("; ", reasons)));
+            } else if (differences.isEmpty()) {
+                verdicts.add(new Verdict(account, Kind.RIGHT, ""));
+            } else if (ending.refusal() != null) {
+                verdicts.add(new Verdict(account, Kind.REFUSED, ending.refusal()));
+            } else {
+                verdicts.add(new Verdict(account, Kind.WRONG, String.join("; ", differences)));
+            }
+        });
+        return verdicts;
+    }
+}

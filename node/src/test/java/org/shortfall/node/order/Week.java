@@ -1,0 +1,61 @@
+package org.shortfall.node.order;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One case: what happened, and how its reports were delivered.
+ *
+ * @param options those of {@link Firm#OPTIONS} that are listed
+ * @param arrivals by {@link Call#key}, when each copy arrives. Any other call arrives once, when it is due
+ */
+record Week(
+        List<Event> events,
+        List<String> options,
+        List<Trait> traits,
+        Map<String, List<Integer>> arrivals,
+        List<Fault> faults) {
+    enum Trait {
+        OSI_SYMBOLS,
+        /** Shards cut only the epochs that their ledgers ask for. */
+        QUIET_SHARDS,
+        /** At the end, whatever was refused is sent once more. */
+        REFUSALS_RESENT
+    }
+
+    /**
+     * The shard is away from one time until another, and then starts from a snapshot.
+     *
+     * @param carriedFirst it takes the firm-wide inputs that it missed before its own accounts' inputs
+     */
+    record Fault(int shard, int from, int until, boolean carriedFirst) {}
+
+    boolean has(Trait trait) {
+        return traits.contains(trait);
+    }
+
+    Week inManualOrder() {
+        return withDelivery(Map.of(), List.of());
+    }
+
+    Week withEvents(List<Event> others) {
+        return new Week(others, options, traits, arrivals, faults);
+    }
+
+    Week withDelivery(Map<String, List<Integer>> otherArrivals, List<Fault> otherFaults) {
+        return new Week(events, options, traits, otherArrivals, otherFaults);
+    }
+
+    /** Takes out an option, a trait or a fault. */
+    Week without(Object part) {
+        return new Week(events, less(options, part), less(traits, part), arrivals, less(faults, part));
+    }
+
+    List<Integer> arrivalsOf(Call call) {
+        return arrivals.getOrDefault(call.key(), List.of(call.due()));
+    }
+
+    private static <T> List<T> less(List<T> all, Object part) {
+        return all.stream().filter(each -> !part.equals(each)).toList();
+    }
+}
