@@ -13,11 +13,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.shortfall.node.order.Call.Way;
 import org.shortfall.node.order.Event.Route;
-import org.shortfall.node.order.Model.Holding;
 import org.shortfall.node.order.Model.Instrument;
 import org.shortfall.node.order.Model.Kind;
 
@@ -46,6 +46,7 @@ final class Author {
     private final Week week;
     private final List<Consumer<Model>> history = new ArrayList<>();
     private final Map<Integer, Deal> deals = new HashMap<>();
+    private final Set<String> opened = new HashSet<>();
     private final Set<String> actionsTaken = new HashSet<>();
     private final Map<String, Integer> lastDelivery = new HashMap<>();
     private int now;
@@ -72,36 +73,39 @@ final class Author {
                 case Event.CashMerger merger -> buyOut(merger.stock());
                 case Event.Exercise exercise -> deliver(exercise.account(), exercise.option(), exercise.percent());
                 case Event.Expiry expiry -> expire(expiry);
+                case Event.Payment payment -> pay(payment);
             }
         }
     }
 
+    /** The opening also includes whatever the account has done before. */
     private void open(Event.Opening opening) {
         String account = opening.account();
+        opened.add(account);
         happen(then -> then.account(account).credit(Model.USD, number(opening.cash())));
-        send("account", Way.OPEN, account, Row.of("accounts", "account", account, "cash", opening.cash()));
-        List<Row> rows = new ArrayList<>();
+        happen(then -> then.account(account).credit(Firm.EURO, number(opening.euros())));
         new TreeMap<>(opening.positions()).forEach((id, quantity) -> {
             Instrument held = model.instrument(id);
             if (!held.gone) {
                 BigDecimal cost = held.kind == Kind.FUTURE ? held.mark : ZERO;
                 happen(then -> then.trade(account, "", id, number(quantity), cost));
-                rows.add(position(account, new Holding("", held), number(quantity)));
             }
         });
-        if (!rows.isEmpty()) {
-            send("positions", Way.OPEN, account, rows.toArray(Row[]::new));
+        Map<String, BigDecimal> cash = balances(account);
+        send("account", Way.OPEN, account, Row.of("accounts", "account", account, "cash", cents(cash.get(Model.USD))));
+        if (!positions(account).isEmpty()) {
+            send("positions", Way.OPEN, account, positions(account).toArray(Row[]::new));
         }
-        if (opening.euros() != 0) {
-            happen(then -> then.account(account).credit(Firm.EURO, number(opening.euros())));
-            Row row = numbered("cash", "bank").with("account", account, "amount", opening.euros());
+        if (cash.get(Firm.EURO).signum() != 0) {
+            Row row = numbered("cash", "bank").with("account", account, "amount", cents(cash.get(Firm.EURO)));
             send("euros", Way.LOAD, account, row.with("currency", Firm.EURO));
         }
+        happen(then -> then.account(account).dividends.clear());
     }
 
     private void trade(Event.Trade trade) {
         Instrument traded = model.instrument(trade.instrument());
-        if (traded.gone || !isOpen(trade.account())) {
+        if (traded.gone || !exists(trade.account())) {
             return;
         }
         Deal deal = new Deal();
@@ -117,8 +121,10 @@ final class Author {
                 : numbered("fills", "venue").with("account", trade.account(), "quantity", deal.quantity);
         deal.original = row.with("book", trade.book(), "instrument", traded.name, "price", deal.price, "time", time());
         deal.latest = deal.original;
-        deals.put(now, deal);
-        send("trade", Way.LOAD, trade.account(), deal.original);
+        if (opened.contains(trade.account())) {
+            deals.put(now, deal);
+        }
+        report("trade", trade.account(), deal.original);
     }
 
     /** An amendment changes the past, so the model goes through the week again. */
@@ -160,11 +166,11 @@ final class Author {
 
     private void cash(Event.Cash cash) {
         String account = cash.account();
-        if (isOpen(account)) {
+        if (exists(account)) {
             happen(then -> then.account(account).credit(cash.currency(), number(cash.amount())));
             if (cash.route() != Route.STATEMENT || !leaveToStatement(account)) {
                 Row row = numbered("cash", "bank").with("account", account, "amount", cash.amount());
-                send("cash", Way.LOAD, account, row.with("currency", cash.currency(), "time", time()));
+                report("cash", account, row.with("currency", cash.currency(), "time", time()));
             }
         }
     }
@@ -180,6 +186,7 @@ final class Author {
                 .min()
                 .orElse(0);
         boolean isLeft = next > 0
+                && opened.contains(account)
                 && all(Event.Dividend.class).noneMatch(dividend -> dividend.time() < next)
                 && all(Event.Amendment.class)
                         .filter(amendment -> amendment.time() > next)
@@ -192,31 +199,43 @@ final class Author {
         return isLeft;
     }
 
-    private void state(String name) {
-        if (!isOpen(name)) {
+    private void state(String account) {
+        if (!opened.contains(account)) {
             return;
         }
-        Model.Account account = model.account(name);
+        List<Row> rows = new ArrayList<>(positions(account));
+        Map<String, BigDecimal> cash = balances(account);
+        model.account(account).dividends.stream()
+                .filter(dividend -> dividend.until() > now)
+                .forEach(dividend -> cash.merge(dividend.currency(), dividend.amount(), BigDecimal::subtract));
+        cash.forEach((currency, amount) -> {
+            if (amount.signum() != 0 || currency.equals(Model.USD)) {
+                rows.add(Row.of("balance", "currency", currency, "amount", cents(amount)));
+            }
+        });
+        send("statement", Way.RECONCILE, account, rows.toArray(Row[]::new));
+    }
+
+    private List<Row> positions(String account) {
         List<Row> rows = new ArrayList<>();
-        Map<String, BigDecimal> cash = new TreeMap<>(account.cash);
-        account.holdings.forEach((holding, quantity) -> {
+        model.account(account).holdings.forEach((holding, quantity) -> {
             Instrument held = holding.instrument();
-            rows.add(position(name, holding, quantity));
+            rows.add(Row.of("positions", "account", account, "book", holding.book(), "instrument", held.name)
+                    .with("quantity", quantity, "price", held.kind == Kind.FUTURE ? held.mark : null));
+        });
+        return rows;
+    }
+
+    /** As a custodian states them, with the futures' gains up to their marks. */
+    private Map<String, BigDecimal> balances(String account) {
+        Map<String, BigDecimal> cash = new TreeMap<>(model.account(account).cash);
+        model.account(account).holdings.forEach((holding, quantity) -> {
+            Instrument held = holding.instrument();
             if (held.kind == Kind.FUTURE) {
                 cash.merge(held.currency, held.value(quantity, held.mark), BigDecimal::add);
             }
         });
-        account.dividends.stream()
-                .filter(dividend -> dividend.until() > now)
-                .forEach(dividend -> cash.merge(dividend.currency(), dividend.amount(), BigDecimal::subtract));
-        cash.forEach((currency, amount) -> rows.add(Row.of("balance", "currency", currency, "amount", cents(amount))));
-        send("statement", Way.RECONCILE, name, rows.toArray(Row[]::new));
-    }
-
-    private static Row position(String account, Holding holding, BigDecimal quantity) {
-        Instrument held = holding.instrument();
-        return Row.of("positions", "account", account, "book", holding.book(), "instrument", held.name)
-                .with("quantity", quantity, "price", held.kind == Kind.FUTURE ? held.mark : null);
+        return cash;
     }
 
     private void price(Event.Price event) {
@@ -279,6 +298,20 @@ final class Author {
         }
     }
 
+    private void pay(Event.Payment payment) {
+        for (String account : new TreeSet<>(opened)) {
+            List<Model.Unpaid> due = model.account(account).dividends.stream()
+                    .filter(dividend -> dividend.until() == payment.dueTime())
+                    .toList();
+            BigDecimal amount = cents(due.stream().map(Model.Unpaid::amount).reduce(ZERO, BigDecimal::add));
+            if (amount.signum() != 0) {
+                Row row = numbered("cash", "bank").with("account", account, "amount", amount);
+                row = row.with("currency", due.getFirst().currency(), "time", time());
+                send("payment to " + account, Way.SECOND_ROUTE, account, row);
+            }
+        }
+    }
+
     private void adjust(Instrument option, BigDecimal strike, BigDecimal multiplier) {
         String name = option.name;
         String root = option.root == null ? null : option.id.substring(0, 3) + (1 + actionsOnRoot(option));
@@ -315,14 +348,14 @@ final class Author {
 
     private void deliver(String account, String id, int percent) {
         Instrument option = model.instrument(id);
-        BigDecimal held = isOpen(account) ? model.account(account).net(option) : ZERO;
+        BigDecimal held = exists(account) ? model.account(account).net(option) : ZERO;
         if (held.signum() != 0) {
             BigDecimal contracts = part(held, percent);
             happen(then -> then.deliver(account, id, contracts));
             lastDelivery.put(id, now);
             Row row = numbered(held.signum() > 0 ? "exercises" : "assignments", "clearing")
                     .with("account", account, "instrument", option.name, "quantity", contracts.abs(), "time", time());
-            send("delivery to " + account, Way.LOAD, account, row);
+            report("delivery to " + account, account, row);
         }
     }
 
@@ -353,6 +386,10 @@ final class Author {
         step.accept(model);
     }
 
+    private void report(String part, String account, Row row) {
+        send(part, opened.contains(account) ? Way.LOAD : Way.SECOND_ROUTE, account, row);
+    }
+
     private void send(String part, Way way, String account, Row... rows) {
         calls.add(new Call(now + " " + part, now, now + ++parts, way, account, List.of(rows)));
     }
@@ -366,8 +403,8 @@ final class Author {
                 .with("account", trade.account(), "side", trade.quantity() > 0 ? "buy" : "sell");
     }
 
-    private boolean isOpen(String account) {
-        return model.accounts.containsKey(account);
+    private boolean exists(String account) {
+        return all(Event.Opening.class).anyMatch(opening -> opening.account().equals(account));
     }
 
     private Instant time() {

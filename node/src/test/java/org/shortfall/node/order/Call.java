@@ -20,6 +20,8 @@ record Call(String key, int time, int due, Way way, String account, List<Row> ro
         OPEN,
         /** {@code reconcile --apply}. */
         RECONCILE,
+        /** It reports again what another call includes. The manual says to leave it out, so its order does. */
+        SECOND_ROUTE,
         /** It reaches each shard that is up, on time. */
         FEED
     }
@@ -31,7 +33,7 @@ record Call(String key, int time, int due, Way way, String account, List<Row> ro
     @Override
     public String toString() {
         String how = switch (way) {
-            case LOAD, ANNOUNCE -> "";
+            case LOAD, ANNOUNCE, SECOND_ROUTE -> "";
             case OPEN -> "as of " + When.instant(time) + ", ";
             case RECONCILE -> "reconcile " + account + " as of " + When.instant(time) + ", ";
             case FEED -> "by feed, ";

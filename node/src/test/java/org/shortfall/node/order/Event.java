@@ -19,7 +19,7 @@ sealed interface Event {
 
     record Opening(int time, String account, int cash, int euros, Map<String, Integer> positions) implements Event {}
 
-    /** @param offMark how far its price is from the market's, in thousandths */
+    /** Its price is {@code offMark} thousandths from the market's. */
     record Trade(int time, String account, String book, String instrument, int quantity, int offMark, Route route)
             implements Event {}
 
@@ -30,13 +30,16 @@ sealed interface Event {
 
     record Statement(int time, String account) implements Event {}
 
-    /** @param byFeed it comes from a live feed as well as in a file */
+    /** It comes in a file, and perhaps from a live feed as well. */
     record Price(int time, String instrument, int move, boolean byFeed) implements Event {}
 
     record Split(int time, String stock, int newShares, int oldShares) implements Event {}
 
     /** Statements lack it until it is paid. */
     record Dividend(int time, String stock, int thousandthsOfMark, int paidAfterDays) implements Event {}
+
+    /** The bank reports the payment of the dividend that was due then, as cash. */
+    record Payment(int time, int dueTime) implements Event {}
 
     record StockMerger(int time, String target, String buyer) implements Event {}
 

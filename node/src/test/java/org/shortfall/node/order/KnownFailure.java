@@ -44,6 +44,14 @@ record KnownFailure(String bug, String shapes, Week example) {
                             new Event.CashMerger(TUESDAY, "CCC"),
                             new Event.Statement(WEDNESDAY, "ASH"))),
             new KnownFailure(
+                    "a dividend's payment is loaded as cash too",
+                    "WRONG.* payment.*",
+                    late(
+                            WEDNESDAY + " payment to ASH",
+                            opening(0, "AAA"),
+                            new Event.Dividend(TUESDAY, "AAA", 10, 0),
+                            new Event.Payment(WEDNESDAY, TUESDAY))),
+            new KnownFailure(
                     "after a merger, an amendment of the target's trade or a split of the buyer raises a false alarm",
                     "NOISY.* merger .*",
                     late(

@@ -64,7 +64,7 @@ final class RandomWeeks {
         int cash = 1000 * random.nextInt(positions.isEmpty() ? 0 : -5, 50);
         events.add(new Event.Opening(time(first, 21, 22), account, cash, chance(0.15) ? 5000 : 0, positions));
         for (int i = random.nextInt(6); i > 0; i--) {
-            trade(account, random.nextInt(first + 1, DAYS));
+            trade(account, random.nextInt(chance(0.3) ? 0 : first + 1, DAYS));
         }
         for (int i = random.nextInt(3); i > 0; i--) {
             int amount = random.nextInt(1, 20) * pick(List.of(10, -10, 500, -500));
@@ -103,7 +103,13 @@ final class RandomWeeks {
         }
         for (int i = random.nextInt(3); i > 0; i--) {
             int size = chance(0.25) ? random.nextInt(70, 120) : random.nextInt(3, 15);
-            events.add(new Event.Dividend(actionTime(), pick(stocks), size, pick(List.of(0, 0, 1, 2, 30))));
+            Event.Dividend dividend =
+                    new Event.Dividend(actionTime(), pick(stocks), size, pick(List.of(0, 0, 1, 2, 30)));
+            events.add(dividend);
+            int due = dividend.time() + dividend.paidAfterDays() * DAY;
+            if (due < DAYS * DAY && chance(0.2)) {
+                events.add(new Event.Payment(time(due / DAY, 15, 20), due));
+            }
         }
         if (chance(0.3)) {
             events.add(new Event.StockMerger(actionTime(), "CCC", pick(List.of("AAA", "BBB"))));
@@ -124,7 +130,7 @@ final class RandomWeeks {
         int reach = pick(List.of(3 * HOUR, DAY, When.END));
         Map<String, List<Integer>> arrivals = new HashMap<>();
         for (Call call : new Author(week).calls) {
-            if (call.way() == Call.Way.FEED) {
+            if (call.way() == Call.Way.FEED || (call.way() == Call.Way.SECOND_ROUTE && chance(0.6))) {
                 continue;
             }
             // Late firm-wide inputs reach every account, but there are few of them.
@@ -139,7 +145,7 @@ final class RandomWeeks {
             while (chance(0.15)) {
                 times.add(random.nextInt(times.getFirst(), When.END));
             }
-            if (!times.equals(List.of(call.due()))) {
+            if (!times.equals(week.arrivalsOf(call))) {
                 arrivals.put(call.key(), times);
             }
         }

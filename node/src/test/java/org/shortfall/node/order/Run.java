@@ -24,7 +24,7 @@ import org.shortfall.model.Tick;
 
 /** Delivers a week to two shards, and keeps what became of each call and each account. */
 final class Run {
-    /** @param refusal the cause for which one of the account's own inputs never got in, or null */
+    /** The refusal says why one of the account's own inputs never got in, or is null. */
     record Ending(Figures figures, Margin margin, String refusal) {}
 
     private record Step(int time, Runnable action) {}
@@ -83,6 +83,7 @@ final class Run {
         return author.calls.stream()
                 .filter(call -> account.equals(call.account()) && refused.containsKey(call))
                 .filter(call -> call.way() != Call.Way.RECONCILE || (call.time() > lostAt && !isMadeUp))
+                .filter(call -> call.way() != Call.Way.SECOND_ROUTE)
                 .map(refused::get)
                 .findFirst()
                 .orElse(null);

@@ -72,7 +72,7 @@ final class Shrinker {
             if (used.containsKey(call.key()) && !arrive(call, null)) {
                 for (Integer copy : week.arrivalsOf(call)) {
                     List<Integer> others = new ArrayList<>(week.arrivalsOf(call));
-                    if (others.remove(copy) && !others.isEmpty()) {
+                    if (others.remove((Object) copy) && !others.isEmpty()) {
                         arrive(call, others);
                     }
                 }
@@ -80,7 +80,7 @@ final class Shrinker {
         }
     }
 
-    /** With null, the call is on time. */
+    /** With null, the call comes as in the manual's order. */
     private boolean arrive(Call call, List<Integer> times) {
         Map<String, List<Integer>> arrivals = new HashMap<>(week.arrivals());
         arrivals.compute(call.key(), (_, _) -> times);
@@ -107,6 +107,9 @@ final class Shrinker {
         List<String> words = new ArrayList<>();
         for (Call call : new Author(week).calls) {
             List<Integer> times = week.arrivalsOf(call);
+            if (times.isEmpty()) {
+                continue;
+            }
             String word = call.key().split(" ", -1)[1]
                     + (times.getFirst() > call.due() ? "(late)" : times.getFirst() < call.due() ? "(early)" : "")
                     + (times.size() > 1 ? "(twice)" : "");

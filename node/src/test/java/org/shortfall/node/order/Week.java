@@ -7,7 +7,7 @@ import java.util.Map;
  * One case: what happened, and how its reports were delivered.
  *
  * @param options those of {@link Firm#OPTIONS} that are listed
- * @param arrivals by {@link Call#key}, when each copy arrives. Any other call arrives once, when it is due
+ * @param arrivals by {@link Call#key}, when each copy arrives. Any other call arrives as in the manual's order
  */
 record Week(
         List<Event> events,
@@ -52,7 +52,7 @@ record Week(
     }
 
     List<Integer> arrivalsOf(Call call) {
-        return arrivals.getOrDefault(call.key(), List.of(call.due()));
+        return arrivals.getOrDefault(call.key(), call.way() == Call.Way.SECOND_ROUTE ? List.of() : List.of(call.due()));
     }
 
     private static <T> List<T> less(List<T> all, Object part) {
