@@ -94,7 +94,10 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
                 Flag.STALE,
                 false,
                 "the shard was recovered from a loss, and may lack saved inputs until the gap 'recovery' is dismissed"),
-        BOOKED_TWICE(Flag.INCOMPLETE, true, "an account in another shard has an input with the same number");
+        BOOKED_TWICE(Flag.INCOMPLETE, true, "an account in another shard has an input with the same number"),
+        ESTIMATED_FRACTION(
+                Flag.INCOMPLETE, false, "a split came late, so its fraction of a share was paid at a later price"),
+        DISPUTED_ACTION(Flag.INCOMPLETE, false, "a corporate action was sent that could not be booked");
 
         private final Flag flag;
         private final boolean dismissible;
@@ -124,6 +127,20 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
         /** Whether it is about the model, and so flags only those who are short of the option and charged by its vector. */
         public boolean isOfShorts() {
             return this == NO_MODEL_PRICE || this == UNQUOTED_OPTION;
+        }
+
+        /** Whether an instrument's doubt of this cause flags only the accounts that are tied to it, and not its holders. */
+        public boolean isOfTiedOnly() {
+            return this == ESTIMATED_FRACTION;
+        }
+
+        /** Whether accounts can be tied to an instrument's doubt of this cause, which then flags them whatever they hold. */
+        public boolean canTie() {
+            return isOfTiedOnly()
+                    || this == LATE_SPLIT
+                    || this == LATE_DIVIDEND
+                    || this == UNADJUSTED_OPTION
+                    || this == DISPUTED_ACTION;
         }
 
         /** Whether a {@link Dismissal} can end an account's doubt of this cause. */

@@ -42,6 +42,10 @@ public enum RuleChange {
 
     // Corporate actions.
     NEAR_TWINS(V5, "A split or a dividend that is much like another of those days is refused."),
+    FORMER_HOLDERS_FLAGGED(
+            V5, "A doubt about a corporate action flags accounts that have sold out or been settled too."),
+    ACTIONS_IN_ANY_ORDER(
+            V5, "An action that comes out of order or is corrected is put right, or else flags those concerned."),
     MATCHED_REVERSALS(V5, "A negative dividend takes back no more than went ex at its time."),
     SETTLED_NEAR_THE_MARK(V5, "A stock, bond or future is settled only at a price that its mark could move to."),
 

@@ -26,6 +26,9 @@ const ENDINGS = {
   undated_price: "It ends with the next price, or by: shortfall confirm INSTRUMENT --reason TEXT",
   late_split: CONFIRM,
   late_dividend: CONFIRM,
+  disputed_action: CONFIRM,
+  estimated_fraction:
+    "Load the last price of the old shares with its time (shortfall load prices), or: shortfall confirm INSTRUMENT --reason TEXT",
   late_feed: "It ends when the feed sends prices again.",
   never_priced: "It ends when its feed names the instrument. Check the symbol, and which feed it is defined with.",
   old_price: "Load a later price (shortfall load prices).",

@@ -37,7 +37,10 @@ public final class InstrumentDoubts implements Section {
      * that nobody is short of, or that are seldom quoted. Every expiry has options in the money that nobody holds any more.
      */
     public static boolean isRoutine(Reason.Cause cause) {
-        return cause.isOfShorts() || cause == Reason.Cause.AWAITED_DELIVERY || cause == Reason.Cause.LAGGING_OPTION;
+        return cause.isOfShorts()
+                || cause.isOfTiedOnly()
+                || cause == Reason.Cause.AWAITED_DELIVERY
+                || cause == Reason.Cause.LAGGING_OPTION;
     }
 
     /** Whether the doubt counts toward the alert on incomplete values, which knows nothing of holders. */

@@ -15,6 +15,7 @@ import org.shortfall.margin.engine.Book;
 import org.shortfall.margin.rules.InstrumentReason;
 import org.shortfall.margin.rules.RiskVector;
 import org.shortfall.margin.rules.Terms;
+import org.shortfall.margin.rules.Tie;
 import org.shortfall.model.Accrual;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Quantity;
@@ -87,6 +88,22 @@ public sealed interface BookEffect extends Effect {
         public void applyTo(Book book) {
             book.raiseDoubts(raised);
             book.endDoubts(ended);
+        }
+    }
+
+    /** Ties every account that has had a lot in an instrument, which may be another than the doubted one. */
+    record TiedHolders(int held, Tie tie) implements BookEffect {
+        @Override
+        public void applyTo(Book book) {
+            book.tieAllWhoHaveHeld(held, tie);
+        }
+    }
+
+    /** A doubt has ended, and the next of its cause will not concern the same accounts. */
+    record Untied(Tie tie) implements BookEffect {
+        @Override
+        public void applyTo(Book book) {
+            book.untieAll(tie);
         }
     }
 

@@ -11,17 +11,21 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.shortfall.margin.rules.Tie;
 import org.shortfall.model.Accrual;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Method;
 import org.shortfall.model.Quantity;
+import org.shortfall.model.Reason;
 
 /**
  * An account as bytes. Equal accounts give equal bytes, whatever their histories.
  *
  * <pre>
- * account  = version, flags (1 portfolio, 2 incomplete, 4 past, 8 fractions, 16 provenance, 32 house, 64 accruals),
- *            [house multiplier], count, balance..., count, lot..., [count, past...], [provenance], [count, accrual...]
+ * account  = version, flags (1 portfolio, 2 incomplete, 4 past, 8 fractions, 16 provenance, 32 house, 64 accruals,
+ *            128 ties), [house multiplier], count, balance..., count, lot..., [count, past...], [provenance], [count, accrual...],
+ *            [count, tie...]
+ * tie      = instrument, cause
  * accrual  = ex time, instrument, big with all the decimals of cash
  * balance  = currency + 1, big
  * lot      = instrument less the one before, book x 2 + opened, zigzag quantity, [big, if the quantity is -2^63]
@@ -44,10 +48,12 @@ public final class AccountCodec {
     private static final int PROVENANCE = 16;
     private static final int HOUSE = 32;
     private static final int ACCRUALS = 64;
+    private static final int TIES = 128;
     private static final int MAX_VARINT_BYTES = 10;
     /** In each byte of a varint, the bit that says that another follows. */
     private static final long MORE = 0x8080808080808080L;
 
+    private static final List<Reason.Cause> CAUSES = List.of(Reason.Cause.values());
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private byte[] bytes = new byte[1024];
@@ -66,6 +72,7 @@ public final class AccountCodec {
                 | (fractions ? FRACTIONS : 0)
                 | (account.provenance.isEmptyButForAccruals() ? 0 : PROVENANCE)
                 | (account.provenance.accruals.isEmpty() ? 0 : ACCRUALS)
+                | (account.ties.isEmpty() ? 0 : TIES)
                 | (account.pastLots.isEmpty() ? 0 : PAST));
         if (account.houseMultiplier != Decimals.ONE) {
             put(account.houseMultiplier);
@@ -102,6 +109,13 @@ public final class AccountCodec {
                 put(accrual.exTimeNs());
                 put(accrual.instrument());
                 putBig(amount, Balance.PLACES);
+            });
+        }
+        if (!account.ties.isEmpty()) {
+            put(account.ties.size());
+            account.ties.forEach(tie -> {
+                put(tie.instrument());
+                put(CAUSES.indexOf(tie.cause()));
             });
         }
         return Arrays.copyOf(bytes, length);
@@ -217,6 +231,9 @@ public final class AccountCodec {
         }
         for (long left = (flags & ACCRUALS) == 0 ? 0 : get(in); left > 0; left--) {
             account.provenance.accruals.put(new Accrual(get(in), (int) get(in)), getBig(in, Balance.PLACES));
+        }
+        for (long left = (flags & TIES) == 0 ? 0 : get(in); left > 0; left--) {
+            account.ties.add(new Tie((int) get(in), CAUSES.get((int) get(in))));
         }
         return account;
     }

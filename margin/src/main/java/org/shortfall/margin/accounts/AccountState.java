@@ -5,10 +5,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.shortfall.margin.rules.Holdings;
 import org.shortfall.margin.rules.Lot;
 import org.shortfall.margin.rules.Terms;
+import org.shortfall.margin.rules.Tie;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Method;
 
@@ -17,6 +20,7 @@ public final class AccountState {
     public final Lots lots;
     final PastLots pastLots = new PastLots();
     public final Provenance provenance = new Provenance();
+    public final SortedSet<Tie> ties = new TreeSet<>();
     public Method method;
     public long houseMultiplier = Decimals.ONE;
     public boolean incomplete;
@@ -42,6 +46,7 @@ public final class AccountState {
         foreign.forEach((currency, balance) -> copy.cash(currency).set(balance));
         pastLots.copyTo(copy.pastLots);
         copy.provenance.copyFrom(provenance);
+        copy.ties.addAll(ties);
         return copy;
     }
 
@@ -77,6 +82,6 @@ public final class AccountState {
         for (int currency : currencies()) {
             cash.put(currency, cash(currency).amount());
         }
-        return new Holdings(method, incomplete, cash, held, List.of(), houseMultiplier);
+        return new Holdings(method, incomplete, cash, held, List.of(), houseMultiplier, List.copyOf(ties));
     }
 }

@@ -24,29 +24,34 @@ public record Holdings(
         Map<Integer, BigDecimal> cash,
         List<Lot> lots,
         List<Reason> doubts,
-        long houseMultiplier) {
+        long houseMultiplier,
+        List<Tie> ties) {
     public Holdings(Method method, boolean incomplete, Map<Integer, BigDecimal> cash, List<Lot> lots) {
         this(method, incomplete, cash, lots, List.of());
     }
 
     public Holdings(
             Method method, boolean incomplete, Map<Integer, BigDecimal> cash, List<Lot> lots, List<Reason> doubts) {
-        this(method, incomplete, cash, lots, doubts, Decimals.ONE);
+        this(method, incomplete, cash, lots, doubts, Decimals.ONE, List.of());
     }
 
     public Holdings withHouseMultiplier(long multiplier) {
-        return new Holdings(method, incomplete, cash, lots, doubts, multiplier);
+        return new Holdings(method, incomplete, cash, lots, doubts, multiplier, ties);
     }
 
     public Holdings withDoubts(List<Reason> reasons) {
-        return new Holdings(method, incomplete, cash, lots, reasons, houseMultiplier);
+        return new Holdings(method, incomplete, cash, lots, reasons, houseMultiplier, ties);
+    }
+
+    public Holdings withTies(List<Tie> inOrder) {
+        return new Holdings(method, incomplete, cash, lots, doubts, houseMultiplier, inOrder);
     }
 
     /** The account after a deposit, or a withdrawal if {@code amount} is negative. */
     public Holdings withCash(int currency, BigDecimal amount) {
         Map<Integer, BigDecimal> newCash = new TreeMap<>(cash);
         newCash.merge(currency, amount, BigDecimal::add);
-        return new Holdings(method, incomplete, newCash, lots, doubts, houseMultiplier);
+        return new Holdings(method, incomplete, newCash, lots, doubts, houseMultiplier, ties);
     }
 
     /** The account after a trade in {@code instrument}, which has these {@code terms}. */
@@ -55,7 +60,7 @@ public record Holdings(
         List<Lot> newLots = new ArrayList<>(lots);
         newLots.add(traded);
         BigDecimal cost = Rules.times(Rules.units(terms, traded.quantity()), price);
-        return new Holdings(method, incomplete, cash, newLots, doubts, houseMultiplier)
+        return new Holdings(method, incomplete, cash, newLots, doubts, houseMultiplier, ties)
                 .withCash(terms.currency(), cost.negate());
     }
 }

@@ -75,8 +75,9 @@ public final class Reference {
         currencies.forEach((currency, totals) -> converted.add(convert(currency, totals)));
 
         Margin margin = Rules.margin(converted, holdings.houseMultiplier(), holdings.incomplete(), overridden);
+        List<Reason> own = Reason.join(holdings.doubts(), Tie.reasons(holdings.ties(), market::doubts));
         Valuation valuation = new Valuation(margin, feedMask)
-                .withReasons(reasons(holdings.doubts(), Reason.Flag.INCOMPLETE), reasons(List.of(), Reason.Flag.STALE));
+                .withReasons(reasons(own, Reason.Flag.INCOMPLETE), reasons(List.of(), Reason.Flag.STALE));
         return new Breakdown(valuation, positions, byRules, classes, groups, scans, converted);
     }
 
@@ -176,6 +177,7 @@ public final class Reference {
         Stream<Reason> ofMarks = doubted.entrySet().stream()
                 .flatMap(doubts -> doubts.getValue().stream()
                         .filter(reason -> !reason.cause().isOfShorts() || shortsUnderStress.contains(doubts.getKey()))
+                        .filter(reason -> !reason.cause().isOfTiedOnly())
                         .sorted())
                 .sorted(Comparator.comparing(reason -> reason.cause() == Reason.Cause.LATE_TICK
                         || reason.cause().isOfShorts()));

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.shortfall.margin.rules.ClassGroups;
 import org.shortfall.margin.rules.Holdings;
 import org.shortfall.margin.rules.InstrumentReason;
@@ -19,6 +21,7 @@ import org.shortfall.margin.rules.Membership;
 import org.shortfall.margin.rules.Reference;
 import org.shortfall.margin.rules.RiskVector;
 import org.shortfall.margin.rules.Terms;
+import org.shortfall.margin.rules.Tie;
 import org.shortfall.margin.rules.Valuation;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Method;
@@ -37,6 +40,7 @@ final class PlainBook implements Market {
     int today = NO_DATE;
 
     final List<InstrumentReason> doubts = new ArrayList<>();
+    final Set<InstrumentReason> tiedDoubts = new HashSet<>();
 
     private record Key(int instrument, int book) {}
 
@@ -45,6 +49,7 @@ final class PlainBook implements Market {
         boolean incomplete;
         long houseMultiplier = Decimals.ONE;
         List<Reason> doubts = List.of();
+        final Set<Tie> ties = new TreeSet<>();
 
         private final Map<Integer, BigDecimal> cash = new TreeMap<>();
         private final Map<Key, BigDecimal> lots =
@@ -85,7 +90,9 @@ final class PlainBook implements Market {
             List<Lot> held = new ArrayList<>();
             lots.forEach((key, quantity) -> held.add(new Lot(key.instrument(), key.book(), quantity)));
             held.removeIf(lot -> lot.quantity().signum() == 0);
-            return new Holdings(method, incomplete, cash, held).withHouseMultiplier(houseMultiplier);
+            return new Holdings(method, incomplete, cash, held)
+                    .withHouseMultiplier(houseMultiplier)
+                    .withTies(List.copyOf(ties));
         }
     }
 
@@ -101,7 +108,7 @@ final class PlainBook implements Market {
 
     @Override
     public List<Reason> doubts(int instrument) {
-        return doubts.stream()
+        return Stream.concat(doubts.stream(), tiedDoubts.stream())
                 .filter(doubt -> doubt.instrument() == instrument)
                 .map(InstrumentReason::reason)
                 .toList();

@@ -17,6 +17,7 @@ import org.shortfall.ledger.effects.BookEffect;
 import org.shortfall.ledger.effects.Effects;
 import org.shortfall.ledger.instruments.FrozenMarket;
 import org.shortfall.ledger.state.Sections;
+import org.shortfall.margin.rules.Tie;
 import org.shortfall.model.Reason;
 import org.shortfall.model.ReportId;
 import org.shortfall.model.RuleChange;
@@ -99,9 +100,26 @@ public final class Doubts {
                         .withDetail(detail));
     }
 
+    /** The same, but until it ends it also flags each account that has ever held the instrument: cash may be wrong too. */
+    public void raiseOnAllWhoHaveHeld(int instrument, Reason.Cause cause, Phrase detail) {
+        raiseOnInstrument(instrument, cause, detail);
+        tieAllWhoHaveHeld(instrument, new Tie(instrument, cause));
+    }
+
+    /** Makes an open doubt flag each account that has ever held this instrument. */
+    public void tieAllWhoHaveHeld(int held, Tie tie) {
+        if (state.versions.has(RuleChange.FORMER_HOLDERS_FLAGGED)) {
+            effects.toHolders(new BookEffect.TiedHolders(held, tie));
+        }
+    }
+
     /** Says whether there was such a doubt. */
     public boolean endOnInstrument(int instrument, Reason.Cause cause) {
-        return onInstruments.end(instrument, cause);
+        boolean wasOpen = onInstruments.end(instrument, cause);
+        if (wasOpen && cause.canTie()) {
+            effects.toHolders(new BookEffect.Untied(new Tie(instrument, cause)));
+        }
+        return wasOpen;
     }
 
     public boolean isOnInstrument(int instrument, Reason.Cause cause) {

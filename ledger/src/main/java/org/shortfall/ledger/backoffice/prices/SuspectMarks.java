@@ -1,5 +1,6 @@
 package org.shortfall.ledger.backoffice.prices;
 
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -102,9 +103,9 @@ public final class SuspectMarks {
             state.prices.lapses.end(id);
             state.prices.lagging.end(id);
             state.prices.unquoted.confirm(id);
-            state.doubts.endOnInstrument(id, Reason.Cause.LATE_SPLIT);
-            state.doubts.endOnInstrument(id, Reason.Cause.LATE_DIVIDEND);
-            state.doubts.endOnInstrument(id, Reason.Cause.UNADJUSTED_OPTION);
+            Arrays.stream(Reason.Cause.values())
+                    .filter(Reason.Cause::canTie)
+                    .forEach(cause -> state.doubts.endOnInstrument(id, cause));
             state.doubts.endOnInstrument(id, Reason.Cause.UNDATED_PRICE);
         }
         boolean endedNone = state.doubts.onInstruments.of(id).size() == doubts;

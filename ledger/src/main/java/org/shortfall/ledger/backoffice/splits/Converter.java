@@ -66,7 +66,7 @@ public record Converter(Sections state, Effects effects) {
     }
 
     public void doubt(int id, Phrase why) {
-        state.doubts.raiseOnInstrument(id, Reason.Cause.LATE_SPLIT, why);
+        state.doubts.raiseOnAllWhoHaveHeld(id, Reason.Cause.LATE_SPLIT, why);
     }
 
     private void book(RecentFills.Trade trade, long millionths) {
