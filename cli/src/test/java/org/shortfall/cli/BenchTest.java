@@ -39,9 +39,11 @@ import org.shortfall.harness.workload.Day;
 import org.shortfall.harness.workload.Schedule;
 import org.shortfall.harness.workload.Source;
 import org.shortfall.harness.workload.Workload;
+import org.shortfall.model.Account;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Fill;
 import org.shortfall.model.Margin;
+import org.shortfall.model.Method;
 
 /** The benchmark and the demo at their smallest, on real node processes. Nothing here asserts on a time. */
 @Timeout(240)
@@ -126,6 +128,18 @@ class BenchTest {
             }
             shortfall(0, bench + " --day terms");
             assertThat(shortfall(1, bench)).contains("load a new cluster");
+        }
+    }
+
+    @Test
+    void theCheckerLeavesARealBookAlone() throws IOException {
+        try (LocalCluster cluster = LocalCluster.start(cluster(1));
+                ShortfallClient client = cluster.openClient("a")) {
+            String check = "check --seconds 1 --cluster " + cluster.folder().path();
+            shortfall(0, check);
+            shortfall(0, check);
+            client.submit(new Account("ALICE", Method.RULES, BigDecimal.TEN)).join();
+            assertThat(shortfall(1, check)).contains("needs a cluster of its own");
         }
     }
 

@@ -23,10 +23,19 @@ class SizingTest {
         assertThat(Sizing.coresFor(7, 8, new BitSet())).isEmpty();
     }
 
+    private static void assumeCoresAreListed() {
+        if ("true".equals(System.getenv("CI"))) {
+            assertThat(Cores.allowed().isEmpty())
+                    .as("the allowed cores are unknown")
+                    .isFalse();
+        }
+        assumeFalse(Cores.allowed().isEmpty(), "The system does not list the allowed cores");
+    }
+
     @Test
     void onlyTheCallingThreadKeepsToTheCore() {
         BitSet allowed = Cores.allowed();
-        assumeFalse(allowed.isEmpty());
+        assumeCoresAreListed();
         int last = allowed.length() - 1;
         CompletableFuture<BitSet> kept = new CompletableFuture<>();
         Thread.ofPlatform().start(() -> {
@@ -39,7 +48,7 @@ class SizingTest {
 
     @Test
     void onlyTheCallingThreadGivesWay() {
-        assumeFalse(Cores.allowed().isEmpty());
+        assumeCoresAreListed();
         int before = nice();
         CompletableFuture<Integer> after = new CompletableFuture<>();
         Thread.ofPlatform().start(() -> {

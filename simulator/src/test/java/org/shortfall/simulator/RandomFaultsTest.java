@@ -34,6 +34,12 @@ class RandomFaultsTest {
                 seed -> run(seed, faults -> faults.withOutages().withStuckNodes()));
     }
 
+    /** The other runs have small windows, and pair early. */
+    @Test
+    void alsoWithTheShippedSettings() {
+        requireNoFailure(Math.ceilDiv(SEEDS, 20), seed -> run(new Simulation(seed, true), UnaryOperator.identity()));
+    }
+
     private static void requireNoFailure(long seeds, LongConsumer run) {
         Queue<String> failures = new ConcurrentLinkedQueue<>();
         LongStream.range(FIRST, FIRST + seeds)
@@ -62,7 +68,10 @@ class RandomFaultsTest {
     }
 
     private static long run(long seed, UnaryOperator<Faults> more) {
-        Simulation simulation = new Simulation(seed);
+        return run(new Simulation(seed), more);
+    }
+
+    private static long run(Simulation simulation, UnaryOperator<Faults> more) {
         more.apply(new Faults(simulation)).strikeFor(3 * SECOND);
         simulation.healAndCheck();
         assertThat(simulation.machines)

@@ -234,7 +234,13 @@ class BrokerExportsTest {
         // A column with no heading counts only before the last that has one.
         String text = row(kind, cells + "; Spare=");
         String named = "column '%s' has '%s' in line 2".formatted(last[0], last[1]);
-        assertThat(read(kind, text)).contains(named).last().asString().contains("'" + last[0] + "'");
+        String options = switch (last[0]) {
+            case "Filled Qty", "cumulative_quantity" ->
+                "--column quantity='" + last[0] + "' --ignore-column 'quantity'";
+            case "Avg Price" -> "--column price='Avg Price' --ignore-column 'price'";
+            default -> "'" + last[0] + "'";
+        };
+        assertThat(read(kind, text)).contains(named).last().asString().endsWith(options);
 
         columns = new Columns(Map.of(), Map.of(), List.of(last[0]), false);
         assertThat(FileCheck.of(file(kind, text), DEFINED, _ -> {}).badRows().describe())

@@ -40,6 +40,9 @@ import org.shortfall.protocol.service.Query;
  * host can tell that the whole of the right book is there.
  */
 public final class BookLoader {
+    /** How the name starts of the account that marks a book as loaded. */
+    public static final String MARKER_START = "bench-scale-";
+
     /** The book's cut-off. It is the same for every load, so that one which was cut short can be run again. */
     private static final long OPENED_NS = Times.toNs(Instant.parse("2025-01-01T00:00:00Z"));
 
@@ -98,7 +101,7 @@ public final class BookLoader {
 
     private String marker() {
         BookShape shape = workload.shape();
-        return "bench-scale-" + shape.scale() + "-seed-" + shape.seed() + (shape.wide() ? "-wide" : "")
+        return MARKER_START + shape.scale() + "-seed-" + shape.seed() + (shape.wide() ? "-wide" : "")
                 + (shape.untidy() ? "-untidy" : "") + (shape.share() > 1 ? "-share-" + shape.share() : "");
     }
 

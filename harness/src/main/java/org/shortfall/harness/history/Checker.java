@@ -8,8 +8,12 @@ import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.shortfall.client.ClientOptions;
+import org.shortfall.client.Consistency;
+import org.shortfall.client.ShortfallClient;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.harness.bench.BookLoader;
 import org.shortfall.harness.drive.RunClock;
 import org.shortfall.harness.history.clients.Clients;
 import org.shortfall.harness.history.clients.Scene;
@@ -23,7 +27,10 @@ import org.shortfall.harness.history.judge.Promise;
 import org.shortfall.harness.history.judge.TickScript;
 import org.shortfall.harness.history.judge.Violations;
 import org.shortfall.model.Clock;
+import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Limits;
+import org.shortfall.protocol.service.NameSearch;
+import org.shortfall.protocol.service.Query;
 
 /** One run of the history checker against a cluster. Faults come from elsewhere, between {@link #start} and {@link #finish}. */
 public final class Checker implements AutoCloseable {
@@ -43,6 +50,7 @@ public final class Checker implements AutoCloseable {
     /** The record grows by about 20 KB a second. */
     private static final int MAX_SECONDS = 4 * 3_600;
 
+    private static final String NAMES_START = "check-";
     private static final long POLL_NS = 10 * MS;
 
     private final Options options;
@@ -55,7 +63,7 @@ public final class Checker implements AutoCloseable {
                 folder, folder.config().sites().getFirst().name());
         long startMs = (Clock.SYSTEM.wallNs() + offsetNs) / MS;
         TickScript market = new TickScript(
-                "check-" + Long.toString(startMs, Character.MAX_RADIX) + "-", options.seed(), startMs * MS);
+                NAMES_START + Long.toString(startMs, Character.MAX_RADIX) + "-", options.seed(), startMs * MS);
         ClusterConfig cluster = folder.config();
         ProbeBook book = new ProbeBook(market, cluster, options.seconds() * Clients.NEW_FILLS_PER_S / Probe.FILLS);
         Violations findings = new Violations(progress);
@@ -70,6 +78,7 @@ public final class Checker implements AutoCloseable {
 
     /** Needs a healthy cluster. Returns once every site is acknowledging fills and giving fresh answers. */
     public static Checker start(ClusterFolder folder, Options options, Consumer<String> progress) {
+        requireNoRealBook(folder);
         Checker checker = new Checker(folder, options, progress);
         try {
             checker.clients.start(options.recomputeEvery());
@@ -82,6 +91,28 @@ public final class Checker implements AutoCloseable {
             checker.close();
             throw e;
         }
+    }
+
+    /** The checker's accounts stay, on feeds that have ended, and so would make a real book's lists stale for good. */
+    private static void requireNoRealBook(ClusterFolder folder) {
+        String site = folder.config().sites().getFirst().name();
+        try (ShortfallClient client = ShortfallClient.open(ClientOptions.of(folder, site, folder.adminToken()))) {
+            if (accountsNamed(client, "") > accountsNamed(client, NAMES_START)
+                    && accountsNamed(client, BookLoader.MARKER_START) == 0) {
+                throw new InvalidInputException(
+                        "the cluster holds a book that is not the benchmark's; the checker needs a cluster of its own");
+            }
+        }
+    }
+
+    private static int accountsNamed(ShortfallClient client, String part) {
+        return client
+                .queryEveryShard(new Query.AccountNames(new NameSearch(part), 0), Consistency.CONFIRMED)
+                .join()
+                .value()
+                .stream()
+                .mapToInt(NameSearch.Found::total)
+                .sum();
     }
 
     public Scene scene() {

@@ -49,6 +49,10 @@ final class SampleAudit {
                 .sorted(Comparator.comparingLong(sample -> sample.tag().position()))
                 .collect(Collectors.groupingBy(sample -> sample.tag().shard()))
                 .forEach(this::checkShard);
+        if (recomputed == 0 && pastHistory > 0) {
+            wrongs.add(
+                    "none of the " + pastHistory + " samples could be recomputed: the nodes keep too little history");
+        }
     }
 
     private static List<Sample> affordable(WorkloadAccounts accounts, List<Sample> samples) {

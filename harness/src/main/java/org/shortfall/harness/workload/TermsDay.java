@@ -2,11 +2,15 @@ package org.shortfall.harness.workload;
 
 import java.time.LocalDate;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.shortfall.model.AccountChange;
 import org.shortfall.model.Decimals;
@@ -47,7 +51,7 @@ public final class TermsDay {
     /** The options that expire. They are the least popular, as most of a day's expiries are. */
     private final BitSet expiring = new BitSet();
 
-    private final Set<String> expiringNames = new HashSet<>();
+    private final Set<String> mayBeInTheMoney = new HashSet<>();
     private final long[] settlementsCents;
 
     /** A day on which nothing changes. */
@@ -68,24 +72,39 @@ public final class TermsDay {
             return new TermsDay(workload);
         }
         TermsDay day = new TermsDay(workload, schedule.eventS() * Schedule.NS_PER_S);
-        day.choose(workload.prices(schedule));
+        day.choose(workload.prices(schedule), schedule.endNs());
         return day;
     }
 
-    private void choose(PricePaths prices) {
+    private void choose(PricePaths prices, long endNs) {
         spreadOverStocks(SPLITS, stock -> instruments.leader(stock) == stock).forEach(split::set);
         spreadOverStocks(NEW_SYMBOLS, stock -> !split.get(stock)).forEach(renamed::set);
         IntStream.iterate(instruments.options.end() - 1, instruments.options::holds, option -> option - 1)
                 .filter(option -> !split.get(instruments.underlying(option)))
                 .limit(scaled(EXPIRIES))
                 .forEach(expiring::set);
+        Map<Integer, LongSummaryStatistics> ranges = new HashMap<>();
         expiring.stream().forEach(option -> {
-            expiringNames.add(instruments.name(option));
             Instrument terms = instruments.definition(option);
             long aboveStrike =
                     prices.cents(instruments.underlying(option), eventNs) - terms.strike() / WorkloadInstruments.CENT;
             settlementsCents[option] = Math.max(0, terms.kind() == Kind.CALL ? aboveStrike : -aboveStrike);
+            LongSummaryStatistics range =
+                    ranges.computeIfAbsent(instruments.underlying(option), stock -> rangeOf(prices, stock, endNs));
+            long strike = terms.strike() / WorkloadInstruments.CENT;
+            // The price bounces by a cent, and wanders a little between two looks.
+            long slack = 2 + strike / 1000;
+            if (terms.kind() == Kind.CALL ? range.getMax() + slack > strike : range.getMin() - slack < strike) {
+                mayBeInTheMoney.add(instruments.name(option));
+            }
         });
+    }
+
+    /** From a second before the event, as a mark is a little old, to the end of the run. */
+    private LongSummaryStatistics rangeOf(PricePaths prices, int stock, long endNs) {
+        return LongStream.iterate(eventNs - Schedule.NS_PER_S, ns -> ns <= endNs, ns -> ns + Schedule.NS_PER_S / 4)
+                .map(ns -> prices.cents(stock, ns))
+                .summaryStatistics();
     }
 
     private IntStream spreadOverStocks(int atScaleOne, IntPredicate eligible) {
@@ -155,7 +174,7 @@ public final class TermsDay {
      * until that settlement is confirmed.
      */
     public boolean explains(Reason reason) {
-        return reason.cause() == Reason.Cause.AWAITED_DELIVERY && expiringNames.contains(reason.instrument());
+        return reason.cause() == Reason.Cause.AWAITED_DELIVERY && mayBeInTheMoney.contains(reason.instrument());
     }
 
     boolean expires(int instrument) {

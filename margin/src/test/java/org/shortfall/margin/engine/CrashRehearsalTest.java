@@ -11,9 +11,11 @@ class CrashRehearsalTest {
     void itIsAnOrdinaryBookThatEndsAsTheReferenceDoes() {
         Book book = CrashRehearsal.rehearsed();
         assertThat(book.sortsSetAside()).isEmpty();
+        int lots = 0;
         for (int account = 0; book.hasAccount(account); account++) {
             assertThat(book.value(account)).isEqualTo(Reference.value(book.holdings(account), book.market()));
+            lots += book.holdings(account).lots().size();
         }
-        assertThat(book.holdings(0).lots()).isNotEmpty();
+        assertThat(lots).isGreaterThan(5_000);
     }
 }
