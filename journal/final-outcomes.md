@@ -17,7 +17,9 @@ batch's failure used to be given to the whole call.
 | Mark all rows of a refused batch `refused` | Rejects good trades for another's fault |
 | The node drops the rows at fault and journals the rest | Two copies could drop different rows, and a request's memory goes by index |
 | Resend the innocent rows as a new call | A new stamp would let them undo a later row of the same list |
-| **Send a refused batch again in halves, under its stamp** | Chosen. No change of protocol, and it covers every cause. It deleted the batcher's special case for future dates. A batch of n bad rows takes 2n calls, none of them journaled |
+| Send a refused batch again in halves, under its stamp | Chosen first, and undone. The halves went behind later batches, so a list lost its order, and 60 bad rows took longer than a call may from the far site |
+| Send a call's batches one at a time | A round trip for each 256 rows of terms |
+| **The node journals the batch with the rows at fault marked** | Chosen. Marked records keep their index, so a request's memory holds. Postings have no such memory, and are left out. One round trip, in the batch's own turn |
 
 A batch that is a whole call is still refused whole, as the manual promised.
 

@@ -15,7 +15,7 @@ Each query used to build its own tag, token and stale marks, and those with no a
 | Which position does a question about the past cover? | The past one would let the next read skip its check with the leader. None lets a caller go back | The node's present one, which has passed the call's gate |
 | How to count the time of encoding? | Sending rows as they are encoded changes every reply to a chunked one. A hole for the age, as the stream has, needs two texts for each row | Encode again with an allowance if the first try took longer than it allowed for. `export` ages each row as it prints it |
 | A new process takes long over its first text | Printing that age marks a healthy cluster's answers stale | A command asks again if only its own start made a short answer stale. `export` warms its writer first |
-| An acknowledgement's old position for another shard | Zero is free, but gives up order for a caller that also takes stale answers. Always waiting stalls fills while that shard is down | Ask it beside the input, one question at a time for all calls, and keep the old position after 250 ms |
+| An acknowledgement's old position for another shard | Zero is free, but gives up order for a caller that also takes stale answers. Always waiting stalls fills while that shard is down | Ask it beside the input, one question at a time for all calls, and after 250 ms keep the old position with a mark that makes the next read ask the leader |
 | Shared doubts past a shard's limit | A second round of questions is exact, but at another position | Shards send them all, and name holders for the first 100,000 names |
 
 ## What it does not do

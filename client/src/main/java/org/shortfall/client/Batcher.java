@@ -313,7 +313,7 @@ final class Batcher {
 
     private void sendSessionReads() {
         if (sessionReads.size() > 0) {
-            Gate gate = Consistency.SESSION.gate(context.token().position(router.shard()));
+            Gate gate = Consistency.SESSION.gate(context.token(), router.shard());
             router.start(new ReadCall(context, router, gate, true, sessionReads));
             sessionReads = new Waiters<>(withRoomToSpare(sessionReads.size()));
         }

@@ -128,7 +128,7 @@ final class ClusterClient implements ShortfallClient {
     @Override
     public CompletableFuture<Seen<Optional<Answer>>> read(String account, Consistency consistency) {
         Token floor = context.floor(consistency);
-        Gate gate = consistency.gate(floor.position(cluster().shardOf(NameSpace.ACCOUNT.check(account))));
+        Gate gate = consistency.gate(floor, cluster().shardOf(NameSpace.ACCOUNT.check(account)));
         CompletableFuture<Optional<Answer>> answer = call(reads, handler -> {
             if (consistency.isSession() && gate.mode() != Gate.Mode.STALE_OK) {
                 dispatcher.read(List.of(account), handler);
@@ -152,7 +152,7 @@ final class ClusterClient implements ShortfallClient {
     public <R> CompletableFuture<Seen<R>> query(int shard, Query<R> query, Consistency consistency) {
         Limits.whole("shard", shard, 1, cluster().shardCount());
         Token floor = context.floor(consistency);
-        Gate gate = consistency.gate(floor.position(shard));
+        Gate gate = consistency.gate(floor, shard);
         return call(
                 reads,
                 handler -> dispatcher.router(shard).start(new QueryCall<>(context, null, query, floor, gate, handler)));
@@ -163,7 +163,7 @@ final class ClusterClient implements ShortfallClient {
         NodeConfig node = cluster().node(name);
         int member = cluster().memberNumber(node);
         Token floor = token();
-        Gate gate = Consistency.SESSION.gate(floor.position(node.shard()));
+        Gate gate = Consistency.SESSION.gate(floor, node.shard());
         CompletableFuture<Seen<R>> result = call(reads, handler -> {
             ShardRouter router = dispatcher.router(node.shard());
             router.start(new QueryCall<>(context, router.link(member), query, floor, gate, handler));

@@ -84,7 +84,7 @@ final class ClusterStream implements Dispatcher.Standing {
     }
 
     Gate gate(int shard) {
-        return consistency.gate(token.position(shard));
+        return consistency.gate(token, shard);
     }
 
     void onList(Listing list) {
@@ -122,9 +122,9 @@ final class ClusterStream implements Dispatcher.Standing {
 
     private void advance(Tag tag) {
         cursor = cursor.after(tag.shard(), tag.epoch());
-        token = token.including(tag);
+        token = token.confirmed(tag.shard()).including(tag);
         timesNs[tag.shard() - 1] = tag.timeNs();
-        context.saw(tag.shard(), consistency.gate(0), tag.position());
+        context.saw(tag.shard(), consistency.gate(context.emptyToken(), tag.shard()), tag.position());
     }
 
     private void sendHeartbeat() {

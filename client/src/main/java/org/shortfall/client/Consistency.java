@@ -54,9 +54,11 @@ public final class Consistency {
         return after == null ? empty : empty.merge(after);
     }
 
-    Gate gate(long floorPosition) {
-        if (floorPosition > 0) {
-            return Gate.after(floorPosition);
+    Gate gate(Token floor, int shard) {
+        if (floor.isUnconfirmed(shard)) {
+            return Gate.CONFIRMED;
+        } else if (floor.position(shard) > 0) {
+            return Gate.after(floor.position(shard));
         }
         return staleOk ? Gate.STALE_OK : Gate.CONFIRMED;
     }

@@ -2,6 +2,7 @@ package org.shortfall.client;
 
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.model.Token;
 import org.shortfall.protocol.service.Gate;
@@ -23,6 +24,9 @@ final class Context {
     private final long[] unconfirmed;
 
     private int generation;
+
+    /** When a token was last observed that left a shard unconfirmed. */
+    private volatile long unconfirmedNs = System.nanoTime();
 
     Context(ClientOptions options) {
         ClusterConfig cluster = options.folder().config();
@@ -83,7 +87,27 @@ final class Context {
     }
 
     void observe(Token other) {
-        token.accumulateAndGet(other, Token::merge);
+        Token given = emptyToken.merge(other);
+        if (IntStream.rangeClosed(1, cluster().shardCount()).anyMatch(given::isUnconfirmed)) {
+            synchronized (token) {
+                unconfirmedNs = System.nanoTime();
+                token.accumulateAndGet(given, Token::merge);
+            }
+        } else {
+            token.accumulateAndGet(given, Token::merge);
+        }
+    }
+
+    /** A check with the leader covers only the tokens that were observed before its call began. */
+    void saw(int shard, Gate gate, long position, long callBeganNs) {
+        saw(shard, gate, position);
+        if (gate.mode() == Gate.Mode.CONFIRMED && position > 0) {
+            synchronized (token) {
+                if (callBeganNs - unconfirmedNs > 0) {
+                    token.updateAndGet(own -> own.confirmed(shard));
+                }
+            }
+        }
     }
 
     void saw(int shard, long position) {

@@ -64,12 +64,12 @@ final class FirmQuery {
                 values.add(part.join().now().value());
             }
         }
-        return new Seen<>(
-                List.copyOf(values),
-                answered.stream().map(Seen::token).reduce(Token::merge).orElseThrow(),
-                answered.stream().flatMap(part -> part.tags().stream()).toList(),
-                behind,
-                nowNs);
+        List<Tag> tags = answered.stream().flatMap(part -> part.tags().stream()).toList();
+        Token token = answered.stream().map(Seen::token).reduce(Token::merge).orElseThrow();
+        for (Tag tag : tags) {
+            token = token.confirmed(tag.shard());
+        }
+        return new Seen<>(List.copyOf(values), token, tags, behind, nowNs);
     }
 
     static boolean isMissing(Stream<Reason> ofShard) {

@@ -50,7 +50,7 @@ final class ReadCall extends Call {
     void onResponse(NodeLink from, Response response) {
         Response.Answered answered = (Response.Answered) response;
         AnswerRows answers = answered.answers();
-        context.saw(router.shard(), gate, answers.newestPosition());
+        context.saw(router.shard(), gate, answers.newestPosition(), startedNs);
         from.onAnswered(answers.newestPosition());
         long agedNs = agedNs(from, answered.agedAtNs());
         long elapsedMs = toMs(System.nanoTime() - agedNs);

@@ -39,7 +39,12 @@ public record Seen<T>(T value, Token token, List<Tag> tags, SortedMap<Integer, R
         } else if (envelope.isRecovering()) {
             behind.put(shard, Reason.of(Reason.Cause.RECOVERED).withDetail("shard " + shard));
         }
-        return new Seen<>(value, floor.including(envelope.tag()), List.of(envelope.tag()), behind, System.nanoTime());
+        return new Seen<>(
+                value,
+                floor.confirmed(shard).including(envelope.tag()),
+                List.of(envelope.tag()),
+                behind,
+                System.nanoTime());
     }
 
     /** Whether a shard is missing from the value, is being recovered, or spoke through a node that is out of touch. The value is then stale. */

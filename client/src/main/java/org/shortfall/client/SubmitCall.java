@@ -13,6 +13,7 @@ import org.shortfall.protocol.NameSpace;
 import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Records;
 import org.shortfall.protocol.service.AnswerRows;
+import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.Receipt;
 import org.shortfall.protocol.wire.Request;
 import org.shortfall.protocol.wire.Response;
@@ -35,9 +36,6 @@ final class SubmitCall extends Call {
 
     /** Whether the batch is all of one call, which may then be refused whole. */
     private final boolean isWholeCall;
-
-    /** Runs once no copy of it is waited for. */
-    private Runnable next = () -> {};
 
     SubmitCall(
             Context context,
@@ -72,7 +70,12 @@ final class SubmitCall extends Call {
         }
         copies++;
         link.send(new Request.Submit(
-                id, batch, isInLine ? router.oldestInLine() : Request.Submit.UNORDERED, withAnswers, body));
+                id,
+                batch,
+                isInLine ? router.oldestInLine() : Request.Submit.UNORDERED,
+                isWholeCall,
+                withAnswers,
+                body));
     }
 
     @Override
@@ -82,7 +85,6 @@ final class SubmitCall extends Call {
         long position = Math.max(receipt.position(), answers == null ? 0 : answers.newestPosition());
         context.saw(router.shard(), position);
         settled.add(router.shard(), body, receipt.outcomes(), router.dictionary());
-        next.run();
         Token token = context.emptyToken().including(router.shard(), position);
         if (receipt.number() == 0) {
             acknowledge(receipt, token, from);
@@ -130,6 +132,9 @@ final class SubmitCall extends Call {
             waiters.fail(row, ShortfallException.unavailable(ack.reason()));
         } else if (ack.outcome() == Outcome.REFUSED && openCopies > 0 && body instanceof Postings) {
             waiters.fail(row, ShortfallException.unavailable(ack.reason() + "; " + ANOTHER_COPY));
+        } else if (ack.reason().startsWith(Receipt.TURNED_DOWN)) {
+            waiters.fail(
+                    row, ShortfallException.of(Failure.invalid(ack.reason().substring(Receipt.TURNED_DOWN.length()))));
         } else {
             waiters.deliver(row, ack);
         }
@@ -143,35 +148,7 @@ final class SubmitCall extends Call {
 
     @Override
     void fail(ShortfallException failure) {
-        if (failure.reason() == ShortfallException.Reason.INVALID
-                && openCopies == 0
-                && waiters.size() > 1
-                && !isWholeCall) {
-            sendInHalves();
-        } else {
-            waiters.failAll(openCopies > 0 ? failure.despite(ANOTHER_COPY) : failure);
-            next.run();
-        }
-    }
-
-    /** A node refuses a batch whole, so this finds the rows at fault. One half follows the other, which keeps their order. */
-    private void sendInHalves() {
-        SubmitCall first = part(0, waiters.size() / 2);
-        SubmitCall second = part(waiters.size() / 2, waiters.size());
-        first.next = () -> router.start(second, startedNs);
-        second.next = next;
-        router.start(first, startedNs);
-    }
-
-    private SubmitCall part(int from, int to) {
-        Body part = body instanceof Records records
-                ? new Records(
-                        ThreadLocalRandom.current().nextLong(),
-                        records.stamp(),
-                        false,
-                        records.inputs().subList(from, to))
-                : ((Postings) body).rows(from, to);
-        return new SubmitCall(context, router, settled, otherShards, part, withAnswers, waiters.rows(from, to), false);
+        waiters.failAll(openCopies > 0 ? failure.despite(ANOTHER_COPY) : failure);
     }
 
     @Override

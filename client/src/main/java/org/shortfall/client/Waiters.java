@@ -69,12 +69,4 @@ final class Waiters<T> {
             fail(row, failure);
         }
     }
-
-    Waiters<T> rows(int from, int to) {
-        Waiters<T> some = new Waiters<>(to - from);
-        for (int row = from; row < to; row++) {
-            some.add(handlers.get(row), indexes[row], accounts[row], accountNumbers[row]);
-        }
-        return some;
-    }
 }

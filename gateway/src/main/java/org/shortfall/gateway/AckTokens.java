@@ -35,7 +35,7 @@ final class AckTokens {
 
     /**
      * Call it as the inputs are sent. What it returns takes a token that covers their acknowledgements. A shard that does not
-     * say in time keeps the position of the {@code after}, since no position at all would lose to an older one in a merge.
+     * say in time keeps the position of the {@code after}, marked so that the next read checks with its leader.
      */
     Function<Token, CompletableFuture<Token>> covering(Token after) {
         if (shards.size() == 1) {
@@ -52,7 +52,11 @@ final class AckTokens {
                 if (acked.position(shard) == 0) {
                     token = token.thenCombine(
                             each.getValue().copy().completeOnTimeout(0L, PATIENCE_MS, TimeUnit.MILLISECONDS),
-                            (so, position) -> so.including(shard, position));
+                            (so, position) -> position == 0
+                                    ? so.unconfirmed(shard)
+                                    : so.confirmed(shard).including(shard, position));
+                } else {
+                    token = token.thenApply(so -> so.confirmed(shard));
                 }
             }
             return token;

@@ -66,6 +66,11 @@ class EnvelopeTest {
                 }
                 cluster.get("a1", "/v1/accounts/NEW?" + query).isError(503, "out of touch");
                 cluster.get("a1", "/v1/accounts/NEW/detail?" + query).isError(503, "out of touch");
+                cluster.get("a1", "/v1/instruments/NEW/exposure?" + query).isError(503, "out of touch");
+                for (String question : List.of("stress", "accounts/A/what-if")) {
+                    cluster.post("a1", "/v1/" + question + "?" + query, "{'prices':[{'instrument':'NEW','price':'1'}]}")
+                            .isError(503, "out of touch");
+                }
             }
         }
     }
@@ -105,8 +110,14 @@ class EnvelopeTest {
             HttpCluster.await(() -> cluster.get("a2", "/readyz").status() == 503);
             assertThat(cluster.read("/v1/doubts?limit=1&stale=ok").get("partial_shards"))
                     .contains(Json.MAPPER.valueToTree(2));
-            assertThat(position(cluster.save("/v1/fills?after=" + old, fills(big, "OAK", 1, "100", 1)), 2))
-                    .isEqualTo(Token.parse(old).position(2));
+            JsonNode ack = cluster.save("/v1/fills?after=" + old, fills(big, "OAK", 1, "100", 1));
+            assertThat(position(ack, 2)).isEqualTo(Token.parse(old).position(2));
+            // Only the shard's leader could say what others had saved there before that call.
+            String both = "?after=" + ack.get("token").asText() + "&after=" + old;
+            cluster.get("a1", "/v1/accounts/" + small + "?after=" + old).ok();
+            assertThat(cluster.get("a1", "/v1/accounts/" + small + both).status())
+                    .isEqualTo(503);
+            cluster.read("/v1/accounts/" + big + both);
 
             cluster.stopNode("a2");
             for (String list : List.of("actions", "suspense", "doubts", "shortfalls", "accounts")) {

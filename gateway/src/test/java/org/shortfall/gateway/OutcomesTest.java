@@ -41,6 +41,7 @@ import org.shortfall.model.Fill;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Multiplier;
+import org.shortfall.model.Outcome;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.Side;
 
@@ -181,6 +182,47 @@ class OutcomesTest {
 
         reply.isError(422, "row 300: OAK is held");
         assertThat(reply.json().findValuesAsText("status").subList(0, 299)).containsOnly("saved");
+    }
+
+    @Test
+    void aRefusedRowLetsNoLaterRowPassTheRestOfItsBatch() throws Exception {
+        String between = IntStream.range(0, 297)
+                .mapToObj(
+                        row -> row < 240 && row % 4 == 0 ? "{'instrument':'OAK','multiplier':10}" : stock("MID" + row))
+                .collect(Collectors.joining(","));
+
+        HttpCluster.Result reply = cluster.post(
+                "a1",
+                "/v1/instruments",
+                "[%s,%s,{'instrument':'FIRST','long_rate':'0.9'}]".formatted(stock("FIRST"), between));
+
+        List<String> statuses = reply.json().findValuesAsText("status");
+        assertThat(Collections.frequency(statuses, "refused")).isEqualTo(60);
+        assertThat(statuses.getLast()).isEqualTo("saved");
+    }
+
+    @Test
+    void anAccountsExecutionsKeepTheirOrderPastOneThatANodeTurnsDown() throws Exception {
+        String account = account(1);
+        LocalDate today = LocalDate.now(ZoneOffset.UTC);
+        List<Input> inputs = IntStream.range(0, 3000)
+                .<Input>mapToObj(row -> new Execution(
+                        new ExecutionId("copy", today.plusDays(row == 1 ? 30 : 0), "E" + next(), account, Side.BUY),
+                        "",
+                        "ELM",
+                        Quantity.of(1),
+                        100 * Decimals.ONE,
+                        Clock.SYSTEM.wallNs()))
+                .toList();
+
+        List<Ack> acks = client.submitAll(inputs).join();
+
+        assertThat(acks.get(1).reason()).contains(today.plusDays(30).toString());
+        assertThat(acks.stream()
+                        .filter(ack -> ack.outcome() == Outcome.SAVED)
+                        .map(ack -> ack.token().position(1)))
+                .hasSize(2999)
+                .isSorted();
     }
 
     @Test

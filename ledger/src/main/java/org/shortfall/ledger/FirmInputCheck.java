@@ -1,5 +1,6 @@
 package org.shortfall.ledger;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -21,9 +22,9 @@ import org.shortfall.model.Tag;
  */
 record FirmInputCheck(Sections state, Workers workers) {
     /** On the apply thread. {@code done} runs on any of the ledger's executors. */
-    void find(List<Input> inputs, Consumer<List<String>> done) {
+    void find(List<Input> inputs, Consumer<Map<Integer, String>> done) {
         Map<Integer, String> objections = new ConcurrentSkipListMap<>();
-        Map<Integer, Integer> rowByRedefined = new TreeMap<>();
+        Map<Integer, List<Integer>> rowsByRedefined = new TreeMap<>();
         for (int row = 0; row < inputs.size(); row++) {
             Input input = inputs.get(row);
             String objection = input instanceof Dividend dividend ? state.payer.objection(dividend) : null;
@@ -35,27 +36,34 @@ record FirmInputCheck(Sections state, Workers workers) {
             if (objection != null) {
                 objections.put(row, objection);
             } else if (redefined != null) {
-                rowByRedefined.put(state.names.instruments().id(redefined.instrument()), row);
+                rowsByRedefined
+                        .computeIfAbsent(state.names.instruments().id(redefined.instrument()), _ -> new ArrayList<>())
+                        .add(row);
             }
         }
-        if (rowByRedefined.isEmpty()) {
-            done.accept(List.copyOf(objections.values()));
+        if (rowsByRedefined.isEmpty()) {
+            done.accept(objections);
             return;
         }
         BitSet redefined = new BitSet();
-        rowByRedefined.keySet().forEach(redefined::set);
+        rowsByRedefined.keySet().forEach(redefined::set);
         Tag tag = workers.reached();
-        Runnable arrive = Workers.afterAll(workers.all().size(), () -> done.accept(List.copyOf(objections.values())));
+        Runnable arrive = Workers.afterAll(workers.all().size(), () -> done.accept(objections));
         for (Worker worker : workers.all()) {
             worker.submit(tag, tag, false, book -> {
                 for (Book.Holder holder : book.holders(redefined)) {
                     int id = holder.lot().instrument();
-                    objections.computeIfAbsent(
-                            Objects.requireNonNull(rowByRedefined.get(id)),
-                            _ -> "%s is held, by account %s for one, so its kind, multiplier and currency can't change"
-                                    .formatted(
-                                            state.names.instruments().name(id),
-                                            state.names.accounts().name(holder.account())));
+                    for (int row : Objects.requireNonNull(rowsByRedefined.get(id))) {
+                        objections.computeIfAbsent(
+                                row,
+                                _ ->
+                                        "%s is held, by account %s for one, so its kind, multiplier and currency can't change"
+                                                .formatted(
+                                                        state.names
+                                                                .instruments()
+                                                                .name(id),
+                                                        state.names.accounts().name(holder.account())));
+                    }
                 }
                 arrive.run();
             });

@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
@@ -486,7 +487,7 @@ public final class Ledger {
     }
 
     /** What this shard's own holdings and fills have against firm-wide inputs. */
-    public void objections(List<Input> inputs, Consumer<List<String>> done) {
+    public void objections(List<Input> inputs, Consumer<Map<Integer, String>> done) {
         applyThread.execute(() -> new FirmInputCheck(state.sections, workers).find(inputs, done));
     }
 

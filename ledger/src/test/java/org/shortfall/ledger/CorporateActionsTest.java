@@ -169,7 +169,8 @@ class CorporateActionsTest {
     }
 
     private List<String> objections(Input input) {
-        return desk.rig.await(done -> desk.rig.ledger.objections(List.of(input), done));
+        return desk.rig.await(
+                done -> desk.rig.ledger.objections(List.of(input), byRow -> done.accept(List.copyOf(byRow.values()))));
     }
 
     private static Delivery assignment(long sequence, String option, long contracts) {

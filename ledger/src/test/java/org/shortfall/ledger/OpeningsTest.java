@@ -172,9 +172,22 @@ class OpeningsTest {
         desk.clock(1000);
         desk.restart();
         assertThat(flagged("A")).containsExactly("A");
-        desk.rig.apply(new LoadNotice("A", 2 * SECOND, false), new LoadNotice("A", 2 * SECOND, true));
+        desk.rig.apply(
+                new LoadNotice("A", 2 * SECOND, false), opening("X", -10_000), new LoadNotice("A", 2 * SECOND, true));
         assertThat(desk.send(new LoadNotice("A", SECOND, false))).isEqualTo(DUPLICATE);
         assertThat(desk.send(new LoadNotice("A", 2 * SECOND, false))).isEqualTo(DUPLICATE);
+        assertThat(flagged("A")).isEmpty();
+    }
+
+    @Test
+    void aLoadOfOtherPositionsEndsOnlyItsOwnFlag() {
+        desk.rig.apply(new LoadNotice("A", SECOND, false), opening("X", -10_000));
+        desk.rig.apply(new LoadNotice("A", 2 * SECOND, false), opening("Y", 1));
+        desk.restart();
+        desk.send(new LoadNotice("A", 2 * SECOND, true));
+        desk.restart();
+        assertThat(flagged("A")).containsExactly("A");
+        assertThat(desk.send(new LoadNotice("A", SECOND, true))).isEqualTo(SAVED);
         assertThat(flagged("A")).isEmpty();
     }
 

@@ -13,6 +13,7 @@ import static org.shortfall.model.Outcome.SAVED;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -146,12 +147,12 @@ class SplitTest {
         desk.rig.apply(new Activation(Version.CURRENT));
         Input row = Rows.terms("CALL " + columns);
 
-        assertThat(desk.rig.<List<String>>await(done -> desk.rig.ledger.objections(List.of(row), done)))
+        assertThat(desk.rig.<Map<Integer, String>>await(done -> desk.rig.ledger.objections(List.of(row), done)))
                 .isEmpty();
         assertThat(desk.send(row)).isEqualTo(DUPLICATE);
         assertThat(desk.listing("CALL").terms().multiplier().wholeExact()).isEqualTo(150);
         assertThat(desk.listing("CALL").terms().strike()).isEqualTo(price("80"));
-        assertThat(desk.rig.<List<String>>await(
+        assertThat(desk.rig.<Map<Integer, String>>await(
                         done -> desk.rig.ledger.objections(List.of(Rows.terms("CALL multiplier=10")), done)))
                 .hasSize(1);
     }

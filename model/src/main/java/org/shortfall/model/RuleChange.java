@@ -38,6 +38,7 @@ public enum RuleChange {
     FORKS_PASS_LOST_TABLES(V5, "A shard can take any later slot table, and no longer only the next."),
 
     // Openings.
+    LOADS_END_APART(V5, "A load ends the flag of an earlier one only if it repeats that one's first position."),
     DATED_NAMES_IN_OPENINGS(V5, "An opening with no cut-off is refused under a name that has changed hands."),
 
     // Corporate actions.

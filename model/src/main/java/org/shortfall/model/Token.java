@@ -1,28 +1,35 @@
 package org.shortfall.model;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * All that its holder has seen or saved in one cluster: a position for each shard, zero where it has seen nothing. It
- * is immutable, and its text is opaque and safe in a URL.
+ * also knows the shards of which it covers more than it can name. It is immutable, and its text is opaque and safe in a URL.
  */
 public final class Token {
     private static final String VERSION = "t1";
     private static final int RADIX = Character.MAX_RADIX;
     private static final int MAX_TEXT_LENGTH = 16_384;
 
+    private static final String UNCONFIRMED = "_";
+
     private final int cluster;
     private final long[] positions;
 
-    private Token(int cluster, long[] positions) {
+    /** Never changed. */
+    private final BitSet unconfirmed;
+
+    private Token(int cluster, long[] positions, BitSet unconfirmed) {
+        this.unconfirmed = unconfirmed;
         this.cluster = cluster;
         this.positions = positions;
     }
 
     /** The token of a holder that has seen nothing. */
     public static Token empty(String clusterId, int shardCount) {
-        return new Token(clusterId.hashCode(), new long[shardCount]);
+        return new Token(clusterId.hashCode(), new long[shardCount], new BitSet(0));
     }
 
     public static Token parse(String text) {
@@ -31,10 +38,14 @@ public final class Token {
             throw malformed();
         }
         try {
-            long[] positions = Arrays.stream(parts, 2, parts.length)
-                    .mapToLong(part -> Long.parseLong(part, RADIX))
-                    .toArray();
-            return new Token(Integer.parseUnsignedInt(parts[1], RADIX), positions);
+            long[] positions = new long[parts.length - 2];
+            BitSet unconfirmed = new BitSet(0);
+            for (int shard = 1; shard <= positions.length; shard++) {
+                String part = parts[shard + 1];
+                unconfirmed.set(shard, part.endsWith(UNCONFIRMED));
+                positions[shard - 1] = Long.parseLong(part, 0, part.length() - (unconfirmed.get(shard) ? 1 : 0), RADIX);
+            }
+            return new Token(Integer.parseUnsignedInt(parts[1], RADIX), positions, unconfirmed);
         } catch (NumberFormatException e) {
             throw malformed();
         }
@@ -51,6 +62,30 @@ public final class Token {
 
     public Token including(Tag tag) {
         return including(tag.shard(), tag.position());
+    }
+
+    /** Whether it covers what others had saved in the shard beyond its position, so that a read must ask the leader. */
+    public boolean isUnconfirmed(int shard) {
+        return unconfirmed.get(shard);
+    }
+
+    /** For a shard that did not say how far it had come. Unlike a position of zero, this outlasts a merge. */
+    public Token unconfirmed(int shard) {
+        return marked(shard, true);
+    }
+
+    /** For a reply that the shard's leader has vouched for since this token was given. */
+    public Token confirmed(int shard) {
+        return marked(shard, false);
+    }
+
+    private Token marked(int shard, boolean isUnconfirmed) {
+        if (isUnconfirmed(shard) == isUnconfirmed) {
+            return this;
+        }
+        BitSet changed = (BitSet) unconfirmed.clone();
+        changed.flip(shard);
+        return new Token(cluster, positions, changed);
     }
 
     /** The same token, but having seen nothing of one shard. */
@@ -70,14 +105,18 @@ public final class Token {
         }
         Token merged = this;
         for (int shard = 1; shard <= other.positions.length; shard++) {
-            merged = merged.including(shard, other.position(shard));
+            merged = merged.including(shard, other.position(shard))
+                    .marked(shard, isUnconfirmed(shard) || other.isUnconfirmed(shard));
         }
         return merged;
     }
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof Token token && token.cluster == cluster && Arrays.equals(token.positions, positions);
+        return other instanceof Token token
+                && token.cluster == cluster
+                && Arrays.equals(token.positions, positions)
+                && token.unconfirmed.equals(unconfirmed);
     }
 
     @Override
@@ -89,8 +128,10 @@ public final class Token {
     @Override
     public String toString() {
         StringBuilder text = new StringBuilder(VERSION).append('-').append(Integer.toUnsignedString(cluster, RADIX));
-        for (long position : positions) {
-            text.append('-').append(Long.toString(position, RADIX));
+        for (int shard = 1; shard <= positions.length; shard++) {
+            text.append('-')
+                    .append(Long.toString(position(shard), RADIX))
+                    .append(isUnconfirmed(shard) ? UNCONFIRMED : "");
         }
         return text.toString();
     }
@@ -98,7 +139,7 @@ public final class Token {
     private Token with(int shard, long position) {
         long[] changed = positions.clone();
         changed[shard - 1] = position;
-        return new Token(cluster, changed);
+        return new Token(cluster, changed, unconfirmed);
     }
 
     private static InvalidInputException malformed() {

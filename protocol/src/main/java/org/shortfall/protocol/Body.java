@@ -36,6 +36,7 @@ public sealed interface Body
     int TIMED = 32;
     int TRANSLATED = 33;
     int STAMPED_RECORDS = 10;
+    int SIFTED_RECORDS = 16;
     int STAMP_REQUEST = 11;
     int CARRIED = 12;
     int DELIVERED = 13;
@@ -143,6 +144,7 @@ public sealed interface Body
             case HELD_DELIVERIES -> HeldDeliveries.read(in);
             case ACTIVATION -> Activation.read(in);
             case STAMPED_RECORDS -> Records.readStamped(in);
+            case SIFTED_RECORDS -> Records.readSifted(in);
             case STAMP_REQUEST -> new StampRequest(in.i64());
             case CARRIED -> Carried.read(in);
             case FORK -> Fork.read(in);

@@ -223,11 +223,11 @@ public final class Postings implements Body {
         addRow(account, book, instrument, quantity);
     }
 
-    /** A batch of these rows alone, with only the literals that they use. */
-    public Postings rows(int from, int to) {
-        Postings some = new Postings(type, to - from);
+    /** A batch of the other rows, with only the literals that they use. */
+    public Postings without(BitSet rows) {
+        Postings some = new Postings(type, size);
         some.fractional = fractional;
-        for (int row = from; row < to; row++) {
+        for (int row = rows.nextClearBit(0); row < size; row = rows.nextClearBit(row + 1)) {
             int copy = some.size++;
             for (NameSpace space : type.spaces()) {
                 int ref = ref(space, row);

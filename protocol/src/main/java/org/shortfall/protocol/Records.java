@@ -1,5 +1,6 @@
 package org.shortfall.protocol;
 
+import java.util.BitSet;
 import java.util.List;
 import org.shortfall.model.Input;
 import org.shortfall.model.Limits;
@@ -10,8 +11,10 @@ import org.shortfall.model.Limits;
  * @param requestId random, and the same on every retry, so that a delayed copy can't undo a later change of terms
  * @param stamp orders the inputs that set a value against those of other calls: see {@link StampRequest}
  * @param toCarry there are other shards, which must get the firm-wide inputs. The node that takes the batch says so
+ * @param turnedDown the rows that this node has refused. They keep their places, by which a shard remembers a request
  */
-public record Records(long requestId, long stamp, boolean toCarry, List<Input> inputs) implements Body {
+public record Records(long requestId, long stamp, boolean toCarry, List<Input> inputs, BitSet turnedDown)
+        implements Body {
     public static final int MAX_INPUTS = 1024;
     public static final long UNSTAMPED = 0;
 
@@ -22,9 +25,17 @@ public record Records(long requestId, long stamp, boolean toCarry, List<Input> i
         this(requestId, UNSTAMPED, false, inputs);
     }
 
+    public Records(long requestId, long stamp, boolean toCarry, List<Input> inputs) {
+        this(requestId, stamp, toCarry, inputs, new BitSet());
+    }
+
     public Records {
         Limits.whole("the number of records in a batch", inputs.size(), 0, MAX_INPUTS);
         inputs = List.copyOf(inputs);
+    }
+
+    public Records turningDown(BitSet rows) {
+        return new Records(requestId, stamp, toCarry, inputs, rows);
     }
 
     @Override
@@ -34,12 +45,19 @@ public record Records(long requestId, long stamp, boolean toCarry, List<Input> i
 
     @Override
     public void writeTo(ByteWriter out) {
-        if (stamp == UNSTAMPED && !toCarry) {
+        if (!turnedDown.isEmpty()) {
+            out.u8(SIFTED_RECORDS).bytes(turnedDown.toByteArray()).i64(stamp).bool(toCarry);
+        } else if (stamp == UNSTAMPED && !toCarry) {
             out.u8(RECORDS);
         } else {
             out.u8(STAMPED_RECORDS).i64(stamp).bool(toCarry);
         }
         out.i64(requestId).bytes(Smile.encode(inputs.toArray(Input[]::new)));
+    }
+
+    static Records readSifted(ByteReader in) {
+        BitSet turnedDown = BitSet.valueOf(in.bytes());
+        return readStamped(in).turningDown(turnedDown);
     }
 
     static Records readStamped(ByteReader in) {

@@ -1,10 +1,14 @@
 package org.shortfall.replica;
 
+import java.time.LocalDate;
 import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.Applied;
 import org.shortfall.ledger.Ledger;
@@ -43,6 +47,7 @@ import org.shortfall.replica.inputs.Comparer;
 import org.shortfall.replica.inputs.Priority;
 import org.shortfall.replica.inputs.RepeatFilter;
 import org.shortfall.replica.inputs.Submissions;
+import org.shortfall.replica.inputs.TurnedDown;
 import org.shortfall.replica.inputs.Vetting;
 import org.shortfall.replica.queries.Queries;
 import org.shortfall.replica.room.ShardRoom;
@@ -88,7 +93,8 @@ record Service(
     }
 
     @Override
-    public void submit(Body body, long connection, long batch, boolean withAnswers, Reply<Receipt> reply) {
+    public void submit(
+            Body body, long connection, long batch, boolean isWhole, boolean withAnswers, Reply<Receipt> reply) {
         Ledger ledger = progress.readable();
         if (ledger == null || progress.isCutOff(clock.monotonicNs())) {
             reply.fail(Failure.unavailable(
@@ -100,29 +106,53 @@ record Service(
             reply.fail(refusal);
             return;
         }
-        try {
-            requireNothingFuture(body);
-        } catch (InvalidInputException e) {
-            reply.fail(Failure.invalid(Objects.requireNonNull(e.getMessage())));
-            return;
+        TurnedDown turnedDown = new TurnedDown();
+        room.findNamesPastLimits(body, ledger.names(), turnedDown::add);
+        findFuture(body, turnedDown);
+        // Postings are not kept once this returns, and only records can meet objections.
+        Supplier<Optional<Submissions.Call>> prepare =
+                () -> prepare(body, turnedDown, connection, batch, isWhole, withAnswers, reply);
+        prepare.get()
+                .ifPresent(call -> vetting.vet(body, connection, ledger, reply, objections -> {
+                    objections.forEach(turnedDown::add);
+                    (objections.isEmpty() ? Optional.of(call) : prepare.get())
+                            .ifPresent(vetted -> stages.sequencer().execute(() -> repeats.add(vetted)));
+                }));
+    }
+
+    /** Empty if it has refused the body. */
+    private Optional<Submissions.Call> prepare(
+            Body given,
+            TurnedDown turnedDown,
+            long connection,
+            long batch,
+            boolean isWhole,
+            boolean withAnswers,
+            Reply<Receipt> caller) {
+        if (isWhole && !turnedDown.isEmpty()) {
+            caller.fail(turnedDown.failure());
+            return Optional.empty();
         }
+        Body body = turnedDown.isEmpty() ? given : turnedDown.sift(given);
+        Reply<Receipt> reply = turnedDown.isEmpty()
+                ? caller
+                : caller.from(given instanceof Records ? turnedDown::ofRecords : turnedDown::ofPostings);
         long askedAtNs = clock.monotonicNs();
         byte[] encoded = withTime(body).encode();
         if (encoded.length > Wire.MAX_BATCH_BYTES && !(body instanceof Carried)) {
-            reply.fail(Failure.invalid("the batch is over the limit of " + Wire.MAX_BATCH_BYTES + " bytes"));
-            return;
+            caller.fail(Failure.invalid("the batch is over the limit of " + Wire.MAX_BATCH_BYTES + " bytes"));
+            return Optional.empty();
         }
         Reply<Applied> applied = comparer.before(reply.after(whole -> progress.withLatest(
                 reply, latest -> replies.acknowledge(latest, whole, withAnswers, askedAtNs, reply))));
-        Submissions.Call call = new Submissions.Call(
+        return Optional.of(new Submissions.Call(
                 encoded,
                 connection,
                 Priority.of(body, clock.wallNs()),
-                batch,
+                turnedDown.isEmpty() ? batch : turnedDown.idOf(given, batch),
                 withAnswers,
                 applied,
-                reply::isWithdrawn);
-        vetting.vet(body, connection, ledger, reply, () -> stages.sequencer().execute(() -> repeats.add(call)));
+                caller::isWithdrawn));
     }
 
     private Body withTime(Body body) {
@@ -140,18 +170,43 @@ record Service(
                 : null;
     }
 
-    private void requireNothingFuture(Body body) {
+    private void findFuture(Body body, TurnedDown turnedDown) {
+        long nowNs = clock.wallNs();
         ExecutionColumns executions = executionsIn(body);
-        if (executions != null) {
-            ExecutionId.requireNotFuture(executions.latestTradeDate(), clock.wallNs());
+        if (executions != null
+                && objectionOf(() -> ExecutionId.requireNotFuture(executions.latestTradeDate(), nowNs)) != null) {
+            check(
+                    body,
+                    row -> ExecutionId.requireNotFuture(LocalDate.ofEpochDay(executions.tradeDay(row)), nowNs),
+                    turnedDown);
         } else if (body instanceof Records records) {
-            for (Input input : records.inputs()) {
-                if (input instanceof Tick tick) {
-                    desk.freshness().requireNotFuture(tick);
-                } else if (input instanceof Report report && report.id() instanceof ExecutionId id) {
-                    id.requireNotFuture(clock.wallNs());
-                }
+            check(body, row -> requireNotFuture(records.inputs().get(row), nowNs), turnedDown);
+        }
+    }
+
+    private void requireNotFuture(Input input, long nowNs) {
+        if (input instanceof Tick tick) {
+            desk.freshness().requireNotFuture(tick);
+        } else if (input instanceof Report report && report.id() instanceof ExecutionId id) {
+            id.requireNotFuture(nowNs);
+        }
+    }
+
+    private static void check(Body body, IntConsumer require, TurnedDown turnedDown) {
+        IntStream.range(0, body.inputCount()).forEach(row -> {
+            String objection = objectionOf(() -> require.accept(row));
+            if (objection != null) {
+                turnedDown.add(row, objection);
             }
+        });
+    }
+
+    private static @Nullable String objectionOf(Runnable require) {
+        try {
+            require.run();
+            return null;
+        } catch (InvalidInputException e) {
+            return e.getMessage();
         }
     }
 

@@ -73,7 +73,7 @@ final class Venue {
                 }
             });
             site.call(service ->
-                    service.submit(fills(batch, service.names()), number, InputBatch.NO_BATCH, false, reply));
+                    service.submit(fills(batch, service.names()), number, InputBatch.NO_BATCH, true, false, reply));
         }
     }
 

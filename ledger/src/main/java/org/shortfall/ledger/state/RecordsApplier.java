@@ -122,6 +122,7 @@ public final class RecordsApplier {
         RecentRequests.Request before = state.requests.of(records.requestId());
         BitSet doneBefore = before.done();
         BitSet refused = (BitSet) before.refused().clone();
+        refused.or(records.turnedDown());
         BitSet done = new BitSet();
         // After a fork, inputs are always carried: a session that began before it may have thought that this was the
         // only shard, and not asked for that.

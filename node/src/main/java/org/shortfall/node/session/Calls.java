@@ -121,7 +121,7 @@ final class Calls {
         Reply<Receipt> reply =
                 submit.oldest() == Request.Submit.UNORDERED ? counted : order.admit(id, submit.oldest(), counted);
         if (!reply.isWithdrawn()) {
-            service.submit(body, number, submit.batch(), submit.withAnswers(), reply);
+            service.submit(body, number, submit.batch(), submit.isWhole(), submit.withAnswers(), reply);
         }
     }
 

@@ -60,9 +60,9 @@ final class TwoShards {
             return ack(shardOf(own.account()).submit(bodyOf(input)), 0);
         }
         for (Shard shard : input instanceof Dividend ? shards : List.<Shard>of()) {
-            List<String> objections = shard.await(done -> shard.ledger.objections(List.of(input), done));
+            Map<Integer, String> objections = shard.await(done -> shard.ledger.objections(List.of(input), done));
             if (!objections.isEmpty()) {
-                return Ack.refused(objections.getFirst(), TOKEN);
+                return Ack.refused(objections.get(0), TOKEN);
             }
         }
         Applied receipt = first.submit(new Records(++requests, Records.UNSTAMPED, true, List.of(input)));

@@ -32,7 +32,9 @@ import org.shortfall.model.LoadNotice;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Tag;
+import org.shortfall.model.Token;
 import org.shortfall.protocol.Records;
+import org.shortfall.protocol.service.Gate;
 import org.shortfall.protocol.service.Listing;
 import org.shortfall.protocol.service.StreamSink;
 
@@ -188,6 +190,20 @@ class CallOrderTest extends WithCluster {
                 .containsExactlyElementsOf(IntStream.rangeClosed(0, 50)
                         .mapToObj(number -> fill(number, first, 1))
                         .toList());
+    }
+
+    @Test
+    void aTokenWithAnUnconfirmedShardCostsOneCheckWithItsLeader() {
+        ShortfallClient client = cluster.pinned();
+        Token saved = client.submit(fill(1, first, 1)).join().token();
+
+        client.observe(Token.parse(saved.unconfirmed(1).toString()).merge(saved));
+        client.read(first).join();
+        client.read(first).join();
+
+        assertThat(cluster.node("a1").gates)
+                .extracting(Gate::mode)
+                .containsExactly(Gate.Mode.CONFIRMED, Gate.Mode.AFTER);
     }
 
     @Test

@@ -129,7 +129,8 @@ class FakeNode implements ShardService {
     }
 
     @Override
-    public void submit(Body body, long connection, long batch, boolean withAnswers, Reply<Receipt> reply) {
+    public void submit(
+            Body body, long connection, long batch, boolean isWhole, boolean withAnswers, Reply<Receipt> reply) {
         if (declining || declinesOnce) {
             declinesOnce = false;
             declines.incrementAndGet();

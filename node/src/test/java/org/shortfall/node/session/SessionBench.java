@@ -156,7 +156,8 @@ final class SessionBench {
         }
 
         @Override
-        public void submit(Body body, long connection, long batch, boolean withAnswers, Reply<Receipt> reply) {
+        public void submit(
+                Body body, long connection, long batch, boolean isWhole, boolean withAnswers, Reply<Receipt> reply) {
             Outcome[] outcomes = new Outcome[body.inputCount()];
             Arrays.fill(outcomes, Outcome.SAVED);
             position += outcomes.length;

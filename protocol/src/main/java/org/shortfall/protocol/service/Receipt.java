@@ -21,4 +21,7 @@ public record Receipt(
         Map<Integer, String> reasons,
         @Nullable AnswerRows answers,
         long agedAtNs,
-        long number) {}
+        long number) {
+    /** Goes before the reason of an input that the node refused before the journal. To its caller that is invalid. */
+    public static final String TURNED_DOWN = "turned down: ";
+}

@@ -30,12 +30,14 @@ public interface ShardService {
      * Journals a body whose refs are this shard's ids. It is not kept once this returns. The bodies of one connection keep
      * their order while the leader stays. The caller bounds its work in flight; past the node's own bound, or if the
      * body is not committed within about two seconds, the reply is {@link Failure.Cause#UNAVAILABLE}.
+     *
+     * @param isWhole whether a row that the node turns down makes the whole body invalid. If not, it alone is refused
      */
-    void submit(Body body, long connection, long batch, boolean withAnswers, Reply<Receipt> reply);
+    void submit(Body body, long connection, long batch, boolean isWhole, boolean withAnswers, Reply<Receipt> reply);
 
     /** The same, for a body that has no client's connection or {@link InputBatch#batchId}. */
     default void submit(Body body, boolean withAnswers, Reply<Receipt> reply) {
-        submit(body, NO_CONNECTION, InputBatch.NO_BATCH, withAnswers, reply);
+        submit(body, NO_CONNECTION, InputBatch.NO_BATCH, true, withAnswers, reply);
     }
 
     /** Values accounts, whose refs are this shard's ids. The row of one that the shard has never heard of is empty. */

@@ -28,12 +28,14 @@ public sealed interface Request {
      * Each copy of a body has the same {@link InputBatch#batchId}.
      *
      * @param oldest the id of the client's oldest unanswered call that this one must not pass, or its own. {@link #UNORDERED} if it may pass any
+     * @param isWhole whether a row that the node turns down refuses all the others too
      */
-    record Submit(long id, long batch, long oldest, boolean withAnswers, Body body) implements Request {
+    record Submit(long id, long batch, long oldest, boolean isWhole, boolean withAnswers, Body body)
+            implements Request {
         public static final long UNORDERED = 0;
 
         public Submit(long id, long batch, boolean withAnswers, Body body) {
-            this(id, batch, UNORDERED, withAnswers, body);
+            this(id, batch, UNORDERED, true, withAnswers, body);
         }
 
         public Submit(long id, boolean withAnswers, Body body) {

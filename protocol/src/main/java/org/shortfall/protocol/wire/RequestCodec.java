@@ -54,6 +54,7 @@ public final class RequestCodec {
                         .writeTo(out.u8(SUBMIT)
                                 .varint(submit.batch())
                                 .varint(submit.oldest())
+                                .bool(submit.isWhole())
                                 .bool(submit.withAnswers()));
             case Request.Read read -> writeRead(read, out);
             case Request.Publish publish -> publish.message().writeTo(out.u8(PUBLISH));
@@ -83,7 +84,8 @@ public final class RequestCodec {
             case HELLO -> readHello(in);
             case PING -> new Request.Ping(in.i64());
             case DEFINE -> readDefine(in);
-            case SUBMIT -> new Request.Submit(id, in.varint(), in.varint(), in.bool(), Body.read(in, spareFills));
+            case SUBMIT ->
+                new Request.Submit(id, in.varint(), in.varint(), in.bool(), in.bool(), Body.read(in, spareFills));
             case READ -> new Request.Read(id, readGate(in), readRefs(in));
             case PUBLISH -> new Request.Publish(id, FeedMessage.read(in));
             case ASK -> new Request.Ask(id, readGate(in), Smile.decode(in.bytes(), Query.class));

@@ -1,14 +1,16 @@
 package org.shortfall.replica.inputs;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.Ledger;
 import org.shortfall.ledger.Redefinitions;
 import org.shortfall.model.Dividend;
@@ -25,10 +27,12 @@ import org.shortfall.replica.queries.Queries;
 
 /** Asks every shard about the few firm-wide inputs that one might have to turn down, before they enter the order. */
 public final class Vetting {
-    private static final int MOST_NAMED = 10;
+    /** What the shards have against each row, unless they could not all be asked. */
+    private record Finding(
+            Map<Integer, String> objections, @Nullable Failure failure) {}
 
-    private static final CompletableFuture<Optional<Failure>> NO_REFUSAL =
-            CompletableFuture.completedFuture(Optional.empty());
+    private static final CompletableFuture<Finding> NOTHING =
+            CompletableFuture.completedFuture(new Finding(Map.of(), null));
 
     /** The last body of a connection that is waiting. */
     private record Turn(CompletableFuture<?> ended, boolean asksOthers) {
@@ -59,17 +63,23 @@ public final class Vetting {
     }
 
     /**
-     * Runs {@code admit} unless a shard objects or can't be asked: at once for nearly all bodies, or else on any thread. A
+     * Gives {@code admit} the shards' objections by row, unless one can't be asked: at once for nearly all bodies, or else on any thread. A
      * body waits for an earlier one of its connection that is being asked about. One thread makes all of a connection's calls.
      */
-    public void vet(Body body, long connection, Ledger ledger, Reply<?> reply, Runnable admit) {
-        CompletableFuture<Optional<Failure>> refusal = ask(body, ledger);
+    public void vet(Body body, long connection, Ledger ledger, Reply<?> reply, Consumer<Map<Integer, String>> admit) {
+        CompletableFuture<Finding> finding = ask(body, ledger);
         Turn before = turns.get(connection);
 
         CompletableFuture<?> ended = (before != null && !before.isPassedBy(body)
-                        ? after(before).thenCompose(_ -> refusal)
-                        : refusal)
-                .thenAccept(found -> found.ifPresentOrElse(reply::fail, admit));
+                        ? after(before).thenCompose(_ -> finding)
+                        : finding)
+                .thenAccept(found -> {
+                    if (found.failure != null) {
+                        reply.fail(found.failure);
+                    } else {
+                        admit.accept(found.objections);
+                    }
+                });
         if (!ended.isDone()) {
             Turn turn = new Turn(ended, body instanceof Records records && records.toCarry());
             turns.put(connection, turn);
@@ -84,45 +94,43 @@ public final class Vetting {
         return due;
     }
 
-    private CompletableFuture<Optional<Failure>> ask(Body body, Ledger ledger) {
-        List<Input> doubtful = body instanceof Records records
-                ? records.inputs().stream()
-                        .filter(input -> needsVetting(input, ledger))
-                        .toList()
-                : List.of();
+    private CompletableFuture<Finding> ask(Body body, Ledger ledger) {
+        List<Input> inputs = body instanceof Records records ? records.inputs() : List.of();
+        List<Integer> doubtful = IntStream.range(0, inputs.size())
+                .filter(row -> needsVetting(inputs.get(row), ledger))
+                .boxed()
+                .toList();
         if (doubtful.isEmpty()) {
-            return NO_REFUSAL;
+            return NOTHING;
         }
-        Query.Vet query = new Query.Vet(doubtful);
-        CompletableFuture<Optional<Failure>> refusal = new CompletableFuture<>();
+        Query.Vet query = new Query.Vet(doubtful.stream().map(inputs::get).toList());
+        CompletableFuture<Finding> finding = new CompletableFuture<>();
         queries.answer(
                 query,
                 Gate.CONFIRMED,
                 Reply.of(
-                        own -> askOthers(query, (Objections) own, refusal),
-                        failure -> refusal.complete(Optional.of(failure))));
-        return refusal;
+                        own -> askOthers(query, doubtful, (Objections) own, finding),
+                        failure -> finding.complete(new Finding(Map.of(), failure))));
+        return finding;
     }
 
-    private void askOthers(Query.Vet query, Objections own, CompletableFuture<Optional<Failure>> refusal) {
-        CompletableFuture<List<String>> all = CompletableFuture.completedFuture(own.reasons());
-        for (CompletableFuture<Objections> other : otherShards.apply(query)) {
-            all = all.thenCombine(
-                    other,
-                    (so, more) ->
-                            Stream.concat(so.stream(), more.reasons().stream()).toList());
-        }
-        var _ = all.whenComplete((reasons, failure) -> {
-            if (failure != null) {
-                refusal.complete(Optional.of(
-                        Failure.unavailable("every shard must be asked before this change: " + failure.getMessage())));
-            } else if (reasons.isEmpty()) {
-                refusal.complete(Optional.empty());
-            } else {
-                refusal.complete(Optional.of(
-                        Failure.invalid(reasons.stream().limit(MOST_NAMED).collect(Collectors.joining("; ")))));
-            }
-        });
+    private void askOthers(Query.Vet query, List<Integer> rows, Objections own, CompletableFuture<Finding> finding) {
+        List<CompletableFuture<Objections>> others = otherShards.apply(query);
+        var _ = CompletableFuture.allOf(others.toArray(CompletableFuture<?>[]::new))
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        finding.complete(new Finding(
+                                Map.of(),
+                                Failure.unavailable(
+                                        "every shard must be asked before this change: " + failure.getMessage())));
+                        return;
+                    }
+                    Map<Integer, String> byRow = new HashMap<>();
+                    Stream.concat(Stream.of(own), others.stream().map(CompletableFuture::join))
+                            .forEach(shard ->
+                                    shard.reasons().forEach((asked, why) -> byRow.putIfAbsent(rows.get(asked), why)));
+                    finding.complete(new Finding(byRow, null));
+                });
     }
 
     private static boolean needsVetting(Input input, Ledger ledger) {

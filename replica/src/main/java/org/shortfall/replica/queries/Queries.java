@@ -443,15 +443,9 @@ public final class Queries {
                     requireHeap(HeapCosts.ofSending(result));
                     succeed(result);
                 } catch (QueryException e) {
-                    // What a node lacks while it is out of touch may exist all the same.
-                    reply.fail(
-                            wasOutOfTouch && e.failure().cause() == Failure.Cause.NOT_FOUND
-                                    ? Failure.unavailable(
-                                            e.failure().message()
-                                                    + ", as far as this node knows, but it is out of touch with its shard's leader")
-                                    : e.failure());
+                    refuse(e.failure());
                 } catch (InvalidInputException e) {
-                    reply.fail(Failure.invalid(String.valueOf(e.getMessage())));
+                    refuse(Failure.invalid(String.valueOf(e.getMessage())));
                 } catch (RuntimeException | StackOverflowError | InternalError e) {
                     // The work only reads copies and files, so the replica is as sound as before.
                     stages.sequencer().execute(() -> log.accept("a query failed: " + e + " at " + originOf(e)));
@@ -460,6 +454,17 @@ public final class Queries {
                     onEnded.run();
                 }
             });
+        }
+
+        /** What a node lacks or holds against a question while it is out of touch may have changed since. */
+        private void refuse(Failure failure) {
+            boolean isJudgement =
+                    failure.cause() == Failure.Cause.NOT_FOUND || failure.cause() == Failure.Cause.INVALID;
+            reply.fail(
+                    wasOutOfTouch && isJudgement
+                            ? Failure.unavailable(failure.message()
+                                    + ", as far as this node knows, but it is out of touch with its shard's leader")
+                            : failure);
         }
 
         private static List<StackTraceElement> originOf(Throwable fault) {

@@ -3,9 +3,8 @@ package org.shortfall.replica.room;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.names.NameTables;
 import org.shortfall.ledger.names.Names;
 import org.shortfall.model.Amendment;
@@ -22,7 +21,6 @@ import org.shortfall.protocol.NameSpace;
 import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Records;
 import org.shortfall.protocol.Translated;
-import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.wire.Wire;
 
 /**
@@ -35,9 +33,8 @@ record NameLimits(int accounts, int instruments, int books, int sources) {
     /** No input brings more than four names of one kind. */
     private static final int MOST_IN_BATCH = 4 * Math.max(Wire.MAX_POSTINGS, Records.MAX_INPUTS);
 
-    /** Null if the body's new names fit. What another shard has accepted always does. */
-    @Nullable
-    Failure refusalOf(Body body, NameTables known) {
+    /** Gives each row whose new names do not fit, with the reason. What another shard has accepted always does. */
+    void findRowsPast(Body body, NameTables known, BiConsumer<Integer, String> found) {
         for (NameSpace space : NameSpace.ALL) {
             Names table = known.of(space);
             int room = limit(space) - table.size();
@@ -45,19 +42,23 @@ record NameLimits(int accounts, int instruments, int books, int sources) {
                 continue;
             }
             Set<String> added = new HashSet<>();
-            for (String name : namesIn(body, space).toList()) {
-                if (table.id(name) == Names.UNKNOWN && added.add(name) && added.size() > room) {
-                    return Failure.invalid(String.format(
-                            Locale.ROOT,
-                            "%s %s is past the shard's limit of %,d %s names",
-                            space.label(),
-                            name,
-                            limit(space),
-                            space.label()));
+            for (int row = 0; row < body.inputCount(); row++) {
+                for (String name : namesIn(body, row, space).toList()) {
+                    if (table.id(name) == Names.UNKNOWN && added.add(name) && added.size() > room) {
+                        added.remove(name);
+                        found.accept(
+                                row,
+                                String.format(
+                                        Locale.ROOT,
+                                        "%s %s is past the shard's limit of %,d %s names",
+                                        space.label(),
+                                        name,
+                                        limit(space),
+                                        space.label()));
+                    }
                 }
             }
         }
-        return null;
     }
 
     private int limit(NameSpace space) {
@@ -69,16 +70,13 @@ record NameLimits(int accounts, int instruments, int books, int sources) {
         };
     }
 
-    private static Stream<String> namesIn(Body body, NameSpace space) {
+    private static Stream<String> namesIn(Body body, int row, NameSpace space) {
         return switch (body) {
             case Postings postings
-            when postings.type().spaces().contains(space) ->
-                IntStream.range(0, postings.size())
-                        .map(row -> postings.ref(space, row))
-                        .filter(ref -> ref < 0)
-                        .mapToObj(postings::literal);
-            case Translated translated -> namesIn(translated.postings(), space);
-            case Records records -> records.inputs().stream().flatMap(input -> namesIn(input, space));
+            when postings.type().spaces().contains(space) && postings.ref(space, row) < 0 ->
+                Stream.of(postings.literal(postings.ref(space, row)));
+            case Translated translated -> namesIn(translated.postings(), row, space);
+            case Records records -> namesIn(records.inputs().get(row), space);
             default -> Stream.empty();
         };
     }

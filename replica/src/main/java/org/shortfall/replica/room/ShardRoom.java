@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -87,7 +88,12 @@ public final class ShardRoom {
                         || (!takesSplits && Essentials.convertHoldings(body)))) {
             return lackOfRoom;
         }
-        return NameLimits.STATED.refusalOf(body, known);
+        return null;
+    }
+
+    /** Gives each row that has no room for a name, with the reason. Safe on any thread. */
+    public void findNamesPastLimits(Body body, NameTables known, BiConsumer<Integer, String> found) {
+        NameLimits.STATED.findRowsPast(body, known, found);
     }
 
     /** Why these inputs should go no further in this process, whichever shard they are for. Safe on any thread. */

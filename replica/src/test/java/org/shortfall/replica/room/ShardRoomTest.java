@@ -6,9 +6,12 @@ import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -231,19 +234,22 @@ class ShardRoomTest {
     void aBatchPastALimitOnNamesIsRefusedByName() {
         NameTables known = ledger.names();
         NameLimits limits = new NameLimits(2, 1, 1, 1);
-        assertThat(limits.refusalOf(postings("B", ""), known)).isNull();
-        assertThat(limits.refusalOf(new Carried(2, 1, 0, Version.V2, List.of(Instrument.stock("NEW", 1))), known))
-                .isNull();
-        assertThat(limits.refusalOf(postings("A", "swaps"), known))
-                .isEqualTo(Failure.invalid("book swaps is past the shard's limit of 1 book names"));
-        assertThat(limits.refusalOf(records(Instrument.stock("NEW", 1)), known).message())
-                .startsWith("instrument NEW");
-        assertThat(limits.refusalOf(records(new FillBust("busts", 1, FILL)), known)
-                        .message())
-                .startsWith("source busts");
+        Function<Body, Map<Integer, String>> past = body -> {
+            Map<Integer, String> found = new HashMap<>();
+            limits.findRowsPast(body, known, found::put);
+            return found;
+        };
+        assertThat(past.apply(postings("B", ""))).isEmpty();
+        assertThat(past.apply(new Carried(2, 1, 0, Version.V2, List.of(Instrument.stock("NEW", 1)))))
+                .isEmpty();
+        assertThat(past.apply(postings("A", "swaps")))
+                .isEqualTo(Map.of(0, "book swaps is past the shard's limit of 1 book names"));
+        assertThat(past.apply(records(Instrument.stock("NEW", 1))).get(0)).startsWith("instrument NEW");
+        assertThat(past.apply(records(new FillBust("busts", 1, FILL))).get(0)).startsWith("source busts");
         Body twoAccounts = records(
                 new Account("B", Method.RULES, BigDecimal.ZERO), new Account("C", Method.RULES, BigDecimal.ZERO));
-        assertThat(limits.refusalOf(twoAccounts, known).message()).startsWith("account C");
+        assertThat(past.apply(twoAccounts)).containsOnlyKeys(1);
+        assertThat(past.apply(twoAccounts).get(1)).startsWith("account C");
     }
 
     private void review(List<Member> live) {

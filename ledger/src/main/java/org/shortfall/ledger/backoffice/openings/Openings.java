@@ -42,6 +42,7 @@ public final class Openings {
 
     /** One that is saved here may still turn out to be a repeat or a conflict. */
     public Verdict take(int account, int book, int spelling, long millionths, @Nullable Long price) {
+        state.loads.sawOpening(account, book, spelling);
         int instrument = instrumentOf(account, spelling, state.progress.position());
         if (state.instruments.isIndex(instrument)) {
             return state.instruments.tradeRefusal(instrument);
