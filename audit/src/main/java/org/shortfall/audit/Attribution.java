@@ -75,7 +75,7 @@ final class Attribution {
                 Change.between(afterPrices, afterTerms),
                 Change.between(afterTerms, afterCash),
                 Change.between(afterCash, after),
-                closingParts.since(openingParts, bookings.proceeds()));
+                closingParts.since(openingParts, bookings));
     }
 
     private static Margin margin(Holdings holdings, Market market) {

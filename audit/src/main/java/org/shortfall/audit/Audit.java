@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -151,13 +150,12 @@ public final class Audit {
         return between(account, from, to, found -> new Attribution(account, found)::finish);
     }
 
-    /** The same for the latest {@code limit} of its fills and cash movements. */
+    /** The same for the latest {@code limit} of the items that moved its cash. */
     public @Nullable Activity activity(String account, long from, long to, int limit) {
         return between(account, from, to, found -> {
             Tag start = found.state().tag();
-            Holdings opening = found.holdings(account);
             BookingLog log = found.recordBookings(limit);
-            return closing -> log.activity(account, start, opening == null ? Map.of() : opening.cash(), closing);
+            return closing -> log.activity(account, start, closing);
         });
     }
 

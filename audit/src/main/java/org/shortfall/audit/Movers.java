@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.names.InstrumentNames;
-import org.shortfall.ledger.names.Names;
 import org.shortfall.margin.rules.Breakdown;
 import org.shortfall.margin.rules.Holdings;
 import org.shortfall.margin.rules.Market;
@@ -34,23 +33,26 @@ final class Movers {
     private final Breakdown breakdown;
     private final Map<String, Part> parts = new HashMap<>();
 
+    /** What each part's name meant, unless it is a group's. */
+    private final Map<String, Integer> instruments = new HashMap<>();
+
     /** Takes the account apart at one position, under that position's names. */
     Movers(Holdings holdings, Market market, InstrumentNames names) {
         this.names = names;
         this.market = market;
         breakdown = Reference.explain(holdings, market);
         for (Breakdown.Position position : breakdown.positions()) {
-            Part part = part(names.name(position.instrument()));
+            Part part = part(name(position.instrument()));
             part.equity = usd(position.value(), position.currency());
             part.quantity = Decimals.shortest(position.quantity());
             part.mark = Decimals.shortest(Decimals.toBigDecimal(position.mark()));
-            charge(names.name(position.instrument()), position.concentration(), position.currency());
+            charge(name(position.instrument()), position.concentration(), position.currency());
         }
-        breakdown.strategies().forEach(each -> charge(names.name(each.subject()), each.charge(), each.currency()));
-        breakdown.classes().forEach(each -> charge(names.name(each.riskClass()), each.charge(), each.currency()));
-        breakdown.scans().forEach(each -> charge(names.name(each.riskClass()), each.charge(), each.currency()));
+        breakdown.strategies().forEach(each -> charge(name(each.subject()), each.charge(), each.currency()));
+        breakdown.classes().forEach(each -> charge(name(each.riskClass()), each.charge(), each.currency()));
+        breakdown.scans().forEach(each -> charge(name(each.riskClass()), each.charge(), each.currency()));
         breakdown.groups().forEach(each -> charge(each.group(), each.charge(), each.currency()));
-        foreign().forEach(each -> charge(names.name(each.currency()), each.addOnUsd(), Terms.USD));
+        foreign().forEach(each -> charge(name(each.currency()), each.addOnUsd(), Terms.USD));
     }
 
     Margin margin() {
@@ -58,16 +60,19 @@ final class Movers {
     }
 
     /** Call it once. What is traded counts at the later exchange rate, and a currency's part is its move on the earlier cash. */
-    List<Movement.Mover> since(Movers earlier, Map<String, BookingLog.Proceeds> proceeds) {
-        proceeds.forEach((name, sum) -> gain(presentName(name), usd(sum.amount(), sum.currency())));
+    List<Movement.Mover> since(Movers earlier, BookingLog bookings) {
+        bookings.proceeds().forEach((name, sum) -> gain(name, usd(sum.amount(), sum.currency())));
         earlier.foreign()
                 .forEach(each -> gain(
                         names.name(each.currency()),
                         usd(each.cash(), each.currency()).subtract(earlier.usd(each.cash(), each.currency()))));
         Map<String, Movement.Mover> movers = new HashMap<>();
         Part none = new Part();
-        earlier.parts.forEach((name, part) ->
-                movers.merge(presentName(name), mover(presentName(name), part, none), Movement.Mover::followedBy));
+        earlier.parts.forEach((then, part) -> {
+            Integer instrument = earlier.instruments.get(then);
+            String name = instrument == null ? then : bookings.latestNameOf(instrument);
+            movers.merge(name, mover(name, part, none), Movement.Mover::followedBy);
+        });
         parts.forEach((name, part) -> movers.merge(name, mover(name, none, part), Movement.Mover::followedBy));
         return List.copyOf(movers.values());
     }
@@ -83,10 +88,9 @@ final class Movers {
                 after.mark);
     }
 
-    /** A symbol may have changed, and an expired instrument may have been forgotten. */
-    private String presentName(String name) {
-        int id = names.id(name);
-        return id == Names.UNKNOWN ? name : names.name(id);
+    private String name(int instrument) {
+        instruments.put(names.name(instrument), instrument);
+        return names.name(instrument);
     }
 
     private Stream<Breakdown.Currency> foreign() {

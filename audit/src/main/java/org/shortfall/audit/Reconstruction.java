@@ -1,11 +1,15 @@
 package org.shortfall.audit;
 
+import static org.shortfall.model.Activity.Type.CORPORATE_ACTION;
+import static org.shortfall.model.Activity.Type.DIVIDEND;
+
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -51,6 +55,10 @@ final class Reconstruction implements Effects {
     private Settlements expiries = new Settlements();
     private @Nullable Book untraded;
     private int namesSeen;
+
+    /** Cash that follows a late trade as an effect of its own is that trade's share of dividends. */
+    private int lastTraded = Names.UNKNOWN;
+
     private LongConsumer atEachPosition = _ -> {};
     private @Nullable List<Payment> payments;
     private @Nullable BookingLog bookings;
@@ -76,10 +84,22 @@ final class Reconstruction implements Effects {
         return payments;
     }
 
-    /** Returns a log that gets the chosen accounts' fills, cash and expiries from now on. */
+    /** Returns a log that gets all that moves the cash of the one chosen account from now on. */
     BookingLog recordBookings(int limit) {
-        bookings = new BookingLog(state, limit);
+        closeExpired();
+        bookings = new BookingLog(state, limit, chosenCash());
         return bookings;
+    }
+
+    private Map<Integer, BigDecimal> chosenCash() {
+        int account = kept.nextSetBit(0);
+        return account >= 0 && store.hasAccount(account) ? store.cash(account) : Map.of();
+    }
+
+    private void explain(Activity.Type type, int instrument, boolean isOfFills) {
+        if (bookings != null) {
+            bookings.explain(chosenCash(), type, instrument, isOfFills);
+        }
     }
 
     /** Returns the account as it is now but for later splits and expiries, whenever asked. It must be known. */
@@ -221,6 +241,7 @@ final class Reconstruction implements Effects {
     }
 
     private void logFill(int book, int instrument, long millionths, long price, Multiplier multiplier) {
+        lastTraded = instrument;
         if (bookings != null) {
             bookings.traded(Activity.Type.FILL, book, instrument, multiplier, Quantity.toBigDecimal(millionths), price);
         }
@@ -248,16 +269,42 @@ final class Reconstruction implements Effects {
 
     @Override
     public void toHolders(BookEffect change) {
+        // A log names the instrument behind each amount, so it needs them one at a time.
+        switch (change) {
+            case BookEffect.DividendsDue due
+            when bookings != null ->
+                new TreeMap<>(due.byInstrument())
+                        .forEach((id, payment) ->
+                                apply(new BookEffect.DividendsDue(Map.of(id, payment), due.pasts()), DIVIDEND, id));
+            case BookEffect.SplitLots split
+            when bookings != null ->
+                new TreeMap<>(split.byInstrument())
+                        .forEach((id, payouts) -> apply(
+                                new BookEffect.SplitLots(Map.of(id, payouts), split.effectiveNs(), split.pasts()),
+                                CORPORATE_ACTION,
+                                id));
+            case BookEffect.LackedDividend lacked -> apply(change, DIVIDEND, lacked.instrument());
+            case BookEffect.CorrectedPayouts corrected ->
+                apply(change, CORPORATE_ACTION, corrected.owed().instrument());
+            case BookEffect.Reopened reopened ->
+                apply(change, Activity.Type.EXPIRY, reopened.settlement().instrument());
+            default -> apply(change, CORPORATE_ACTION, Names.UNKNOWN);
+        }
+    }
+
+    private void apply(BookEffect change, Activity.Type type, int instrument) {
         change.applyTo(store);
         if (untraded != null) {
             change.applyTo(untraded);
         }
+        explain(type, instrument, type == Activity.Type.EXPIRY);
     }
 
     @Override
     public void judged(int account, Judgement change) {
         if (keeps(account)) {
             var _ = change.applyTo(store, account);
+            explain(Activity.Type.OPENING, Names.UNKNOWN, false);
         }
     }
 
@@ -265,7 +312,23 @@ final class Reconstruction implements Effects {
     public void toAccount(int account, AccountEffect change) {
         if (keeps(account)) {
             change.applyTo(store, account);
+            switch (change) {
+                case AccountEffect.Rebooked fill -> explain(CORPORATE_ACTION, fill.instrument(), true);
+                case AccountEffect.TradeBeforeSplit trade ->
+                    explain(CORPORATE_ACTION, trade.payouts().instrument(), false);
+                case AccountEffect.DividendOnTrade due ->
+                    explain(DIVIDEND, due.payment().instrument(), false);
+                case AccountEffect.Cash _ -> explain(DIVIDEND, lastTraded, false);
+                case AccountEffect.PlacedOpening _ -> explain(Activity.Type.OPENING, Names.UNKNOWN, false);
+                default -> explain(CORPORATE_ACTION, Names.UNKNOWN, false);
+            }
         }
+    }
+
+    @Override
+    public void reopened(Settlement settlement) {
+        closeExpired();
+        Effects.super.reopened(settlement);
     }
 
     @Override
@@ -284,7 +347,7 @@ final class Reconstruction implements Effects {
 
     @Override
     public void settlingLate(int account, int book, Settlement settlement) {
-        if (keeps(account)) {
+        if (keeps(account) && !settlement.awaitsDeliveries()) {
             logExpiry(book, store.quantity(account, book, settlement.instrument()), settlement);
         }
     }
@@ -305,5 +368,8 @@ final class Reconstruction implements Effects {
     public void forgotten(BitSet instruments) {
         closeExpired();
         toHolders(new BookEffect.Forgotten(instruments));
+        if (bookings != null) {
+            bookings.forget(instruments);
+        }
     }
 }

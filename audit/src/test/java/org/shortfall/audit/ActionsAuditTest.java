@@ -12,17 +12,24 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.shortfall.model.Activity;
+import org.shortfall.model.Dividend;
 import org.shortfall.model.Expiry;
 import org.shortfall.model.Fill;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Movement;
+import org.shortfall.model.Multiplier;
 import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.OptionAdjustment;
+import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.PriceOverride;
 import org.shortfall.model.PriceRelease;
 import org.shortfall.model.Split;
 import org.shortfall.model.Tick;
+import org.shortfall.protocol.Epoch;
+import org.shortfall.protocol.Marks;
 import org.shortfall.protocol.Records;
 import org.shortfall.protocol.service.AccountAt;
 import org.shortfall.storage.StorageOptions;
@@ -39,11 +46,12 @@ class ActionsAuditTest {
     void writeTheDay() {
         List<Input> morning = List.of(
                 stock("ACME", 90),
-                Instrument.option("CALL", Kind.CALL, 6 * ONE, "ACME", 120 * ONE),
+                Instrument.option("CALL", Kind.CALL, 6 * ONE, "ACME", 90 * ONE),
                 account("A", 0),
                 new OpeningPosition("A", "", "ACME", 101),
                 new OpeningPosition("A", "", "CALL", 2),
-                Split.now("actions", 1, "ACME", 3, 2, 50));
+                Split.now("actions", 1, "ACME", 3, 2, 50),
+                new PriceConfirmation("CALL", "ann", "not adjusted", 50));
         List<Input> afternoon = List.of(
                 new Fill("venue", 1, "A", "", "ACME", 1, 80 * ONE, 40),
                 new Tick("ACME", 62 * ONE, 60),
@@ -60,13 +68,14 @@ class ActionsAuditTest {
 
     @Test
     void eachPositionIsRecomputed() {
-        List<AccountAt> positions = LongStream.rangeClosed(OPENED, 11)
+        List<AccountAt> positions = LongStream.rangeClosed(OPENED, 12)
                 .mapToObj(position -> new AccountAt("A", position))
                 .toList();
 
         assertThat(audit.asOf(positions))
                 .map(value -> value.margin().equity() + (value.margin().overridden() ? "!" : ""))
-                .containsExactly("10290.00", "10290.00", "10300.00", "10606.00", "10453.00!", "9453.00!", "9606.00");
+                .containsExactly(
+                        "10290.00", "10290.00", "10290.00", "10300.00", "10606.00", "10453.00!", "9453.00!", "9606.00");
         assertThat(audit.recompute().accounts().getFirst().margin().requirement())
                 .isEqualByComparingTo("2371.50");
     }
@@ -76,7 +85,7 @@ class ActionsAuditTest {
         assertThat(equityByCause(audit.why("A", OPENED, OPENED + 1))).containsOnly(0);
         // 151 shares gained 2 and 200 units of the call lost 5. The late fill's 2 shares are worth 124, for 80 and 30
         // in lieu.
-        assertThat(equityByCause(audit.why("A", OPENED, 11))).containsExactly(-698, 0, 0, 14);
+        assertThat(equityByCause(audit.why("A", OPENED, 12))).containsExactly(-698, 0, 0, 14);
     }
 
     @Test
@@ -120,6 +129,65 @@ class ActionsAuditTest {
                             Instrument.option("CALL", Kind.CALL, 3 * ONE, "NEWCO", 60 * ONE))));
         }
         assertThat(equityByCause(Audit.of(renamed, null).why("A", 4, 7))).containsOnly(0);
+    }
+
+    @Test
+    void activityAddsUpOverALateAdjustmentADividendAndAFraction(@TempDir Path late) {
+        Audit files = auditOf(
+                late,
+                stock("ACME", 120),
+                Instrument.option("CALL", Kind.CALL, 30 * ONE, "ACME", 90 * ONE),
+                account("A", 0),
+                new OpeningPosition("A", "", "ACME", 101),
+                Split.now("actions", 1, "ACME", 3, 2, 50),
+                new Fill("venue", 1, "A", "", "CALL", 10, 20 * ONE, 60),
+                new OptionAdjustment("CALL", null, 60 * ONE, Multiplier.of(150), null, 50, 70),
+                new Dividend("dividends", 1, "ACME", ONE, 80),
+                new Fill("venue", 2, "A", "", "ACME", 9, 80 * ONE, 70));
+
+        Activity activity = files.activity("A", 4, 10, 10);
+
+        assertThat(activity.items())
+                .map(item -> "%s %s %s".formatted(item.type(), item.instrument(), item.amount()))
+                .containsExactly(
+                        "CORPORATE_ACTION ACME 40",
+                        "FILL CALL -20000",
+                        "CORPORATE_ACTION CALL -10000",
+                        "DIVIDEND ACME 151",
+                        "FILL ACME -720",
+                        "DIVIDEND ACME 9");
+        assertThat(activity.cashAfter().get("USD")).isEqualByComparingTo("-30520");
+        assertThat(files.why("A", 6, 8).other().equity()).isZero();
+    }
+
+    @Test
+    void whyFollowsAContractWhoseSymbolASplitGivesToAnother(@TempDir Path renamed) {
+        String low = "ACME  270319C00050000";
+        String high = "ACME  270319C00100000";
+        Audit files = auditOf(
+                renamed,
+                stock("ACME", 120),
+                Instrument.option(low, Kind.CALL, 70 * ONE, "ACME", 50 * ONE),
+                Instrument.option(high, Kind.CALL, 20 * ONE, "ACME", 100 * ONE),
+                account("A", 0),
+                new OpeningPosition("A", "", high, 10),
+                new Fill("venue", 1, "A", "", low, -3, 71 * ONE, 40),
+                Split.now("actions", 1, "ACME", 2, 1, 50));
+
+        assertThat(files.why("A", 6, 8).instruments())
+                .filteredOn(mover -> mover.equity().signum() != 0)
+                .map(mover -> mover.instrument() + " " + mover.equity())
+                .containsExactly("ACME  270319C00025000 300.00");
+    }
+
+    /** An epoch follows the first four, so that the shard's time has passed every action's. */
+    private static Audit auditOf(Path folder, Input... inputs) {
+        try (NodeFiles files = new NodeFiles(folder, StorageOptions.DEFAULTS)) {
+            files.commit(new Records(1, List.of(inputs).subList(0, 4)));
+            files.commit(Epoch.of(100, new Marks.Builder(1).build()));
+            files.commit(new Records(2, List.of(inputs).subList(4, inputs.length)));
+        }
+        return Audit.of(folder, null);
     }
 
     private static List<Integer> equityByCause(Movement movement) {

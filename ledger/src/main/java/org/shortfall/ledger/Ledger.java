@@ -124,7 +124,13 @@ public final class Ledger {
             Tag tag = state.tag();
             Consumer<Valuations> answered = answers -> done.accept(Applied.of(verdicts, tag, answers));
             if (withAnswers) {
-                workers.answer(names().accounts(), verdicts.accounts(), tag, answered);
+                // Answers wait only for their own accounts' workers.
+                Consumer<Valuations> onceAllHaveChecked = answers -> whenApplied(_ -> answered.accept(answers));
+                workers.answer(
+                        names().accounts(),
+                        verdicts.accounts(),
+                        tag,
+                        verdicts.checksOtherAccounts() ? onceAllHaveChecked : answered);
             } else if (provisional) {
                 workers.whenApplied(tag, () -> answered.accept(noAnswers));
             } else {

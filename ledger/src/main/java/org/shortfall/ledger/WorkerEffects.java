@@ -205,6 +205,12 @@ final class WorkerEffects implements Effects {
     }
 
     @Override
+    public void reopened(Settlement settlement) {
+        closeExpired();
+        Effects.super.reopened(settlement);
+    }
+
+    @Override
     public void forgotten(BitSet instruments) {
         closeExpired();
         toHolders(new BookEffect.Forgotten(instruments));

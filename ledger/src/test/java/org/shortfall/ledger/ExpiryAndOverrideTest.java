@@ -18,6 +18,7 @@ import org.shortfall.model.Expiry;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
 import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.PriceConfirmation;
 import org.shortfall.model.PriceOverride;
 import org.shortfall.model.PriceRelease;
 import org.shortfall.model.Quantity;
@@ -44,6 +45,7 @@ class ExpiryAndOverrideTest {
         desk.rig.apply(new OpeningPosition("B", "one", "CALL", 5), new OpeningPosition("B", "two", "CALL", -7));
         assertThat(desk.rig.read("A").feeds()).isNotZero();
         desk.tick("OIL", "-35", 2);
+        desk.tick("ACME", "121.5", 2);
 
         desk.rig.apply(new Expiry("OIL", price("-37.63")), new Expiry("CALL", price("1.5")));
 
@@ -77,6 +79,8 @@ class ExpiryAndOverrideTest {
     @Test
     void aFillFromBeforeASplitIsConvertedAndThenSettled() {
         desk.send(Split.now("actions", 1, "ACME", 3, 2, 50 * SECOND));
+        desk.send(new PriceConfirmation("CALL", "ann", "not adjusted", 51 * SECOND));
+        desk.tick("ACME", "83.33", 51);
         desk.send(new Expiry("CALL", 5 * ONE));
 
         desk.fill("B", "CALL", 2, "6", 40);

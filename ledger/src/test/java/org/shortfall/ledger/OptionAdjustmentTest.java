@@ -15,7 +15,6 @@ import static org.shortfall.ledger.Inputs.account;
 import static org.shortfall.ledger.Inputs.stock;
 import static org.shortfall.model.Outcome.DUPLICATE;
 import static org.shortfall.model.Outcome.SAVED;
-import static org.shortfall.model.Reason.Cause.LATE_SPLIT;
 import static org.shortfall.model.Reason.Cause.SUSPENSE;
 import static org.shortfall.model.Reason.Cause.UNADJUSTED_OPTION;
 
@@ -177,7 +176,7 @@ class OptionAdjustmentTest {
         hold(desk, "A", call("C", "120", "15"), -10);
         desk.send(split(1, 3, 2, 10, 10));
         desk.send(adjustment("C", null, "80", "150", 0, 20));
-        desk.send(adjustment("C", null, "75", null, 0, 30));
+        desk.send(adjustment("C", null, "75", null, 30, 30));
 
         assertThat(desk.send(call("C", "120", "15"))).isEqualTo(DUPLICATE);
         assertThat(desk.send(Rows.terms("C strike=120"))).isEqualTo(DUPLICATE);
@@ -190,7 +189,7 @@ class OptionAdjustmentTest {
     void aNewMultiplierLeavesEquityAsItWas(String multiplier) {
         hold(desk, "A", call("C", "120", "15.01"), -10);
 
-        desk.send(adjustment("C", null, "130", multiplier, 0, 20));
+        desk.send(adjustment("C", null, "130", multiplier, 20, 20));
 
         assertThat(terms(desk, "C")).isEqualTo("C 130 x" + multiplier);
         assertThat(desk.equity("A")).isEqualByComparingTo("21990");
@@ -242,7 +241,7 @@ class OptionAdjustmentTest {
     }
 
     @Test
-    void anExerciseGoesByTheTermsOfItsTimeAndOneThatCameTooSoonIsFlagged() {
+    void anExerciseGoesByTheTermsOfItsTimeAndOneThatCameTooSoonIsBookedAgain() {
         hold(desk, "A", call("C", "100", "20"), 2);
         desk.send(new OpeningPosition("B", "", "C", 1));
         desk.send(new Dividend("actions", 1, "X", price("10"), 10 * SECOND));
@@ -254,7 +253,8 @@ class OptionAdjustmentTest {
 
         assertThat(desk.cash("A")).isEqualByComparingTo("28000");
         assertThat(doubts(desk, "A")).isEmpty();
-        assertThat(doubts(desk, "B")).containsExactly(LATE_SPLIT);
+        assertThat(desk.cash("B")).isEqualByComparingTo("-9000");
+        assertThat(doubts(desk, "B")).isEmpty();
     }
 
     @Test
@@ -273,6 +273,7 @@ class OptionAdjustmentTest {
         assertThat(doubts(desk, "A")).containsExactly(UNADJUSTED_OPTION);
 
         desk.clock(OsiSymbol.parse(OLD).expiry().toEpochDay() * 86_400);
+        desk.send(new PriceConfirmation(OLD, "ann", "not adjusted", 20 * SECOND));
         desk.send(new Expiry(OLD, 0));
         assertThat(desk.refusal(adjustment(OLD, NEW, "80", "150", 0, 20))).contains("settled");
     }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * What was booked to an account after one tag and up to another, in the journal's order.
  *
  * @param items the latest of {@code total}
- * @param cashBefore by currency. Corporate actions that are not among the items change it too
+ * @param cashBefore by currency. With all the items it adds up to {@code cashAfter}
  */
 public record Activity(
         String account,
@@ -24,11 +24,16 @@ public record Activity(
     public enum Type {
         FILL,
         CASH,
-        EXPIRY
+        EXPIRY,
+        DIVIDEND,
+        /** Cash for a fraction, or what fills pay anew once a late split or adjustment has come. */
+        CORPORATE_ACTION,
+        /** What an opening position owes, such as a future's value at its carried price. */
+        OPENING
     }
 
     /**
-     * One booking. That of cash has no book, instrument, quantity or price.
+     * One booking. Only a fill or an expiry has a book, a quantity and a price, and any other may lack an instrument.
      *
      * @param amount what it added to cash
      */

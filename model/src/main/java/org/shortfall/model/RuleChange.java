@@ -50,6 +50,16 @@ public enum RuleChange {
     MATCHED_REVERSALS(V5, "A negative dividend takes back no more than went ex at its time."),
     SETTLED_NEAR_THE_MARK(V5, "A stock, bond or future is settled only at a price that its mark could move to."),
 
+    // Options.
+    TERMS_FOR_EACH_ACTION(
+            V5,
+            "An option owes terms for each action. Until they come it is not settled, and its traders are flagged."),
+    DELIVERIES_JUDGED_AGAIN(
+            V5, "A delivery is booked again if its terms or its holding change, and is known under any name."),
+    SETTLED_NEAR_ITS_VALUE(
+            V5, "An option is settled only near its value, and a late close decides whether it lapsed in the money."),
+    AMENDMENTS_ACROSS_NEW_TERMS(V5, "A bust or correction is flagged if its trade was paid by other terms."),
+
     // Outcomes.
     REMEMBERED_REFUSALS(V5, "The late copy of a refused request is refused too."),
 

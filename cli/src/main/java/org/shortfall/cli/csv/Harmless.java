@@ -91,8 +91,6 @@ enum Harmless {
     PRICE_TYPE(_ -> true, "(price|px|quote)(type|basis)", words("(per )?(unit|share)|percent( of par)?|clean|close")),
     QUANTITY_TYPE(_ -> true, "(quantity|qty)(type|units?)", words("shares?|contracts?|units?|face|par|nominal")),
     DOLLARS(_ -> true, "(base|account)(currency|ccy)", words("usd")),
-    CASH_DIVIDEND(
-            layout -> layout == RowKind.DIVIDENDS, "(dividend)?type", words("(cash|regular|special)( dividend)?")),
 
     // From here on a zero says something, and so does an empty cell among others that are not.
 

@@ -177,7 +177,7 @@ record HeaderSearch(Layout kind, Columns told) {
         if (!mapped.isEmpty() || told.ignores(cell)) {
             return mapped;
         }
-        String simple = Columns.simplify(cell);
+        String simple = Columns.simplify(cell).replace("dividendtype", "type");
         return own().filter(column -> column.replace("_", "").equals(simple))
                 .filter(column -> !told.provides(column)
                         || (told.isShared() && !told.fixed().containsKey(column)))

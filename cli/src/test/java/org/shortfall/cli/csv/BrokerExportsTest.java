@@ -124,6 +124,7 @@ class BrokerExportsTest {
             POSITIONS   | Sec Type=WAR                    | security type 'WAR' is not stock
             POSITIONS   | Market Value=(800)              | value is negative, but its quantity has no minus
             FILLS       | Action=Dividend                 | side 'Dividend' is not buy, sell, long or short
+            DIVIDENDS   | ex_time=2027-02-01T14:30Z; Dividend Type=Stock Dividend | type 'Stock Dividend' is not one of regular, cash, special
             FILLS       | Currency=JPY                    | the price is in JPY, but OAK is priced in USD
             FILLS       | price=£80                       | the price is in GBP, but OAK is priced in USD
             FILLS       | price=80 EUR                    | the price is in EUR, but OAK is priced in USD
@@ -186,7 +187,6 @@ class BrokerExportsTest {
             POSITIONS   | Name=OAK 03/19/2027 75.00 P
             FILLS       | LevelOfDetail=ORDER
             ACCOUNTS    | Base Currency=EUR
-            DIVIDENDS   | ex_time=2027-02-01T14:30Z; Type=Stock Dividend
             FILLS       | Long/Short=Short
             FILLS       | Status=Cancelled
             FILLS       | Cancel Flag=Y

@@ -1005,6 +1005,7 @@ components:
         instrument: {$ref: "#/components/schemas/Name"}
         amount: {$ref: "#/components/schemas/Decimal"}
         ex_time: {type: string, format: date-time}
+        type: {type: string, enum: [regular, cash, special]}
     Delivery:
       type: object
       additionalProperties: false
@@ -1560,7 +1561,7 @@ components:
       properties:
         position: {type: integer, format: int64}
         time: {$ref: "#/components/schemas/Time"}
-        kind: {type: string, enum: [fill, cash, expiry]}
+        kind: {type: string, enum: [fill, cash, expiry, dividend, corporate_action, opening]}
         book: {$ref: "#/components/schemas/Name"}
         instrument: {$ref: "#/components/schemas/Name"}
         quantity: {$ref: "#/components/schemas/Decimal"}

@@ -27,6 +27,7 @@ public final class Verdicts {
     private final Map<Integer, String> reasons = new ConcurrentSkipListMap<>();
     private final SortedMap<Integer, Question> questions = new TreeMap<>();
     private final List<Long> heldDeliveries = new ArrayList<>(0);
+    private boolean checksOtherAccounts;
     private @Nullable IntPredicate savedBefore;
     private long number;
 
@@ -132,6 +133,15 @@ public final class Verdicts {
 
     public SortedMap<Integer, Question> questions() {
         return questions;
+    }
+
+    /** Whether deliveries are being checked for accounts that the body does not name. */
+    public boolean checksOtherAccounts() {
+        return checksOtherAccounts;
+    }
+
+    public void setChecksOtherAccounts(boolean checks) {
+        checksOtherAccounts = checks;
     }
 
     /** Called by the account's worker, as {@link #overruleOpening} is. */

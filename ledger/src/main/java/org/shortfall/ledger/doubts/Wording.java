@@ -78,6 +78,10 @@ public enum Wording {
     QUOTED_AS("its mark came under %s, which was by then another contract's symbol: price it, then confirm it"),
     QUOTED_AT_RENAMING("its mark may be that of another owner of the name %s: its next price ends this, or confirm it"),
     DELIVERED_ON_OLD_TERMS("it was exercised or assigned on its old terms: reconcile the account, and dismiss this"),
+    DELIVERED_ON_LOST_CONTRACTS(
+            "it may no longer have held what was exercised or assigned: reconcile the account, and dismiss this"),
+    TRADE_AT("a trade in %s at %s"),
+    SETTLED_UNADJUSTED("it was settled first, so reconcile the account, and then confirm the option"),
     TRADED_BEFORE_MERGER("the trade missed a split or dividend of %s: reconcile the account, and dismiss this"),
     LATER_SPLIT_FIRST("a later split took effect here first: reconcile its holders, then confirm it"),
     FILLS_IN_OLD_SHARES(

@@ -10,6 +10,7 @@ import org.shortfall.ledger.actions.PaidDividends;
 import org.shortfall.ledger.actions.Payout;
 import org.shortfall.ledger.actions.Payouts;
 import org.shortfall.ledger.actions.RecentFills;
+import org.shortfall.ledger.actions.Settlement;
 import org.shortfall.ledger.actions.Settlements;
 import org.shortfall.margin.engine.Book;
 import org.shortfall.margin.rules.InstrumentReason;
@@ -157,6 +158,13 @@ public sealed interface BookEffect extends Effect {
         @Override
         public void applyTo(Book book) {
             settlements.closeAll(book);
+        }
+    }
+
+    record Reopened(Settlement settlement) implements BookEffect {
+        @Override
+        public void applyTo(Book book) {
+            settlement.reopenAll(book);
         }
     }
 

@@ -94,6 +94,11 @@ public interface Effects {
     /** Closes every lot of an instrument. */
     void expired(Settlement settlement);
 
+    /** Undoes that. */
+    default void reopened(Settlement settlement) {
+        toHolders(new BookEffect.Reopened(settlement));
+    }
+
     /** The next split takes effect, or the next day begins, with the first epoch of this time or later. */
     default void epochNeededAt(long timeNs) {}
 

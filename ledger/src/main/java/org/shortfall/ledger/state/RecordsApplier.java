@@ -306,6 +306,12 @@ public final class RecordsApplier {
     }
 
     void retryReleased() {
+        do {
+            placeReleased();
+        } while (deliveries.judgeAgain());
+    }
+
+    private void placeReleased() {
         for (Need need = met.poll(); need != null; need = met.poll()) {
             for (Suspense.Waiting waiting : state.suspense.release(need)) {
                 switch (waiting.input()) {

@@ -198,7 +198,10 @@ public final class ShardState {
         }
         // An epoch or a fill may have made a split take effect.
         recordsApplier.retryReleased();
-        holdingChecks.ask(verdicts);
+        // Nobody acts on an epoch's receipt.
+        if (!(body instanceof Epoch || body instanceof DeltaEpoch)) {
+            holdingChecks.ask(verdicts);
+        }
         sections.repricing.refresh();
         sections.repricing.tellBooks();
         sections.prices.unmentioned.tellDesk();

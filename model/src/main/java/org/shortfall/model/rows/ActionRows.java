@@ -1,5 +1,6 @@
 package org.shortfall.model.rows;
 
+import java.util.Locale;
 import org.shortfall.model.Alias;
 import org.shortfall.model.Delivery;
 import org.shortfall.model.Dividend;
@@ -60,7 +61,17 @@ final class ActionRows {
                 row.whole("sequence"),
                 row.name("instrument"),
                 row.price("amount"),
-                row.timeNsOrNow("ex_time"));
+                row.timeNsOrNow("ex_time"),
+                isSpecial(row.name("type", "regular")));
+    }
+
+    private static boolean isSpecial(String type) {
+        return switch (type.toLowerCase(Locale.ROOT).replaceFirst(" dividend$", "")) {
+            case "special" -> true;
+            case "regular", "cash" -> false;
+            default ->
+                throw new InvalidInputException("type '%s' is not one of regular, cash, special".formatted(type));
+        };
     }
 
     static Delivery exercise(Fields row) {

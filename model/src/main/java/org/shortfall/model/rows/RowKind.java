@@ -36,7 +36,7 @@ public enum RowKind implements Layout {
     ADJUSTMENTS(ActionRows::adjustment, "instrument", "new_symbol strike multiplier deliverable effective"),
     SYMBOL_CHANGES(ActionRows::symbolChange, "instrument new_symbol", "effective"),
     ALIASES(ActionRows::alias, "instrument alias", "effective"),
-    DIVIDENDS(ActionRows::dividend, "source sequence instrument amount ex_time", ""),
+    DIVIDENDS(ActionRows::dividend, "source sequence instrument amount ex_time", "type"),
     EXERCISES(ActionRows::exercise, "source sequence account instrument quantity", "book time"),
     ASSIGNMENTS(ActionRows::assignment, "source sequence account instrument quantity", "book time"),
     EXPIRIES(ActionRows::expiry, "instrument price", ""),

@@ -32,6 +32,8 @@ public final class BackOfficeClearance implements Clearance {
         return state.instruments.isListed(instrument)
                 && !state.instruments.isIndex(instrument)
                 && !state.adjustments.isSettled(instrument)
+                && !state.owedTerms.has(instrument)
+                && !state.delivered.anyOf(instrument)
                 && !state.unadjusted.holdsBack(instrument, Long.MAX_VALUE);
     }
 

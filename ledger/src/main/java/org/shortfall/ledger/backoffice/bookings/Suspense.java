@@ -184,6 +184,11 @@ public final class Suspense implements Section {
         return taken;
     }
 
+    /** An input for no account has changed holdings. */
+    public void checkHoldingsAgain() {
+        newlyAwaitingHoldings.or(awaitingHoldings);
+    }
+
     /** Takes out the delivery at this position, if it still waits for its holding. */
     public @Nullable Delivery releaseDelivery(long position) {
         Waiting waiting = byPosition.get(position);

@@ -84,11 +84,17 @@ public final class Trades {
 
     /** The quantity and price are in the shares of the trade's own time. */
     public void trade(int account, int book, int instrument, long millionths, long price, long timeNs) {
+        book(account, book, instrument, millionths, price, timeNs);
+        state.delivered.traded(account, instrument, millionths, timeNs, false);
+    }
+
+    private void book(int account, int book, int instrument, long millionths, long price, long timeNs) {
         Invariants.check(instruments.isListed(instrument), "a trade is booked only in a defined instrument");
         recentFills.add(account, book, instrument, QuantityCode.of(millionths), price, timeNs, calendar.nowNs());
         postings.traded(account, book, instrument, millionths, price, timeNs);
         newAccounts.stopWaiting(account);
         undated.traded(account, timeNs);
+        state.owedTerms.traded(account, instrument, timeNs);
         if (!adjustments.has(instrument) && !dividends.anyPaidAfter(timeNs)) {
             effects.trade(account, book, instrument, millionths, price);
         } else {
@@ -162,7 +168,9 @@ public final class Trades {
 
     /** A bust's or correction's trade, which is in the shares of the original's time but happens now. */
     public void amend(int account, int book, int instrument, long millionths, long price, long timeNs) {
-        trade(account, book, instrument, millionths, price, timeNs);
+        book(account, book, instrument, millionths, price, timeNs);
+        state.delivered.traded(account, instrument, millionths, timeNs, true);
+        state.prices.redefinedHoldings.amended(account, instrument, timeNs);
         postings.add(
                 new Amended(new Traded(account, book, instrument, millionths, price, timeNs), postings.presentNs()));
     }

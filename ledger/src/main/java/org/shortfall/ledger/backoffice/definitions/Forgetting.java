@@ -20,12 +20,15 @@ record Forgetting(Sections state, Effects effects) {
     long forget(BitSet ids) {
         ids.stream().forEach(state.prices.lapses::end);
         effects.forgotten(ids);
+        state.delivered.forget(ids);
         long latestNs = Math.max(state.recentFills.forget(ids), state.postings.forget(ids));
         InstrumentNames names = state.names.instruments();
         names.forget(ids);
         ids.stream().forEach(id -> {
             state.adjustments.forget(id);
             state.repricing.forget(id);
+            state.owedTerms.end(id);
+            state.prices.redefinedHoldings.forget(id);
             state.prices.suspectMarks.table.set(id, null);
             state.doubts.onInstruments.of(id).stream()
                     .map(Reason::cause)

@@ -7,20 +7,29 @@ import java.util.TreeMap;
 import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
+import org.shortfall.ledger.snapshot.Items;
+import org.shortfall.ledger.snapshot.LongRows;
+import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.Reason;
+import org.shortfall.model.RuleChange;
+import org.shortfall.protocol.ByteReader;
 
 /**
  * Flags the accounts that traded an instrument just before its kind, multiplier or currency changed. Such a change is
  * refused for anything held, but a first fill can come between that check and the change, and it paid by the old terms.
+ * So did a trade that had been closed, and a bust of that would repay it by the new.
  */
-public final class RedefinedHoldings {
+public final class RedefinedHoldings implements Section {
     private record Holding(int account, int instrument) {}
 
     private final Sections state;
     /** It is empty between bodies. */
     private final BitSet redefined = new BitSet();
+
+    /** For each instrument that has been traded under other terms, the latest time of such a trade. */
+    private final LongRows lastTradeNs = new LongRows(1);
 
     public RedefinedHoldings(Sections state) {
         this.state = state;
@@ -47,18 +56,55 @@ public final class RedefinedHoldings {
         }
         Map<Holding, Long> traded =
                 new TreeMap<>(Comparator.comparingInt(Holding::account).thenComparingInt(Holding::instrument));
+        redefined.stream().forEach(id -> noteTrade(id, state.recentFills.forgottenUntilNs(id)));
         for (RecentFills.Trade fill : state.recentFills.since(Long.MIN_VALUE, redefined)) {
+            noteTrade(fill.instrument(), fill.timeNs());
             traded.merge(new Holding(fill.account(), fill.instrument()), fill.millionths(), Long::sum);
         }
         redefined.clear();
         traded.forEach((holding, millionths) -> {
             if (millionths != 0) {
-                state.doubts.raise(
-                        holding.account,
-                        StoredReason.of(Reason.Cause.CHANGED_TERMS)
-                                .withInstrument(state.names.instruments().name(holding.instrument))
-                                .withDetail(Wording.RECONCILE_CASH));
+                raise(holding.account, holding.instrument);
             }
         });
+    }
+
+    private void noteTrade(int instrument, long timeNs) {
+        if (timeNs > lastTradeNs.get(instrument, 0) && state.versions.has(RuleChange.AMENDMENTS_ACROSS_NEW_TERMS)) {
+            lastTradeNs.set(instrument, 0, timeNs);
+        }
+    }
+
+    /** Follows a bust or correction of a trade of this time. The terms may have changed earlier in the same body. */
+    public void amended(int account, int instrument, long timeNs) {
+        long lastNs = lastTradeNs.get(instrument, 0);
+        if ((lastNs != 0 && timeNs <= lastNs)
+                || (redefined.get(instrument) && state.versions.has(RuleChange.AMENDMENTS_ACROSS_NEW_TERMS))) {
+            raise(account, instrument);
+        }
+    }
+
+    private void raise(int account, int instrument) {
+        state.doubts.raise(
+                account,
+                StoredReason.of(Reason.Cause.CHANGED_TERMS)
+                        .withInstrument(state.names.instruments().name(instrument))
+                        .withDetail(Wording.RECONCILE_CASH));
+    }
+
+    void forget(int instrument) {
+        if (lastTradeNs.get(instrument, 0) != 0) {
+            lastTradeNs.clear(instrument);
+        }
+    }
+
+    @Override
+    public Items freeze() {
+        return lastTradeNs.freeze();
+    }
+
+    @Override
+    public void restore(ByteReader item) {
+        var _ = lastTradeNs.restore(item);
     }
 }

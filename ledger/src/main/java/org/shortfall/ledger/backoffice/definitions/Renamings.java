@@ -299,6 +299,9 @@ public final class Renamings {
         effects.toHolders(new BookEffect.Merger(from, into));
         state.recentFills.replaceInstrument(from, into);
         state.undated.merged(from, into);
+        state.owedTerms.merged(from, into);
+        state.delivered.merged(from, into);
+        state.suspense.checkHoldingsAgain();
         instruments.optionsOn(from).forEach(option -> instruments.define(option, instruments.given(option)));
         for (Reason.Cause cause : Reason.Cause.values()) {
             state.doubts.endOnInstrument(from, cause);

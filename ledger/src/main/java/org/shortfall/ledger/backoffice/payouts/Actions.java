@@ -169,6 +169,6 @@ public final class Actions {
         return isEarly && !followsUnderlying && !state.propagation.isTaking()
                 ? "%s does not expire until %s. If that date is wrong, change its expiry first"
                         .formatted(given.instrument(), expiry)
-                : null;
+                : state.unadjusted.objectionToSettling(id);
     }
 }

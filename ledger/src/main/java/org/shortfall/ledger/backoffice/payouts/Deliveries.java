@@ -6,16 +6,22 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.backoffice.bookings.Need;
 import org.shortfall.ledger.backoffice.bookings.Repeats;
 import org.shortfall.ledger.backoffice.bookings.Suspense;
 import org.shortfall.ledger.backoffice.bookings.Trades;
+import org.shortfall.ledger.backoffice.payouts.BookedDeliveries.Booked;
+import org.shortfall.ledger.backoffice.payouts.BookedDeliveries.Outdated;
+import org.shortfall.ledger.backoffice.payouts.BookedDeliveries.UnderlyingTrade;
 import org.shortfall.ledger.backoffice.statements.DatedPostings;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.core.Verdicts;
 import org.shortfall.ledger.effects.Effects;
 import org.shortfall.ledger.identity.IdentityMatch;
+import org.shortfall.ledger.names.InstrumentNames;
 import org.shortfall.ledger.names.NameTables;
 import org.shortfall.ledger.names.Names;
 import org.shortfall.ledger.state.Sections;
@@ -42,9 +48,6 @@ public final class Deliveries {
     private final Repeats repeats;
     private final Effects effects;
 
-    /** @param remainder what the strike comes to, less the trade's value at a price of 8 decimals */
-    private record UnderlyingTrade(int instrument, Quantity quantity, long price, BigDecimal remainder) {}
-
     private interface Leg {
         void book(int account, int book, int instrument, long millionths, long price, long timeNs);
     }
@@ -62,10 +65,17 @@ public final class Deliveries {
         int account = names.accounts().intern(delivery.account());
         int book = names.books().intern(delivery.book());
         int spelling = names.instruments().spellings().intern(delivery.option());
-        int fingerprint = (int) mix(
-                mix(mix(mix(6, account), book), spelling), delivery.contracts().millionths());
+        IntUnaryOperator underName = name -> (int) mix(
+                mix(mix(mix(6, account), book), name), delivery.contracts().millionths());
+        int fingerprint = underName.applyAsInt(spelling);
         IdentityMatch seen = state.identities.judge(source, delivery.sequence(), fingerprint);
-        if (seen != IdentityMatch.NEW) {
+        if (seen == IdentityMatch.DIFFERENT
+                && otherNames(delivery)
+                        .map(underName)
+                        .anyMatch(other ->
+                                state.identities.judge(source, delivery.sequence(), other) == IdentityMatch.SAME)) {
+            return Verdict.DUPLICATE;
+        } else if (seen != IdentityMatch.NEW) {
             return repeats.of(seen, delivery.id(), fingerprint, delivery);
         }
         int option = trades.instrumentAt(spelling, delivery.timeNs());
@@ -78,6 +88,41 @@ public final class Deliveries {
         state.identities.save(source, delivery.sequence(), fingerprint, delivery.timeNs(), account);
         place(state.progress.position(), delivery);
         return Verdict.SAVED;
+    }
+
+    /** The spellings under which the same row may have been saved, as a stored fingerprint holds the name that was sent. */
+    private IntStream otherNames(Delivery delivery) {
+        if (!state.versions.has(RuleChange.DELIVERIES_JUDGED_AGAIN)) {
+            return IntStream.empty();
+        }
+        InstrumentNames instruments = names.instruments();
+        return IntStream.of(instruments.idAt(delivery.option(), delivery.timeNs()), instruments.id(delivery.option()))
+                .filter(state.instruments::isListed)
+                .flatMap(option -> IntStream.concat(
+                        instruments.spellingsOf(option).stream().mapToInt(Integer::intValue),
+                        IntStream.of(instruments.spellings().id(instruments.nameAt(option, delivery.timeNs())))));
+    }
+
+    /** Takes back those whose facts have changed, and places them again. Says whether there were any. */
+    public boolean judgeAgain() {
+        List<Outdated> outdated = state.delivered.takeOutdated();
+        for (Outdated each : outdated) {
+            Booked booked = each.booked();
+            Delivery delivery = booked.delivery();
+            post(
+                    delivery,
+                    booked.option(),
+                    delivery.contracts().millionths(),
+                    booked.trade().opposite(),
+                    false);
+            if (each.mayLackContracts()
+                    || names.instruments().idAt(delivery.option(), delivery.timeNs()) != booked.option()) {
+                place(booked.position(), delivery);
+            } else {
+                bookUnless(need(booked.position(), delivery), booked.position(), delivery);
+            }
+        }
+        return !outdated.isEmpty();
     }
 
     public void place(long position, Delivery delivery) {
@@ -118,7 +163,6 @@ public final class Deliveries {
             return;
         }
         int account = names.accounts().id(delivery.account());
-        int book = names.books().id(delivery.book());
         int option = names.instruments().idAt(delivery.option(), delivery.timeNs());
         UnderlyingTrade delivered = underlyingTrade(delivery, option);
         // One that was let past a cut-off is an amendment, so that the statement which lacked it does not take it out.
@@ -126,19 +170,29 @@ public final class Deliveries {
         if (isLate) {
             state.cutOffs.pastChanged(account, state.progress.position());
         }
+        post(delivery, option, -delivery.contracts().millionths(), delivered, isLate);
+        state.delivered.add(new Booked(option, account, position, delivery, delivered));
+    }
+
+    private void post(Delivery delivery, int option, long millionths, UnderlyingTrade delivered, boolean isLate) {
+        int account = names.accounts().id(delivery.account());
+        int book = names.books().id(delivery.book());
         Leg leg = isLate ? trades::amend : trades::trade;
-        leg.book(account, book, option, -delivery.contracts().millionths(), 0, delivery.timeNs());
-        leg.book(
-                account,
-                book,
-                delivered.instrument,
-                delivered.quantity.millionths(),
-                delivered.price,
-                delivery.timeNs());
-        if (delivered.remainder.signum() != 0) {
+        state.delivered.deliver(() -> {
+            leg.book(account, book, option, millionths, 0, delivery.timeNs());
+            leg.book(
+                    account,
+                    book,
+                    delivered.instrument(),
+                    delivered.millionths(),
+                    delivered.price(),
+                    delivery.timeNs());
+        });
+        if (delivered.remainder().signum() != 0) {
             int currency = state.instruments.get(option).terms().currency();
-            effects.cash(account, currency, delivered.remainder.negate());
-            var paid = new DatedPostings.Paid(account, currency, delivered.remainder.negate(), delivery.timeNs());
+            effects.cash(account, currency, delivered.remainder().negate());
+            var paid = new DatedPostings.Paid(
+                    account, currency, delivered.remainder().negate(), delivery.timeNs());
             state.postings.add(isLate ? new DatedPostings.PaidLate(paid, state.postings.presentNs()) : paid);
         }
     }
@@ -154,7 +208,7 @@ public final class Deliveries {
             return Need.instrument(option);
         }
         try {
-            int underlying = underlyingTrade(delivery, option).instrument;
+            int underlying = underlyingTrade(delivery, option).instrument();
             return trades.admits(underlying, delivery.timeNs()) ? null : Need.instrument(underlying);
         } catch (InvalidInputException _) {
             return Need.instrument(option);
@@ -199,6 +253,9 @@ public final class Deliveries {
                     "a delivery leaves " + remainder + ", which is more than rounding its price can");
         }
         return new UnderlyingTrade(
-                present.underlying(), quantity, price, remainder.setScale(Decimals.PLACES, RoundingMode.HALF_EVEN));
+                present.underlying(),
+                quantity.millionths(),
+                price,
+                remainder.setScale(Decimals.PLACES, RoundingMode.HALF_EVEN));
     }
 }

@@ -300,7 +300,7 @@ public final class DividendPayer {
         boolean isLarge = Math.abs(dividend.amount())
                 > state.adjustments.marketMark(entry.instrument()) / LARGE_DIVIDENDS_IN_PRICE;
         state.undatedPrices.paid(entry.instrument(), dividend, isLarge);
-        if (isLarge) {
+        if (isLarge || (dividend.special() && state.versions.has(RuleChange.TERMS_FOR_EACH_ACTION))) {
             state.unadjusted.doubtAllOn(
                     entry.instrument(),
                     dividend.exTimeNs(),

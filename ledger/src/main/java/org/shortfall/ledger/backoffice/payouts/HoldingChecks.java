@@ -25,12 +25,15 @@ public record HoldingChecks(Sections state, Effects effects) {
             return;
         }
         BitSet concerned = state.suspense.takeNewlyAwaitingHoldings();
+        BitSet others = (BitSet) concerned.clone();
         for (int account : verdicts.accounts()) {
             if (account != Names.UNKNOWN) {
                 concerned.set(account);
+                others.clear(account);
             }
         }
         concerned.and(waiting);
+        verdicts.setChecksOtherAccounts(others.intersects(waiting));
         concerned.stream().forEach(account -> {
             List<Claim> claims = state.suspense.waitingFor(Need.holding(account)).stream()
                     .map(each -> claimOf(each.position(), (Delivery) each.input()))

@@ -1,13 +1,19 @@
 package org.shortfall.ledger.backoffice.payouts;
 
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.shortfall.ledger.actions.Adjustment;
 import org.shortfall.ledger.actions.Settlement;
+import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.effects.Effects;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.margin.rules.Anchor;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
+import org.shortfall.model.Times;
 
 /**
  * Doubts an option that is settled at far less than it is in the money by, as nearly all of those are exercised. Its positions
@@ -20,9 +26,59 @@ public record Lapses(Sections state, Effects effects) {
         if (!state.versions.has(RuleChange.CHECKED_DELIVERIES) || !state.instruments.isOption(id)) {
             return false;
         }
-        Anchor anchor = Anchor.of(state.instruments.presentMarket(), id);
-        return anchor.isFarUnderIntrinsic(price)
-                || (state.versions.has(RuleChange.EXERCISE_FROM_A_CENT) && anchor.isFarUnderExercise(price));
+        Anchor now = Anchor.of(state.instruments.presentMarket(), id);
+        return new MarksAtExpiry(state)
+                .closes(id)
+                .mapToObj(close -> new Anchor(now.option(), now.underlying(), close, now.mark(), now.today()))
+                .anyMatch(anchor -> anchor.isFarUnderIntrinsic(price)
+                        || (state.versions.has(RuleChange.EXERCISE_FROM_A_CENT) && anchor.isFarUnderExercise(price)));
+    }
+
+    /**
+     * Takes a price that came as a record. It may be the close by which options that are settled already should have been judged.
+     * Only a change of the judgement counts, so a confirmation stands.
+     */
+    public Verdict around(int underlying, long timeNs, Supplier<Verdict> take) {
+        if (!state.versions.has(RuleChange.SETTLED_NEAR_ITS_VALUE) || !state.instruments.isListed(underlying)) {
+            return take.get();
+        }
+        Map<Integer, Boolean> before = new TreeMap<>();
+        state.instruments.forEachOptionOn(underlying, option -> {
+            if (state.adjustments.isSettled(option) && mayBeItsClose(option, underlying, timeNs)) {
+                before.put(option, isDoubtful(option, settlementOf(option).price()));
+            }
+        });
+        Verdict verdict = take.get();
+        before.forEach((option, wasDoubtful) -> {
+            boolean isDoubtful = isDoubtful(option, settlementOf(option).price());
+            if (isDoubtful && !wasDoubtful) {
+                reopen(settlementOf(option));
+            } else if (wasDoubtful && !isDoubtful) {
+                end(option);
+            }
+        });
+        return verdict;
+    }
+
+    /** A later price is still better than one that is not known to be from the last day at all. */
+    private boolean mayBeItsClose(int option, int underlying, long timeNs) {
+        long endNs = new MarksAtExpiry(state).endNs(option);
+        return state.instruments.get(option).expiry() != null
+                && (timeNs < endNs || state.instruments.latestTick(underlying).timeNs() < endNs - Times.NS_PER_DAY);
+    }
+
+    private Settlement settlementOf(int option) {
+        return Objects.requireNonNull(state.adjustments.of(option).settlement());
+    }
+
+    private void reopen(Settlement closed) {
+        int id = closed.instrument();
+        if (!closed.awaitsDeliveries()) {
+            Settlement open = new Settlement(id, closed.currency(), closed.multiplier(), closed.price(), true);
+            state.adjustments.set(id, state.adjustments.of(id).settledAt(open));
+            effects.reopened(closed);
+            raise(id);
+        }
     }
 
     void raise(int option) {

@@ -1,8 +1,11 @@
 package org.shortfall.ledger.backoffice.payouts;
 
+import java.util.LongSummaryStatistics;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.actions.Adjustment;
 import org.shortfall.ledger.marks.Plausibility;
 import org.shortfall.ledger.state.Sections;
+import org.shortfall.margin.rules.Rules;
 import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Dividend;
@@ -14,12 +17,18 @@ import org.shortfall.model.RuleChange;
  * could put it right. Only the shard that decides asks, and each method returns null if it has no objection.
  */
 record PayoutCheck(Sections state) {
+    /** The price by which an option is settled may be 2% from its underlying's mark. */
+    private static final int FIXING_ERRORS_IN_MARK = 50;
+
     private static final String IF_RIGHT = ". If it is right, override that mark first";
 
     /** Why the settlement price looks like a misprint, or null. */
     @Nullable
     String ofSettlement(int id, long price) {
         Terms terms = state.instruments.get(id).terms();
+        if (terms.kind().isOption() && state.versions.has(RuleChange.SETTLED_NEAR_ITS_VALUE)) {
+            return ofOption(id, terms, price);
+        }
         long mark = state.adjustments.markInForce(id);
         boolean isMisprint =
                 terms.kind().isOption() ? isTooMuchForOption(terms, mark, price) : isFarFromMark(terms, mark, price);
@@ -34,6 +43,37 @@ record PayoutCheck(Sections state) {
                                                 ? " and an option ends at what it is in the money by"
                                                 : "")
                         + IF_RIGHT;
+    }
+
+    /**
+     * An option ends at what it is in the money by, so any price but zero says where its underlying stood. A price that leaves
+     * its positions open is not final yet.
+     */
+    private @Nullable String ofOption(int id, Terms option, long price) {
+        Adjustment adjustment = state.adjustments.of(id);
+        LongSummaryStatistics fixings = new MarksAtExpiry(state)
+                .fixings(id)
+                .filter(mark -> mark != 0)
+                .map(mark -> Rules.delivered(option, mark))
+                .summaryStatistics();
+        long implied = option.strike() + (option.kind() == Kind.CALL ? price : -price);
+        if (price == 0
+                || fixings.getCount() == 0
+                || (implied >= fixings.getMin() - Math.abs(fixings.getMin()) / FIXING_ERRORS_IN_MARK
+                        && implied <= fixings.getMax() + Math.abs(fixings.getMax()) / FIXING_ERRORS_IN_MARK)
+                || (adjustment.override() != null && adjustment.mark(0) == price)
+                || state.prices.lapses.isDoubtful(id, price)) {
+            return null;
+        }
+        long close = new MarksAtExpiry(state).closes(id).findFirst().orElseThrow();
+        return ("%s can't be settled at %s, as an option ends at what it is in the money by, and that is %s with %s at %s."
+                        + " If it is right, first load that close, or override either mark")
+                .formatted(
+                        state.names.instruments().name(id),
+                        Decimals.format(price),
+                        Decimals.format(Math.max(0, Rules.inTheMoney(option, Rules.delivered(option, close)))),
+                        state.names.instruments().name(option.underlying()),
+                        Decimals.format(close));
     }
 
     /** Files give 0 or -1 for a contract that has no price, so those are judged like any other. A mark of zero is none. */
@@ -65,7 +105,7 @@ record PayoutCheck(Sections state) {
     }
 
     /**
-     * Whether the price is more than the option could be worth even after a plausible jump in its underlying. That
+     * Before version 5: whether the price is more than the option could be worth after a plausible jump in its underlying. That
      * catches the usual mistake, which is to give the underlying's price.
      */
     private boolean isTooMuchForOption(Terms option, long mark, long price) {

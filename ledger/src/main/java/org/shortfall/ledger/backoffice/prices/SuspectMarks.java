@@ -106,6 +106,7 @@ public final class SuspectMarks {
             Arrays.stream(Reason.Cause.values())
                     .filter(Reason.Cause::canTie)
                     .forEach(cause -> state.doubts.endOnInstrument(id, cause));
+            state.owedTerms.end(id);
             state.doubts.endOnInstrument(id, Reason.Cause.UNDATED_PRICE);
         }
         boolean endedNone = state.doubts.onInstruments.of(id).size() == doubts;

@@ -124,7 +124,7 @@ public final class Ticks {
                     "%s already has another price for %s. To correct it, send the right price with a later time, such as a second later"
                             .formatted(tick.instrument(), Times.toInstant(tick.timeNs())));
         }
-        return takeAndLower(tick);
+        return state.prices.lapses.around(id, tick.timeNs(), () -> takeAndLower(tick));
     }
 
     /** The last price before a split still counts once later ones have come, as fractions are paid at it. */

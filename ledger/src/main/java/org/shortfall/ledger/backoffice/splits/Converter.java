@@ -52,7 +52,8 @@ public record Converter(Sections state, Effects effects) {
         });
         effects.toHolders(new BookEffect.SplitLots(payouts, effectiveNs, state.statements.cutOffsOver(effectiveNs)));
         early.forEach(trade -> book(trade, trade.millionths()));
-        return early;
+        state.suspense.checkHoldingsAgain();
+        return state.delivered.converted(instruments, effectiveNs, early);
     }
 
     /** Doubts the instrument if some of its fills since this time are no longer kept. */

@@ -3,6 +3,7 @@ package org.shortfall.ledger.backoffice.splits;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -135,6 +136,9 @@ public final class OptionAdjuster {
 
     /** The market has quoted a doubted option in its new terms since the action, however late they are stated. */
     private long usualTimeNs(int option, long sentNs) {
+        if (!state.owedTerms.actionsNs(option).isEmpty()) {
+            return state.owedTerms.actionsNs(option).first();
+        }
         Conversion latest = state.adjustments.of(option).latestConversion();
         long actionNs = Math.max(
                 latest != null && latest.delivery() != null ? latest.effectiveNs() : 0,
@@ -161,6 +165,10 @@ public final class OptionAdjuster {
             return "%s was another contract's name until this option was adjusted, so state the row's effective time"
                     .formatted(name);
         }
+        String ofAction = state.unadjusted.owesForEachAction() ? doubtAboutAction(option, adjustment, isDated) : null;
+        if (ofAction != null) {
+            return ofAction;
+        }
         Instrument after = termsAfter(option, adjustment);
         OsiSymbol symbol = adjustment.newSymbol() == null ? null : OsiSymbol.parse(adjustment.newSymbol());
         if (symbol != null && !symbol.suits(after)) {
@@ -177,6 +185,27 @@ public final class OptionAdjuster {
         return rival == Names.UNKNOWN || stockOf(rival) == stockOf(option)
                 ? null
                 : "the new symbol of %s is a name of the instrument %s".formatted(name, names.name(rival));
+    }
+
+    /** Why it is not plain which action the row is for, or null. */
+    private @Nullable String doubtAboutAction(int option, OptionAdjustment row, boolean isDated) {
+        NavigableSet<Long> owedNs = state.owedTerms.actionsNs(option);
+        if (!isDated && !state.doubts.isOnInstrument(option, Reason.Cause.UNADJUSTED_OPTION)) {
+            return "%s awaits no terms, so send its corporate action first, or state the adjustment's effective time"
+                    .formatted(row.instrument());
+        } else if (!isDated && owedNs.size() > 1) {
+            return "%s awaits the terms of %d actions, so state the adjustment's effective time"
+                    .formatted(row.instrument(), owedNs.size());
+        }
+        Long ownNs = owedNs.floor(row.effectiveNs());
+        Long earlierNs = ownNs == null ? null : owedNs.lower(ownNs);
+        boolean wouldShutOut = earlierNs != null
+                && !isOvertaken(option, row.effectiveAt(earlierNs))
+                && state.unadjusted.before(option, row).isEmpty();
+        return earlierNs != null && wouldShutOut
+                ? "%s still awaits its terms for the action at %s: send those first, or confirm it"
+                        .formatted(row.instrument(), Times.toInstant(earlierNs))
+                : null;
     }
 
     /** Whether the option has this name from an adjustment, and no action since shows that another one is due. */
@@ -251,7 +280,7 @@ public final class OptionAdjuster {
         if (rival != Names.UNKNOWN) {
             renamings.merge(rival, option);
         }
-        // An exercise or an assignment is a trade at no price.
+        // An exercise or an assignment that could not be booked again is still among them, as a trade at no price.
         since.stream()
                 .filter(trade -> trade.price() == 0)
                 .forEach(trade -> state.doubts.raise(
@@ -259,7 +288,7 @@ public final class OptionAdjuster {
                         StoredReason.of(Reason.Cause.LATE_SPLIT)
                                 .withInstrument(names.name(option))
                                 .withDetail(Wording.DELIVERED_ON_OLD_TERMS)));
-        state.doubts.endOnInstrument(option, Reason.Cause.UNADJUSTED_OPTION);
+        state.owedTerms.stated(option, effectiveNs);
         state.unadjusted.release(option);
     }
 

@@ -223,6 +223,7 @@ public final class Splits {
         }
         Conversion split = history.conversions().get(history.eraAt(timeNs));
         return !adjustments.isSettled(option)
+                && !state.unadjusted.expiredBefore(option, split.effectiveNs())
                 && adjustments.of(option).conversions().stream().noneMatch(own -> own.position() <= split.position());
     }
 
@@ -267,6 +268,9 @@ public final class Splits {
         BitSet family = family(stock);
         BitSet adjustedFirst = new BitSet();
         for (int option : instruments.optionsOn(stock)) {
+            if (state.unadjusted.expiredBefore(option, split.effectiveNs())) {
+                family.clear(option);
+            }
             Conversion latest = adjustments.of(option).latestConversion();
             OptionAdjustment stated = latest == null ? null : latest.stated();
             if (family.get(option) && stated != null && stated.effectiveNs() >= split.effectiveNs()) {

@@ -1,5 +1,7 @@
 package org.shortfall.ledger.backoffice.splits;
 
+import java.time.LocalDate;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -16,6 +18,7 @@ import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.backoffice.bookings.Need;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
+import org.shortfall.ledger.instruments.JournalDays;
 import org.shortfall.ledger.names.Names;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
@@ -108,8 +111,15 @@ public final class UnadjustedOptions implements Section {
         }
     }
 
-    /** Doubts each option on the stock, unless its terms have been stated as of this action or later. */
+    /** Doubts each option on the stock that lacks its terms for this action. One with no time has {@link Long#MAX_VALUE}. */
     public void doubtAllOn(int stock, long actionNs, Phrase action) {
+        if (owesForEachAction()) {
+            BitSet owing = new BitSet();
+            state.instruments.forEachOptionOn(
+                    stock, option -> owing.set(option, livedAt(option, actionNs) && !hasTermsFor(option, actionNs)));
+            state.owedTerms.add(owing, actionNs == Long.MAX_VALUE ? OwedTerms.UNDATED : actionNs, action);
+            return;
+        }
         for (int option : state.instruments.optionsOn(stock)) {
             Conversion latest = state.adjustments.of(option).latestConversion();
             if (latest == null || latest.stated() == null || latest.effectiveNs() < actionNs) {
@@ -118,17 +128,59 @@ public final class UnadjustedOptions implements Section {
         }
     }
 
+    boolean owesForEachAction() {
+        return state.versions.has(RuleChange.TERMS_FOR_EACH_ACTION);
+    }
+
+    private boolean livedAt(int option, long actionNs) {
+        return state.names.instruments().survives(option)
+                && (actionNs == Long.MAX_VALUE
+                        ? !state.adjustments.isSettled(option)
+                        : !expiredBefore(option, actionNs));
+    }
+
+    /** No action changes an option after its last day, even if its settlement has yet to come. */
+    public boolean expiredBefore(int id, long actionNs) {
+        LocalDate expiry = state.instruments.get(id).expiry();
+        return owesForEachAction()
+                && state.instruments.isOption(id)
+                && expiry != null
+                && expiry.toEpochDay() < JournalDays.dayAt(actionNs);
+    }
+
+    /** A later adjustment may be for another action, unless it came after this one's split, as a merger's does. */
+    private boolean hasTermsFor(int option, long actionNs) {
+        return state.adjustments.of(option).conversions().stream()
+                .dropWhile(conversion -> conversion.effectiveNs() != actionNs)
+                .anyMatch(conversion -> conversion.stated() != null);
+    }
+
     void doubt(int option, Phrase why) {
-        if (state.versions.has(RuleChange.STATED_ADJUSTMENTS)
-                && !state.adjustments.isSettled(option)
-                && state.names.instruments().survives(option)) {
+        if (!state.versions.has(RuleChange.STATED_ADJUSTMENTS)
+                || state.adjustments.isSettled(option)
+                || !state.names.instruments().survives(option)) {
+            return;
+        }
+        if (owesForEachAction()) {
+            BitSet only = new BitSet();
+            only.set(option);
+            state.owedTerms.add(only, OwedTerms.UNDATED, why);
+        } else {
             state.doubts.raiseOnInstrument(option, Reason.Cause.UNADJUSTED_OPTION, why);
         }
     }
 
+    /** Why the instrument can't be settled yet, or null. */
+    public @Nullable String objectionToSettling(int id) {
+        return state.owedTerms.has(id) && !state.propagation.isTaking()
+                ? "a corporate action may have changed the terms of %s, and a settlement is final: adjust or confirm it first"
+                        .formatted(state.names.instruments().name(id))
+                : null;
+    }
+
     /** The option has been settled. */
     public void end(int option) {
-        state.doubts.endOnInstrument(option, Reason.Cause.UNADJUSTED_OPTION);
+        state.owedTerms.end(option);
         of(option).forEach(this::remove);
     }
 

@@ -1,0 +1,58 @@
+package org.shortfall.ledger.backoffice.payouts;
+
+import java.time.LocalDate;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.shortfall.ledger.actions.Conversion;
+import org.shortfall.ledger.actions.SplitHistory;
+import org.shortfall.ledger.instruments.JournalDays;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.margin.rules.Terms;
+import org.shortfall.model.Kind;
+import org.shortfall.model.RuleChange;
+import org.shortfall.model.Times;
+
+/** Where an option's underlying may have stood when the option expired, in the shares of its strike. */
+record MarksAtExpiry(Sections state) {
+    private static final long HOUR_NS = TimeUnit.HOURS.toNanos(1);
+
+    /** The end of the option's last day. */
+    long endNs(int option) {
+        LocalDate expiry = state.instruments.get(option).expiry();
+        long lastDay = JournalDays.dayAt(Long.MAX_VALUE) - 1;
+        return JournalDays.startNs(expiry == null ? lastDay : Math.clamp(expiry.toEpochDay() + 1, 0, lastDay));
+    }
+
+    /** The mark in force counts even after that day, since the history is rough and may lack the close. */
+    LongStream closes(int option) {
+        int underlying = state.instruments.get(option).terms().underlying();
+        long present = state.adjustments.markInForce(underlying);
+        if (!state.versions.has(RuleChange.SETTLED_NEAR_ITS_VALUE)
+                || state.adjustments.isSettled(underlying)
+                || state.adjustments.of(underlying).override() != null) {
+            return LongStream.of(present);
+        }
+        long lastNs = endNs(option) - 1;
+        SplitHistory splits = state.adjustments.of(underlying).splits();
+        Conversion own = state.adjustments.of(option).latestConversion();
+        return splits != null
+                        && splits.eraAt(lastNs) != splits.presentEra()
+                        && (own == null || own.effectiveNs() <= lastNs)
+                ? LongStream.of(splits.price(splits.eraAt(lastNs)))
+                : LongStream.of(present, state.prices.history.markAt(underlying, lastNs, present));
+    }
+
+    /** An index's settlement may be fixed at any hour of the day. */
+    LongStream fixings(int option) {
+        Terms terms = state.instruments.get(option).terms();
+        if (state.instruments.get(terms.underlying()).terms().kind() != Kind.INDEX) {
+            return closes(option);
+        }
+        long present = state.adjustments.markInForce(terms.underlying());
+        long endNs = endNs(option);
+        return LongStream.concat(
+                closes(option),
+                LongStream.iterate(endNs - Times.NS_PER_DAY, timeNs -> timeNs < endNs, timeNs -> timeNs + HOUR_NS)
+                        .map(timeNs -> state.prices.history.markAt(terms.underlying(), timeNs, present)));
+    }
+}

@@ -1,0 +1,142 @@
+package org.shortfall.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.ledger.ContractDesk.doubts;
+import static org.shortfall.ledger.ContractDesk.restart;
+import static org.shortfall.ledger.ContractDesk.split;
+import static org.shortfall.ledger.Desk.SECOND;
+import static org.shortfall.ledger.Desk.price;
+import static org.shortfall.ledger.Inputs.account;
+import static org.shortfall.ledger.Rows.terms;
+import static org.shortfall.model.Outcome.REFUSED;
+import static org.shortfall.model.Outcome.SAVED;
+import static org.shortfall.model.Reason.Cause.AWAITED_DELIVERY;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.shortfall.model.Delivery;
+import org.shortfall.model.Expiry;
+import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.Outcome;
+import org.shortfall.model.PriceConfirmation;
+import org.shortfall.model.PriceOverride;
+import org.shortfall.model.Quantity;
+import org.shortfall.model.Tick;
+
+/** A and B are each short ten calls at 100, which expired yesterday. */
+class OptionSettlementTest {
+    private static final long DAY = 86_400;
+    private static final long NOON = 10 * DAY + 17 * 3_600;
+    private static final long CLOSE = NOON + 4 * 3_600;
+
+    private static Desk desk(String kind, String noon, String more) {
+        Desk desk = new Desk(
+                terms("X kind=%s price=%s".formatted(kind, noon)),
+                terms("C kind=call price=2 underlying=X strike=100 expiry=1970-01-11" + more),
+                account("A", 0),
+                account("B", 0),
+                new OpeningPosition("A", "", "C", -10),
+                new OpeningPosition("B", "", "C", -10));
+        desk.tick("X", noon, NOON);
+        desk.clock(CLOSE + DAY);
+        return desk;
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "130, '', 30, SAVED",
+        "130, '', 32.5, SAVED",
+        "130, '', 16, REFUSED",
+        "130, '', 40, REFUSED",
+        "90, '', 2, REFUSED",
+        "90, '', 0, SAVED",
+        "120, ' deliverable=83.81', 0.57, SAVED",
+        "120, ' deliverable=83.81', 120, REFUSED"
+    })
+    void aPriceMustBeWhatTheOptionIsInTheMoneyBy(String stock, String more, String price, Outcome outcome) {
+        assertThat(desk("stock", stock, more).send(new Expiry("C", price(price))))
+                .isEqualTo(outcome);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"X, 116", "C, 16"})
+    void anOverrideOfEitherMarkLetsAnyPriceThrough(String instrument, String mark) {
+        Desk desk = desk("stock", "130", "");
+        assertThat(desk.refusal(new Expiry("C", price("16")))).contains("that is 30 with X at 130");
+
+        desk.send(new PriceOverride(instrument, price(mark), "ann", "the fixing", (CLOSE + DAY) * SECOND));
+
+        assertThat(desk.send(new Expiry("C", price("16")))).isEqualTo(SAVED);
+    }
+
+    @Test
+    void anIndexMayHaveBeenFixedInTheMorningAndHaveMovedSince() {
+        Desk desk = desk("index", "110", "");
+        desk.tick("X", "118", CLOSE);
+        desk.tick("X", "114", CLOSE + DAY);
+
+        assertThat(desk.send(new Expiry("C", price("25")))).isEqualTo(REFUSED);
+        assertThat(desk.send(new Expiry("C", price("10")))).isEqualTo(SAVED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCloseThatComesAfterTheLapseOpensItsPositionsAgain(boolean inOneBatch) {
+        Desk desk = desk("stock", "99", "");
+        desk.send(Delivery.assignment("occ", 1, "B", "", "C", Quantity.of(10), CLOSE * SECOND));
+        Tick close = new Tick("X", price("110"), CLOSE * SECOND);
+        if (inOneBatch) {
+            desk.rig.apply(new Expiry("C", price("0.01")), close);
+        } else {
+            desk.send(new Expiry("C", price("0.01")));
+            restart(desk);
+            desk.send(close);
+        }
+        restart(desk);
+
+        assertThat(doubts(desk, "A")).containsExactly(AWAITED_DELIVERY);
+        assertThat(desk.quantity("A", "C")).isEqualTo(-10);
+        assertThat(desk.cash("A")).isZero();
+        assertThat(doubts(desk, "B")).isEmpty();
+
+        desk.send(new PriceConfirmation("C", "ann", "not assigned", (CLOSE + DAY) * SECOND));
+        desk.tick("X", "111", CLOSE + 1);
+        assertThat(doubts(desk, "A")).isEmpty();
+        assertThat(desk.cash("A")).isEqualByComparingTo("-10");
+    }
+
+    @Test
+    void aCloseOutOfTheMoneyEndsTheWaitAndTheNextDaysPriceChangesNothing() {
+        Desk desk = desk("stock", "110", "");
+        desk.send(new Expiry("C", 0));
+
+        desk.tick("X", "99", CLOSE);
+        assertThat(doubts(desk, "A")).isEmpty();
+        desk.tick("X", "110", CLOSE + DAY);
+        assertThat(doubts(desk, "A")).isEmpty();
+    }
+
+    @Test
+    void aLapseIsJudgedByItsOwnDaysCloseThoughALaterPriceHasCome() {
+        Desk desk = desk("stock", "110", "");
+        desk.tick("X", "99", CLOSE + DAY);
+
+        desk.send(new Expiry("C", 0));
+
+        assertThat(doubts(desk, "A")).containsExactly(AWAITED_DELIVERY);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 1", "3, 2"})
+    void aSplitAfterTheLastDayLeavesTheOptionAsItWas(long newShares, long oldShares) {
+        Desk desk = desk("stock", "110", "");
+        desk.send(split(1, newShares, oldShares, NOON + DAY, CLOSE + DAY));
+
+        assertThat(desk.send(new Expiry("C", price("10")))).isEqualTo(SAVED);
+
+        assertThat(desk.cash("A")).isEqualByComparingTo("-10000");
+        assertThat(doubts(desk, "A")).isEmpty();
+    }
+}
